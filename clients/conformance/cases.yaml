@@ -818,3 +818,45 @@ cases:
       - {as: bank-2, submit: *shared, expect: *logged}
       - {as: bank-3, submit: *shared, expect: *logged}
       - {transfers: {ids: {repeat: 10000, item: $id-$nth}}, expect: {entries: {repeat: 30000, item: {}}}}
+
+  - name: a payment that needs a higher level is refused, and the payments beside it are made
+    level: 3
+    steps:
+      - as: bank-1
+        pay_concurrently:
+          - &plain {debit: 1, credit: 2, amount: 1}
+          - *plain
+          - {debit: 1, credit: 2, amount: 100, attachment: $longest}
+          - *plain
+        expect: [{error: null}, {error: null}, {error: {matching: precondition|unknown}}, {error: null}]
+      - {accounts: [2], expect: [{balance: 3}]}
+      # A slow attempt is hedged, and its outcome is then rightly unknown.
+      - as: bank-1
+        pay: {debit: 1, credit: 2, amount: 100, attachment: $longest}
+        expect: {error: precondition}
+        eventually: true
+
+  - name: a request that is too large for one message is invalid
+    steps:
+      - as: bank-1
+        submit: {repeat: 1100, item: {debit: 1, credit: 2, amount: 1, attachment: $longest}}
+        expect: {error: invalid}
+
+  - name: the post of a listed hold has the hold's reference
+    steps:
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 7, hold_seconds: 600, reference: Invoice 88}, save: held}
+      - {as: bank-2, post_listed: {}}
+      - holds: [$held.position]
+        expect: [{state: posted, reference: Invoice 88, closed_by: {transfer: {reference: Invoice 88}}}]
+
+  - name: a hold that only a failed chain had closed is not called expired
+    steps:
+      - {as: bank-1, pay: &lasting {id: $id-a, debit: 1, credit: 2, amount: 7, hold_seconds: 600}}
+      - as: bank-2
+        submit: [{post: *lasting, amount: 5, linked: true}, {void: *lasting}]
+        expect: [chain_failed, hold_not_open]
+        save: chain
+      - {as: bank-2, why_not_open: {closing: {void: *lasting}, position: $chain.1.position}, expect: {why: none}}
+      - {as: bank-2, submit: [{void: *lasting}, {void: *lasting}], expect: [accepted, hold_not_open], save: twice}
+      - {as: bank-2, why_not_open: {closing: {void: *lasting}, position: $twice.1.position}, expect: {why: voided}}
+      - {as: bank-2, why_not_open: {closing: {void: *lasting}, position: $chain.1.position}, expect: {why: none}}

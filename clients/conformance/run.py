@@ -154,7 +154,8 @@ class Scenario:
         self._saved["soon"] = self._saved["now"] + 1800 * 10**9
         for name, size in ("longest", 4096), ("too-long", 4097):
             self._saved[name] = base64.b64encode(bytes(nth % 256 for nth in range(size))).decode()
-        self._use(Cluster(tls=True, replicas=case.get("replicas", 1), short_window="short_window" in case))
+        replicas = case.get("replicas", 1)
+        self._use(Cluster(tls=True, replicas=replicas, short_window="short_window" in case, level=case.get("level")))
 
     def _use(self, cluster: Cluster) -> None:
         self._cleanup.callback(cluster.__exit__, None)

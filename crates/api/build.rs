@@ -3,6 +3,8 @@
 
 use std::{collections::BTreeSet, env, error::Error, fs, path::PathBuf};
 
+use heck::{ToSnakeCase, ToUpperCamelCase};
+
 const ROOT: &str = "../../proto";
 const FILE: &str = "mendlog/v1/ledger.proto";
 const STANDARD: &str = "standard";
@@ -40,6 +42,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         .include_file("_connectrpc.rs")
         .compile()?;
 
+    let checks = PathBuf::from(env::var("OUT_DIR")?).join("unknown_fields.rs");
+    fs::write(checks, unknown_field_checks(&compiler))?;
+
     // The generator has no options for strict integers or for unknown fields in `Control`, so patch
     // its output.
     let path = PathBuf::from(env::var("OUT_DIR")?).join(MESSAGES);
@@ -63,6 +68,41 @@ fn request_messages(compiler: &protox::Compiler) -> BTreeSet<String> {
         }
     }
     names
+}
+
+/// Implements the trait of `src/unknown_fields.rs` for every message that can be part of a request.
+fn unknown_field_checks(compiler: &protox::Compiler) -> String {
+    let pool = compiler.descriptor_pool();
+    let mut code = String::new();
+    for name in request_messages(compiler) {
+        let message = pool.get_message_by_name(&name[1..]).expect("it is listed");
+        let name = message.name();
+        let mut body = format!("(!self.__buffa_unknown_fields.is_empty()).then_some({name:?})");
+        for field in message
+            .fields()
+            .filter(|it| it.kind().as_message().is_some())
+        {
+            let field_name = field.name();
+            let inner = match field.containing_oneof() {
+                Some(oneof) if !field.field_descriptor_proto().proto3_optional() => format!(
+                    "match &self.{} {{ Some(oneof::{}::{}::{}(it)) => it.with_unknown_field(), _ => None }}",
+                    oneof.name(),
+                    name.to_snake_case(),
+                    oneof.name().to_upper_camel_case(),
+                    field_name.to_upper_camel_case(),
+                ),
+                _ if field.is_list() => {
+                    format!("self.{field_name}.iter().find_map(|it| it.with_unknown_field())")
+                }
+                _ => format!("self.{field_name}.as_option()?.with_unknown_field()"),
+            };
+            body += &format!(".or_else(|| {inner})");
+        }
+        code += &format!(
+            "impl UnknownFields for crate::{name}View<'_> {{ #[inline] fn with_unknown_field(&self) -> Option<&'static str> {{ {body} }} }}\n"
+        );
+    }
+    code
 }
 
 /// Makes the generated code decode `uint64` fields with `src/json.rs`.

@@ -40,10 +40,11 @@ class Cluster:
         restore: list[object] | None = None,
         replicas: int = REPLICAS,
         short_window: bool = False,
+        level: int | None = None,
     ) -> None:
         """Founds a cluster, or makes one with `mendlog restore` and these flags.
 
-        With `short_window`, it has an archive, and an ID window of two seconds.
+        With `short_window`, it has an archive, and an ID window of two seconds. With `level`, it offers no higher one.
         """
         self._scratch = tempfile.TemporaryDirectory()
         self.home = Path(self._scratch.name)
@@ -67,6 +68,8 @@ class Cluster:
             if short_window:
                 (self.home / "archive").mkdir(exist_ok=True)
                 member.append(f"--archive=file://{self.home}/archive")
+            if level is not None:
+                member.append(f"--max-level={level}")
             own = self.tls(f"replica-{replica}")
             security = (
                 ["--tls-ca", own.ca, "--tls-cert", own.cert, "--tls-key", own.key] if tls else ["--insecure"]

@@ -200,6 +200,10 @@ def call_ledger(client: Client, call: str, given: Json) -> Any:
             return client.search_transfers(**given)
         case "open_holds" if "after" in given:
             return client.open_holds(**given | {"after": client.holds([given["after"]])[0]})
+        case "post_listed":
+            return {"position": client.pay(mendlog.post(client.open_holds(incoming=True)[0]))}
+        case "why_not_open":
+            return {"why": client.why_not_open(transfer(client, given["closing"]), given["position"]) or "none"}
         case "feed":
             return read_feed(client, given)
     # The other reads have the same names and arguments as in the cases.

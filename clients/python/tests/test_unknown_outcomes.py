@@ -35,6 +35,20 @@ class UnknownOutcomesTest(unittest.TestCase):
         self.addCleanup(server.stop, None)
         return f"127.0.0.1:{port}"
 
+    def test_an_older_release_is_sent_no_newer_field_and_is_not_believed_about_posted_holds(self) -> None:
+        def not_found(_: bytes, context: grpc.ServicerContext) -> bytes:
+            context.abort(grpc.StatusCode.NOT_FOUND, "no such payment")
+
+        misread = mock.Mock(return_value=b"")
+        address = self.replica(CreateTransfers=misread, ListOpenHolds=misread, GetReturnable=not_found)
+        with Client([address], deadline=60) as client:
+            for newer in mendlog.funding(1, 2, 5), mendlog.firm_hold(1, 2, 5, 9):
+                self.assertRaises(mendlog.Precondition, client.pay, newer)
+            self.assertRaises(mendlog.Precondition, client.pay, mendlog.transfer(1, 2, 5, attachment=b"x"))
+            self.assertRaises(mendlog.Precondition, client.open_holds, incoming=True)
+            self.assertRaises(mendlog.Precondition, client.returnable, 5)
+        misread.assert_not_called()
+
     def test_a_payment_in_flight_when_the_client_is_closed_has_an_unknown_outcome(self) -> None:
         ended = threading.Event()
         self.addCleanup(ended.set)

@@ -8,10 +8,12 @@
 
 pub mod id;
 mod json;
+mod unknown_fields;
 
 connectrpc::include_generated!();
 
 pub use mendlog::v1::*;
+pub use unknown_fields::UnknownFields;
 
 /// The proto and the health service as an encoded `FileDescriptorSet`, for server reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    AccountId, Change, Client, Entry, Found, NotOpen, Outcome, Period, Search, Sender, Transfer,
-    TransferKind, Uuid,
+    AccountId, Change, Client, Entry, Found, HoldState, NotOpen, Outcome, Period, Search, Sender,
+    Transfer, TransferKind, Uuid,
 };
 use serde::Serialize;
 
@@ -288,7 +288,13 @@ impl Sending {
             transfer.attachment = crate::attachment::read(path)?;
         }
         transfer.check()?;
+        let transfers = std::slice::from_ref(&transfer);
         if self.proposing.propose {
+            if self.id.is_some()
+                && let [Some(earlier)] = client.earlier_receipts(transfers).await?[..]
+            {
+                return report(client, &transfer, earlier.into(), self.format).await;
+            }
             return propose(client, Change::Transfers(vec![transfer]), self.format).await;
         }
 
@@ -301,7 +307,6 @@ impl Sending {
             date_flag.unwrap_or_default(),
             transfer.id
         );
-        let transfers = std::slice::from_ref(&transfer);
         let write = async {
             match self.id {
                 Some(_) => client.resubmit_by_id(transfers).await,
@@ -320,28 +325,64 @@ impl Sending {
                 return Err(error.help(find_out).exit(Exit::NoAnswer));
             }
         };
-
-        let accepted = result.outcome == Outcome::Accepted;
-        if accepted || self.format.json {
-            self.format.print_one_written(
-                &Sent {
-                    transfer: &transfer,
-                    result,
-                },
-                || sentence(&transfer, result),
-            )?;
-        }
-        let why_not_open = match (result.outcome, result.position) {
-            (Outcome::Accepted, _) => return Ok(()),
-            (Outcome::HoldNotOpen, Some(position)) => client
-                .why_not_open(&transfer, position)
-                .await
-                .ok()
-                .flatten(),
-            _ => None,
-        };
-        Err(refusal(&transfer, result, why_not_open))
+        report(client, &transfer, result, self.format).await
     }
+}
+
+/// Prints what became of a transfer, and fails unless it was accepted.
+async fn report(
+    client: &Client,
+    transfer: &Transfer,
+    result: WriteResult,
+    format: Format,
+) -> Result {
+    if result.outcome == Outcome::Accepted || format.json {
+        format.print_one_written(&Sent { transfer, result }, || sentence(transfer, result))?;
+    }
+    let why_not_open = match (result.outcome, result.position) {
+        (Outcome::Accepted, _) => return Ok(()),
+        (Outcome::HoldNotOpen, Some(position)) => {
+            client.why_not_open(transfer, position).await.ok().flatten()
+        }
+        _ => None,
+    };
+    Err(refusal(transfer, result, why_not_open))
+}
+
+/// Fails if a post or void of the hold in `entry` could close another one. It names only an ID and
+/// two accounts, so it closes whichever such hold is open, whoever placed it.
+async fn check_closes_no_other(client: &Client, entry: &Entry, hold: &Transfer) -> Result {
+    let Transfer { id, .. } = *hold;
+    let position = entry.position;
+    let see = format!("nothing was sent: see `mendlog lookup {id}`");
+    if entry.outcome != Some(Outcome::Accepted) {
+        let error = format!("there is no hold {id}: it was refused at position {position}");
+        return Err(Error::new(error).help(see).exit(Exit::NotFound));
+    }
+    let state = client.hold(position).await?.map(|it| it.state);
+    if state == Some(HoldState::Open) {
+        return Ok(());
+    }
+    let since_then = Search {
+        since: Some(UNIX_EPOCH + Duration::from_nanos(entry.time)),
+        ..Search::default()
+    };
+    let is_successor = |later: &Entry| {
+        later.position > position
+            && later.outcome == Some(Outcome::Accepted)
+            && later.transfer().is_some_and(|it| {
+                matches!(it.kind, TransferKind::Hold { .. })
+                    && (it.debit, it.credit) == (hold.debit, hold.credit)
+            })
+    };
+    let later = client.search_transfers(since_then, &[id]).await?.entries;
+    if later.iter().any(is_successor) {
+        let error = format!(
+            "that hold {id} has been closed, and another has since been placed with its ID and accounts"
+        );
+        return Err(Error::new(error).help(see).exit(Exit::NotFound));
+    }
+    Ok(())
 }
 
 /// Looks up the hold with this ID, because its post or void must name the same accounts.
@@ -367,9 +408,11 @@ async fn find_hold(
         holds.retain(|hold| hold.outcome == Some(Outcome::Accepted) || is_own(hold));
     }
     match holds[..] {
-        [hold] => {
-            sender.check_sole(hold, found.window_start, cluster)?;
-            Ok(hold.transfer().expect("a hold is a transfer").clone())
+        [entry] => {
+            sender.check_sole(entry, found.window_start, cluster)?;
+            let hold = entry.transfer().expect("a hold is a transfer");
+            check_closes_no_other(client, entry, hold).await?;
+            Ok(hold.clone())
         }
         [_, _, ..] => Err(Error::new(format!("{} senders have placed a hold with the ID {id}", holds.len()))
             .help(choose_among(&holds))

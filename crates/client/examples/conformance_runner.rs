@@ -109,6 +109,15 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
     let limit = with["limit"].as_u64().unwrap_or(100) as u32;
     Ok(match call {
         "pay" => pay(client, with).await?,
+        "post_listed" => {
+            let listed = client.incoming_holds(None, None, 1).await?;
+            json!({"position": client.pay(listed[0].post()).await?})
+        }
+        "why_not_open" => {
+            let closing = transfer(client, &with["closing"]).await?;
+            let why = client.why_not_open(&closing, with["position"].as_u64().unwrap());
+            json!({"why": why.await?.map_or(json!("none"), |it| json!(it))})
+        }
         "pay_concurrently" => {
             let results = join_all(items(with).map(|item| pay(client, item))).await;
             let answers = results.into_iter().map(|one| one.unwrap_or_else(describe));

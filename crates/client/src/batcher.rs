@@ -21,8 +21,9 @@ use mendlog_api::{MAX_ITEMS, WriteResponseView};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::level::FINALITY;
 use crate::link::Failure;
-use crate::request::{Answered, Items, Numbering, Request};
+use crate::request::{Answered, Items, Numbering, Request, level_of};
 use crate::{Error, MAX_REQUEST_SIZE, Options, Receipts, Result, Transfer, Unresolved};
 
 /// No further request is sent while this many transfers are in flight. This many are enough to keep
@@ -113,6 +114,8 @@ pub(crate) struct InflightRequest {
     shares: Vec<(Range<usize>, Caller)>,
     /// Whether the request has been sent only once, on the current stream.
     is_first_attempt: bool,
+    /// Whether an attempt has been left without an answer, so that it may have run, or may yet.
+    pub may_have_run: bool,
 }
 
 impl InflightRequest {
@@ -122,6 +125,7 @@ impl InflightRequest {
         Self {
             request: write.request,
             shares: vec![(write.items, caller)],
+            may_have_run: true,
             is_first_attempt: false,
         }
     }
@@ -141,21 +145,24 @@ impl InflightRequest {
         let alone = shared.map(|(items, caller)| Self {
             request: numbering.request(Items::Transfers(transfers[items.clone()].to_vec())),
             shares: vec![(0..items.len(), caller)],
+            may_have_run: false,
             is_first_attempt: false,
         });
         alone.collect()
     }
 
-    /// Gives each caller its part of the answer. If `answer` is an error other than `Invalid`, each
-    /// caller is told that its outcome is unknown.
+    /// Gives each caller its part of the answer. If `answer` is an error that does not rule out
+    /// every attempt, each caller is told that its outcome is unknown.
     pub fn complete(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
+            let never_ran = !self.may_have_run && !caller.is_resolving;
             caller.respond(match &answer {
                 Ok(receipts) => Ok(Answered {
                     request: self.request.clone(),
                     receipts: receipts.slice(items.clone()),
                     items,
                 }),
+                Err(error @ Error::Precondition(_)) if never_ran => Err(error.clone()),
                 Err(error) => Err(self.request.in_doubt(items, error.clone())),
             });
         }
@@ -166,6 +173,9 @@ impl InflightRequest {
 pub(crate) struct Batcher {
     numbering: Arc<Numbering>,
     merge: bool,
+    /// A level that the ledger is known to have reached. A payment that needs a higher one shares
+    /// a request only with others that need it, because the whole request would be refused.
+    level: u32,
     waiting: VecDeque<Payment>,
     /// Requests that must be sent again, by request number.
     to_resend: BTreeMap<u64, InflightRequest>,
@@ -191,6 +201,7 @@ impl Batcher {
         Self {
             numbering,
             merge: options.merge,
+            level: 0,
             waiting: VecDeque::new(),
             to_resend: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -226,6 +237,18 @@ impl Batcher {
         self.next_deadline
     }
 
+    /// Records that the ledger has reached `level`.
+    pub fn note_level(&mut self, level: u32) {
+        self.level = self.level.max(level);
+    }
+
+    /// Records that the requests in flight may run whatever a later attempt is told.
+    pub fn doubt_in_flight(&mut self) {
+        for inflight in self.in_flight.values_mut() {
+            inflight.may_have_run = true;
+        }
+    }
+
     /// Queues a command.
     pub fn push(&mut self, command: Command) {
         let (Command::Pay(Payment { caller, .. }) | Command::Resolve(_, caller)) = &command;
@@ -255,6 +278,7 @@ impl Batcher {
                 .or_insert(InflightRequest {
                     request,
                     shares: Vec::new(),
+                    may_have_run: true,
                     is_first_attempt: false,
                 }),
         }
@@ -304,9 +328,11 @@ impl Batcher {
         let mut shares = vec![(0..transfers.len(), caller)];
         let size_of = |transfers: &[Transfer]| transfers.iter().map(Transfer::size).sum::<usize>();
         let mut size = size_of(&transfers);
+        let level = level_of(&transfers).max(self.level);
         while let Some(next) = self.waiting.pop_front_if(|next| {
             size += size_of(&next.transfers);
             self.merge
+                && level_of(&next.transfers).max(self.level) == level
                 && transfers.len() + next.transfers.len() <= MAX_ITEMS
                 && size <= MAX_REQUEST_SIZE
         }) {
@@ -318,6 +344,7 @@ impl Batcher {
             request: self.numbering.request(Items::Transfers(transfers)),
             shares,
             is_first_attempt: true,
+            may_have_run: false,
         })
     }
 
@@ -330,6 +357,9 @@ impl Batcher {
         let receipts =
             Receipts::from_wire(wire, inflight.request.len()).ok_or_else(Failure::bad_answer)?;
         self.items_in_flight -= load(&inflight.request);
+        if self.level < FINALITY {
+            self.level = self.level.max(inflight.request.level());
+        }
         self.stream_has_answered = true;
         self.window = self.max_window.min(self.window + self.growth);
         self.in_flight

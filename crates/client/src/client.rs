@@ -4,6 +4,7 @@
 //! [`route`](crate::route), which retries them.
 
 pub(crate) mod find;
+mod repeats;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,19 +15,19 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use self::find::{MAX_DATE_LEAD_NANOS, Scope, Wanted};
+use self::find::{MAX_DATE_LEAD_NANOS, Scope};
 use crate::batcher::{Caller, Command, Payment};
 use crate::error::require;
-use crate::idempotency::{Owners, chains, duplicate_ids};
+use crate::idempotency::{Owners, duplicate_ids};
 use crate::link::{Address, Failure, Services};
 use crate::pipeline::Pipeline;
 use crate::request::{Answered, Items, Numbering};
 use crate::route::{CallKind, Route};
-use crate::transfer::{date_in, date_now, nanos_since_1970};
+use crate::transfer::{date_in, nanos_since_1970};
 use crate::validation::{check_all, check_count, check_transfers};
 use crate::{
     Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
-    Period, Receipt, Receipts, Result, Stats, Transfer, Unresolved,
+    Period, Receipts, Result, Stats, Transfer, Unresolved,
 };
 
 /// The longest deadline. Longer ones, such as `Duration::MAX`, are clamped so that adding times
@@ -178,7 +179,7 @@ impl Client {
 
     /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or
     /// refused independently, unless [linked](Transfer::linked). A transfer that you have sent
-    /// before with the same ID gets its original receipt, marked [`earlier`](Receipt::earlier).
+    /// before with the same ID gets its original receipt, marked [`earlier`](crate::Receipt::earlier).
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Receipts> {
         check_transfers(&transfers)?;
         let due = self.due();
@@ -186,87 +187,6 @@ impl Client {
             .command(|caller| Command::Pay(Payment { transfers, caller }))
             .await?;
         self.with_first_outcomes(answered, due).await
-    }
-
-    /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks
-    /// the transfers up first and sends only the chains that are not found, so that repeating a
-    /// large job does not fill the log with duplicates. Each look-up and the write have a deadline
-    /// of their own. After [`Error::Unknown`], call this again.
-    ///
-    /// This never pays twice, however long ago a transfer was first sent, provided that a random ID
-    /// has the same `created_at` each time, or none. If a transfer may be older than the ID window
-    /// (the recent history in which IDs are remembered), the archive is searched from its date on.
-    /// A transfer with no date is looked for as by [`find_transfers`](Self::find_transfers).
-    pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
-        self.send_unless_found(transfers, &ids_and_dates(transfers))
-            .await
-    }
-
-    /// Like [`resubmit`](Self::resubmit), but does not trust `created_at`: an ID that you have used
-    /// with any date is not paid again. This may fail with [`Error::SearchTooLong`].
-    pub async fn resubmit_by_id(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
-        let wanted: Vec<Wanted> = transfers.iter().map(|it| (it.id, None)).collect();
-        self.send_unless_found(transfers, &wanted).await
-    }
-
-    async fn send_unless_found(
-        &self,
-        transfers: &[Transfer],
-        wanted: &[Wanted],
-    ) -> Result<Vec<Receipt>> {
-        check_transfers(transfers)?;
-        // Read the clock before searching. If the searches do not find an ID, the ID is then known
-        // to have been unused at the time `searched_at`.
-        let searched_at = date_now();
-        let uses = self
-            .find(Some(Sender::Own), Period::default(), wanted)
-            .await?;
-        // A date would let the ledger forget an ID that it would otherwise keep for good.
-        let default_date = (!uses.in_use.keeps_undated).then_some(searched_at);
-        let archived = Owners::new(uses.archived.clone());
-        let owners = Owners::new(uses.whole().entries);
-
-        let mut receipts = Vec::with_capacity(transfers.len());
-        let mut unsent = Vec::new();
-        for chain in chains(transfers) {
-            let mut found = owners.first_receipts(&transfers[chain.clone()]);
-            if found.contains(&None) {
-                // The ledger would not detect the reuse of an ID that has left the ID window, so
-                // detect it here. The chain's other IDs may have owners in the window.
-                let members = &transfers[chain.clone()];
-                match archived.conflict(members).and(owners.conflict(members)) {
-                    Some(conflict) => found = conflict.into_iter().map(Some).collect(),
-                    None => unsent.extend(chain),
-                }
-            }
-            receipts.extend(found);
-        }
-        if !unsent.is_empty() {
-            let dated = |&index: &usize| Transfer {
-                created_at: transfers[index].created_at.or(default_date),
-                ..transfers[index].clone()
-            };
-            let sent = self.submit(unsent.iter().map(dated).collect()).await?;
-            unsent
-                .into_iter()
-                .zip(sent.iter())
-                .for_each(|(index, receipt)| receipts[index] = Some(receipt));
-        }
-        Ok(receipts
-            .into_iter()
-            .map(|receipt| receipt.expect("each transfer was found or sent"))
-            .collect())
-    }
-
-    /// Finds the entries with which you have already used the IDs of from 1 to 10,000 transfers,
-    /// and sends nothing. It searches as [`resubmit`](Self::resubmit) does, and reads only each
-    /// transfer's ID and date. An ID that was used again after the ID window has several entries.
-    pub async fn earlier_uses(&self, transfers: &[Transfer]) -> Result<Found> {
-        let wanted = ids_and_dates(transfers);
-        Ok(self
-            .find(Some(Sender::Own), Period::default(), &wanted)
-            .await?
-            .whole())
     }
 
     /// Opens from 1 to 10,000 accounts. A bank may open accounts only for itself, with no
@@ -593,8 +513,4 @@ impl Client {
     fn due(&self) -> Instant {
         Instant::now() + self.deadline
     }
-}
-
-fn ids_and_dates(transfers: &[Transfer]) -> Vec<Wanted> {
-    transfers.iter().map(|it| (it.id, it.created_at)).collect()
 }

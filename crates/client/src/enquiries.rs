@@ -6,6 +6,7 @@ use mendlog_api as api;
 use serde::Serialize;
 use uuid::Uuid;
 
+use crate::level::FINALITY;
 use crate::link::Failure;
 use crate::transfer::{id_from_wire, nanos_since_1970};
 use crate::{AccountId, AccountState, Client, Entry, Result, Transfer, TransferKind};
@@ -43,6 +44,9 @@ pub struct Hold {
     pub credit: AccountId,
     /// The reserved amount, in the currency's minor units.
     pub amount: u64,
+    /// The hold's reference, which its post or void is given too.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub reference: String,
     /// When the hold times out, in nanoseconds since 1970.
     pub deadline: u64,
     /// Whether the hold is [firm](crate::Transfer::firm_hold).
@@ -58,6 +62,7 @@ impl Hold {
     pub fn post(&self) -> Transfer {
         Transfer {
             kind: TransferKind::Post { hold_id: self.id },
+            reference: self.reference.clone(),
             ..Transfer::new(self.debit, self.credit, self.amount)
         }
     }
@@ -89,6 +94,7 @@ impl Hold {
             debit: AccountId(wire.debit_account),
             credit: AccountId(wire.credit_account),
             amount: wire.amount,
+            reference: wire.reference.to_owned(),
             deadline: wire.deadline,
             firm: wire.firm,
             state,
@@ -136,7 +142,7 @@ impl Client {
         after: Option<&Hold>,
         limit: u32,
     ) -> Result<Vec<Hold>> {
-        self.list_holds(false, bank, after, limit).await
+        self.list_holds(false, true, bank, after, limit).await
     }
 
     /// Like [`open_holds`](Self::open_holds), for the holds in a bank's favour.
@@ -146,19 +152,36 @@ impl Client {
         after: Option<&Hold>,
         limit: u32,
     ) -> Result<Vec<Hold>> {
-        self.list_holds(true, bank, after, limit).await
+        self.list_holds(true, true, bank, after, limit).await
     }
 
-    async fn list_holds(
+    /// Like [`open_holds`](Self::open_holds) or [`incoming_holds`](Self::incoming_holds), but leaves
+    /// each reference empty, and so never needs the archive.
+    pub async fn holds_without_references(
         &self,
         incoming: bool,
         bank: Option<u32>,
         after: Option<&Hold>,
         limit: u32,
     ) -> Result<Vec<Hold>> {
+        self.list_holds(incoming, false, bank, after, limit).await
+    }
+
+    async fn list_holds(
+        &self,
+        incoming: bool,
+        with_references: bool,
+        bank: Option<u32>,
+        after: Option<&Hold>,
+        limit: u32,
+    ) -> Result<Vec<Hold>> {
         self.read(limit as usize, |services| async move {
+            if incoming {
+                services.require(FINALITY)?;
+            }
             let request = api::ListOpenHoldsRequest {
                 incoming,
+                with_references,
                 bank,
                 after_deadline: after.map_or(0, |hold| hold.deadline),
                 after_position: after.map_or(0, |hold| hold.position),

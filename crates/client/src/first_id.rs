@@ -1,6 +1,8 @@
 //! Follows a payment by the ID that its payer gave it: why its hold is not open, what a return of it
 //! needs, and its returns.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use mendlog_api as api;
 use uuid::Uuid;
 
@@ -17,7 +19,7 @@ const RETURNS_PER_PAGE: u32 = 100;
 impl Client {
     /// Finds out why the post or void `closing`, which was logged at `position`, got
     /// [`Outcome::HoldNotOpen`]. [`pay`](Self::pay) does this by itself. The answer is `None` if the
-    /// hold may be older than the ID window.
+    /// hold may be older than the ID window, or if only its own chain had closed it, and was undone.
     pub async fn why_not_open(&self, closing: &Transfer, position: u64) -> Result<Option<NotOpen>> {
         let Some(id) = closing.kind.hold_id() else {
             return Err(Error::Invalid("only a post or a void names a hold".into()));
@@ -48,14 +50,27 @@ impl Client {
         else {
             return Ok((window_start == 0).then_some(NotOpen::NeverPlaced));
         };
-        Ok(self.hold(placed).await?.map(|hold| {
-            let was_closed = hold.closed_by.is_some_and(|it| it.position < position);
-            match hold.state {
-                HoldState::Posted if was_closed => NotOpen::Posted,
-                HoldState::Voided if was_closed => NotOpen::Voided,
-                _ => NotOpen::Expired,
-            }
-        }))
+        let Some(hold) = self.hold(placed).await? else {
+            return Ok(None);
+        };
+        let was_closed = hold.closed_by.is_some_and(|it| it.position < position);
+        Ok(
+            match if was_closed {
+                hold.state
+            } else {
+                HoldState::Open
+            } {
+                HoldState::Posted => Some(NotOpen::Posted),
+                HoldState::Voided => Some(NotOpen::Voided),
+                HoldState::Expired => Some(NotOpen::Expired),
+                HoldState::Open => {
+                    let last_moment =
+                        UNIX_EPOCH + Duration::from_nanos(hold.deadline.saturating_sub(1));
+                    let was_late = self.position_at(last_moment).await? < position;
+                    was_late.then_some(NotOpen::Expired)
+                }
+            },
+        )
     }
 
     /// Like [`returnable`](Self::returnable), for the payment of any age that `sender` made under

@@ -49,6 +49,7 @@ mod feed;
 mod first_id;
 mod hedge;
 mod idempotency;
+mod level;
 mod link;
 mod options;
 mod outbox;

@@ -94,6 +94,9 @@ impl Pipeline {
             if let Failure::Final(error @ Error::Denied(_)) = &failure {
                 self.batcher.fail_first_attempts(error);
             }
+            if !failure.proves_nothing_ran() {
+                self.batcher.doubt_in_flight();
+            }
             self.batcher
                 .requeue(matches!(failure, Failure::Overloaded(_)));
             match self.retries.after(failure, &link, &self.route) {
@@ -126,6 +129,7 @@ impl Pipeline {
             .await?;
         let services = opened.map_err(|_| Failure::Silent(attempt_timeout))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
+        self.batcher.note_level(services.level());
 
         let mut silent_since = Instant::now();
         let mut timer = AnswerTimer::default();
@@ -137,9 +141,16 @@ impl Pipeline {
                 silent_since = now;
             }
             if self.route.returns() == returns {
-                outbox.send(std::iter::from_fn(|| {
-                    timer.send_next(&mut self.batcher, now)
-                }));
+                let mut is_offered = Ok(());
+                outbox.send(
+                    std::iter::from_fn(|| {
+                        let request = timer.send_next(&mut self.batcher, now)?;
+                        is_offered = services.require(request.level());
+                        is_offered.is_ok().then_some(request)
+                    })
+                    .fuse(),
+                );
+                is_offered?;
             } else if self.batcher.oldest_in_flight().is_none() {
                 // The client has switched back to its home replica, and every request on this
                 // stream has been answered, so the stream can be closed without resending anything.
@@ -156,6 +167,7 @@ impl Pipeline {
                 if now < due {
                     hedge_at = Some(due);
                 } else {
+                    self.batcher.doubt_in_flight();
                     hedge.set(Box::pin(hedge_transfers(&route, link, request.clone())).fuse());
                 }
             }
@@ -264,6 +276,7 @@ impl Pipeline {
 /// Completes if another replica answers `request` well before `slow` does.
 async fn hedge_transfers(route: &Route, slow: &Arc<Link>, request: Arc<Request>) {
     let copy = |rival: Arc<Services>| async move {
+        rival.require(request.level())?;
         rival
             .ledger
             .create_transfers(request.transfers_to_wire())

@@ -390,6 +390,7 @@ impl Route {
             });
         }
         let attempt = |services: Arc<Services>| async move {
+            services.require(request.level())?;
             let answer = match &request.items {
                 Items::Accounts(all) => {
                     services

@@ -312,6 +312,8 @@ pub enum Found {
 pub struct HoldStatus {
     /// The hold as it was placed.
     pub hold: PlacedHold,
+    /// The reference of the entry that placed it.
+    pub reference: String,
     /// The post, void or expiry that closed it. `None` while it is open.
     pub closed_by: Option<Entry>,
 }

@@ -35,6 +35,16 @@ from mendlog.v1 import ledger_pb2 as api
 MAX_DATE_LEAD = 3600 * 10**9
 # The most returns that one call lists.
 RETURNS_PER_PAGE = 100
+# The most bytes of transfers in one request, and what each counts besides its reference and attachment.
+MAX_REQUEST_BYTES = 1_600_000
+TRANSFER_BYTES = 125
+
+
+def _check_size(transfers: Iterable[api.Transfer]) -> None:
+    """Refuses transfers that no replica would take in one request."""
+    size = sum(TRANSFER_BYTES + len(item.reference.encode()) + len(item.attachment) for item in transfers)
+    if size > MAX_REQUEST_BYTES:
+        raise Invalid("one call's transfers may have 1,600,000 bytes, at 125 each plus references and attachments")
 
 
 def _moment(time: Time) -> int:
@@ -125,6 +135,7 @@ class Client:
         request = api.CreateTransfersRequest(
             client_id=self._id, request_number=self._next(), transfers=transfers, long_references=True
         )
+        _check_size(request.transfers)
         return self._write(request, sent_before=False)
 
     def create_accounts(self, accounts: Iterable[api.Account]) -> list[Receipt]:
@@ -153,6 +164,7 @@ class Client:
         request = api.ProposeRequest(
             client_id=self._id, request_number=self._next(), accounts=accounts, transfers=transfers, controls=controls
         )
+        _check_size(request.transfers)
         return self._write(request, sent_before=False)
 
     def approve(self, proposal: api.Proposal) -> list[Receipt]:
@@ -209,7 +221,7 @@ class Client:
         For the next page, pass the last hold as `after`. The operator must name a bank. With `incoming`, this lists
         the holds in the bank's favour instead.
         """
-        request = api.ListOpenHoldsRequest(bank=bank, limit=limit, incoming=incoming)
+        request = api.ListOpenHoldsRequest(bank=bank, limit=limit, incoming=incoming, with_references=True)
         if after is not None:
             request.after_deadline = after.deadline
             request.after_position = after.position
@@ -219,7 +231,7 @@ class Client:
     def why_not_open(self, closing: api.Transfer, position: int) -> NotOpen | None:
         """Why the post or void at a position got `OUTCOME_HOLD_NOT_OPEN`. `pay` finds this out by itself.
 
-        The answer is `None` if the hold may be older than the ID window.
+        The answer is `None` if the hold may be older than the ID window, or if only its own chain had closed it.
         """
         return why_not_open(self._route, closing, position, monotonic() + self._route.deadline)
 

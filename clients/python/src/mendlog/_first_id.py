@@ -6,6 +6,11 @@ from mendlog._transfers import date_in
 from mendlog.v1 import ledger_pb2 as api
 
 DAY = 24 * 3600 * 10**9
+CAUSES: dict[int, NotOpen] = {
+    api.HOLD_STATE_POSTED: "posted",
+    api.HOLD_STATE_VOIDED: "voided",
+    api.HOLD_STATE_EXPIRED: "expired",
+}
 
 
 def why_not_open(route: Route, closing: api.Transfer, position: int, due: float) -> NotOpen | None:
@@ -28,9 +33,12 @@ def why_not_open(route: Route, closing: api.Transfer, position: int, due: float)
     if not placed:
         return None if window_start else "never_placed"
     for hold in attempts.call("GetHolds", api.GetHoldsRequest(positions=[max(placed)]), api.GetHoldsResponse).holds:
-        if hold.state in (api.HOLD_STATE_POSTED, api.HOLD_STATE_VOIDED) and hold.closed_by.position < position:
-            return "posted" if hold.state == api.HOLD_STATE_POSTED else "voided"
-        return "expired"
+        if hold.state != api.HOLD_STATE_OPEN and hold.closed_by.position < position:
+            return CAUSES.get(hold.state)
+        # A hold that was open and not due had been closed only by the same chain, which was undone.
+        last_moment = api.GetLogPositionRequest(time=hold.deadline - 1)
+        if attempts.call("GetLogPosition", last_moment, api.GetLogPositionResponse).position_at_time < position:
+            return "expired"
     return None
 
 
@@ -47,6 +55,9 @@ def accepted_positions(route: Route, request: api.GetTransfersRequest, date: int
         return positions
     if date := date or date_in(request.ids[0]):
         spans = [(max(0, date - DAY), date + DAY), (date + DAY, in_use.window_start)]
+    elif not in_use.HasField("forgotten"):
+        # An older release does not say, so any old ID may be forgotten.
+        spans = [(0, in_use.window_start)]
     else:
         spans = [(in_use.forgotten.since, in_use.forgotten.until)] if in_use.forgotten.epochs else []
     for since, until in spans:

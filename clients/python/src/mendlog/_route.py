@@ -20,6 +20,7 @@ from grpc import StatusCode
 
 from mendlog._errors import Denied, Error, Invalid, NotFound, Precondition, Unavailable
 from mendlog._hedge import HedgeBudget
+from mendlog._levels import FINALITY, needs_finality, require_finality
 from mendlog._tls import Credentials, Tls
 from mendlog.v1 import ledger_pb2 as api
 
@@ -83,6 +84,8 @@ class Link:
         self.has_answered = False
         # The problem that the replica reported in its last status, if any.
         self.trouble = ""
+        # The ledger's level in that status.
+        self._level = 0
         # Use a private pool. In gRPC's shared one, a new channel would inherit an old one's reconnection
         # back-off.
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", MAX_ANSWER_BYTES)]
@@ -110,21 +113,30 @@ class Link:
     def check_status(self, timeout: float) -> None:
         """Checks once that the replica answers. No write is sent before that, so an outage gives "nothing ran"."""
         if not self.has_answered:
-            self.role(timeout)
+            self.status(timeout)
             self.has_answered = True
 
-    def role(self, timeout: float) -> int:
-        """Fetches the replica's status, stores its `trouble` text, and returns its role."""
+    def check_release(self, request: Message | None, timeout: float) -> None:
+        """Raises if the replica's release is too old for `request`, or without one, for level 4.
+
+        Until the ledger is at that level, the replica may be upgraded or rolled back, so it is asked each time.
+        """
+        if self._level < FINALITY and (request is None or needs_finality(request)):
+            require_finality(self.status(timeout))
+
+    def status(self, timeout: float) -> api.GetStatusResponse:
+        """Fetches the replica's status, and stores its `trouble` text and level."""
         status = self.call(
             "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
         )
         self.trouble = status.trouble
-        return status.role
+        self._level = status.level
+        return status
 
     def is_serving(self, timeout: float) -> bool:
         """Whether the replica is a primary or a backup, and reports no problem."""
         try:
-            return self.role(timeout) in (api.ROLE_PRIMARY, api.ROLE_BACKUP) and not self.trouble
+            return self.status(timeout).role in (api.ROLE_PRIMARY, api.ROLE_BACKUP) and not self.trouble
         except grpc.RpcError:
             return False
 
@@ -210,7 +222,7 @@ class Route:
 class Hedge:
     """Sends one write to a second replica once `delay` has passed, and switches to that if it is clearly faster."""
 
-    def __init__(self, route: Route, slow: Link, method: str, request: bytes, delay: float) -> None:
+    def __init__(self, route: Route, slow: Link, method: str, request: Message, delay: float) -> None:
         self._route, self._slow, self._method, self._request = route, slow, method, request
         self._due: float | None = time.monotonic() + delay
         # Once the copy is under way: the end of the first attempt, and the rival's answer if it wins.
@@ -238,15 +250,16 @@ class Hedge:
 
     def _run(self, rival: Link, ended: "Future[bytes]", won: "Future[bytes]") -> None:
         # A channel that has been closed raises ValueError.
-        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, ValueError):
+        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, Precondition, ValueError):
             # During a change of primary, every replica is slow.
             if not self._slow.is_serving(MAX_QUEUED):
                 return
             rival.check_certificates(MAX_QUEUED)
             rival.check_status(MAX_QUEUED)
+            rival.check_release(self._request, MAX_QUEUED)
             if ended.done():
                 return
-            copy = rival.send(self._method, self._request, MAX_ATTEMPT_TIMEOUT)
+            copy = rival.send(self._method, self._request.SerializeToString(), MAX_ATTEMPT_TIMEOUT)
             ended.add_done_callback(lambda _: copy.cancel())
             answer = copy.result()
             if not wait([ended], self._route.attempt_timeout * HEDGE_LEAD).done:
@@ -283,10 +296,11 @@ class Attempts:
             try:
                 link.check_certificates(self.timeout())
                 link.check_status(self.timeout())
+                link.check_release(request, self.timeout())
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
                     encoded = request.SerializeToString()
-                    hedge = Hedge(self.route, link, LEDGER + method, encoded, self.least_timeout)
+                    hedge = Hedge(self.route, link, LEDGER + method, request, self.least_timeout)
                     answered = answer.FromString(link.write(LEDGER + method, encoded, self.timeout(), self.due, hedge))
                 else:
                     answered = link.call(LEDGER + method, request, answer, self.timeout())
@@ -299,6 +313,12 @@ class Attempts:
                 # The channel may have been closed after the request went out, while its answer was awaited.
                 self.may_have_run |= sent
                 raise Unavailable("the client is closed") from closed
+            if code == StatusCode.NOT_FOUND and method == "GetReturnable":
+                # An older release says that of a hold that has been posted.
+                try:
+                    link.check_release(None, self.timeout())
+                except grpc.RpcError as error:
+                    code, details = status_of(error)
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
             self.may_have_run |= hedge is not None and hedge.may_have_run
             self.failed(link, code, details)

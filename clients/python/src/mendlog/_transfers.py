@@ -152,7 +152,7 @@ def post(
 ) -> api.Transfer:
     """Settles `amount` of a hold, or all of it, and releases the rest. By default it has the hold's reference."""
     if reference is None:
-        reference = hold.reference if isinstance(hold, api.Transfer) else ""
+        reference = hold.reference
     amount = hold.amount if amount is None else amount
     debit, credit = hold.debit_account, hold.credit_account
     made = transfer(

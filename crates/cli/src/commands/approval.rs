@@ -1,7 +1,9 @@
 //! `mendlog approval`: the two-person rule, and the proposals that wait for a second person.
 
+use std::collections::HashSet;
+
 use clap::Subcommand;
-use mendlog_client::{Change, Client, Control, Entry, Outcome, Proposal, Proposals};
+use mendlog_client::{Change, Client, Control, Entry, Outcome, Proposal, Proposals, Sender};
 
 use super::{controls, log, lookup};
 use crate::connect::Cluster;
@@ -113,9 +115,35 @@ async fn find(client: &Client, position: u64) -> Result<(Proposal, Vec<Entry>)> 
     Ok((proposal, entries))
 }
 
+/// Fails if a proposed transfer has already been decided. The ledger would refuse it only if it
+/// still remembers the ID.
+async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
+    let transfers = Vec::from_iter(proposed.iter().filter_map(Entry::transfer).cloned());
+    if transfers.is_empty() {
+        return Ok(());
+    }
+    let earlier = client.earlier_receipts(&transfers).await?;
+    let ids = Vec::from_iter(transfers.iter().map(|it| it.id));
+    let in_use = client.transfers_in_use(Some(Sender::Own), &ids).await?;
+    let remembered: HashSet<u64> = in_use.entries.iter().map(|it| it.position).collect();
+    let mut positions = earlier.into_iter().flatten().map(|it| it.position);
+    let Some(position) = positions.find(|it| !remembered.contains(it)) else {
+        return Ok(());
+    };
+    Err(Error::new(format!(
+        "the transfer at position {position} has already used one of the proposal's IDs"
+    ))
+    .help(format!(
+        "nothing was approved: see `mendlog log --after {}`, and withdraw the proposal",
+        position - 1
+    ))
+    .exit(Exit::IdConflict))
+}
+
 async fn grant(One { proposal, common }: One) -> Result {
     let client = common.cluster.client()?;
     let (proposal, mut entries) = find(&client, proposal).await?;
+    check_not_paid(&client, &entries).await?;
     let receipts = client.approve(&proposal).await?;
     let results = entries
         .iter_mut()

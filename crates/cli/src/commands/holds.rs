@@ -39,14 +39,9 @@ pub async fn run(args: Args) -> Result {
     let mut after = None;
     while remaining > 0 {
         let limit = remaining.min(MAX_LIST_ITEMS);
-        let mut page = match args.incoming {
-            true => {
-                client
-                    .incoming_holds(args.bank, after.as_ref(), limit)
-                    .await?
-            }
-            false => client.open_holds(args.bank, after.as_ref(), limit).await?,
-        };
+        let mut page = client
+            .holds_without_references(args.incoming, args.bank, after.as_ref(), limit)
+            .await?;
         args.format.print(&page, table)?;
         if page.is_empty() && after.is_none() && !args.format.json {
             eprintln!("no open holds");

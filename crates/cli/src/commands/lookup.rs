@@ -103,8 +103,18 @@ async fn find(
     entries: &mut Vec<Entry>,
 ) -> Result {
     *entries = client.transfers_in_use(sender, ids).await?.entries;
+    // Anyone can use any ID, so another sender's entry must not end the search.
+    let meant = match sender {
+        Some(_) => entries.clone(),
+        None => {
+            client
+                .transfers_in_use(Some(Sender::Own), ids)
+                .await?
+                .entries
+        }
+    };
     // A transfer that was too old may be the repeat of one that was paid.
-    let decided = entries
+    let decided = meant
         .iter()
         .filter(|it| it.outcome != Some(Outcome::TooOld));
     let doubtful = missing(ids, decided);
@@ -116,12 +126,12 @@ async fn find(
             .map_err(|error| {
                 Error::from(error)
                     .during(format!("cannot tell what became of {}", list(&doubtful)))
-                    .help("if you know when it was sent, give --since and --until")
+                    .help("if you know who sent it, give --sender; if you know when, give --since and --until")
             })?;
         older = found.entries;
     }
     // So may any other refusal, if the ledger had forgotten the ID.
-    let accepted = entries
+    let accepted = meant
         .iter()
         .filter(|it| it.outcome == Some(Outcome::Accepted));
     let mut refused = missing(ids, accepted);

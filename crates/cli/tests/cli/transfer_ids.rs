@@ -3,6 +3,8 @@
 //!
 //! Bank N owns account N. Bank 1 pays bank 2, and bank 3 is hostile.
 
+mod once;
+
 use std::time::Duration;
 
 use mendlog_client::{

@@ -106,7 +106,8 @@ impl Client {
 
     /// Finds the entries that have used from 1 to 10,000 IDs, however long ago and with whichever
     /// date, oldest first. No money has moved under an ID for which this finds nothing. `sender` is
-    /// as in a [`Search`](crate::Search).
+    /// as in a [`Search`](crate::Search). If it names nobody, only your own payment ends the search
+    /// early, so name the sender if you can.
     ///
     /// If the sender has used random IDs with dates, the archive must be searched over all that
     /// time. So must the history from below level 4, for any ID that is not found elsewhere.
@@ -138,7 +139,9 @@ impl Client {
     ) -> Result<Uses> {
         let ids: Vec<Uuid> = wanted.iter().map(|&(id, _)| id).collect();
         let in_use = self.look_up(sender, Scope::InUse, &ids).await?;
-        let accepted = accepted_ids(&in_use.found.entries);
+        let mut accepted = self
+            .paid_ids(sender, Scope::InUse, &in_use.found.entries)
+            .await?;
         let mut random = Vec::new();
         let mut dated = Vec::new();
         let mut unchecked = Vec::new();
@@ -157,8 +160,14 @@ impl Client {
         let times = period.since.map_or(0, nanos_since_1970)..=until.min(in_use.found.window_start);
         let searches = async {
             let mut archived = self.search_random(sender, &in_use, &times, &random).await?;
-            archived.extend(self.search_dated(sender, &times, dated).await?);
-            let decided = decided_ids(in_use.found.entries.iter().chain(&archived));
+            archived.extend(
+                self.search_dated(sender, &times, dated, &mut accepted)
+                    .await?,
+            );
+            let decided = match sender {
+                Some(_) => decided_ids(in_use.found.entries.iter().chain(&archived)),
+                None => accepted.clone(),
+            };
             let unfound = wanted
                 .iter()
                 .filter(|it| it.1.is_none() && !decided.contains(&it.0));
@@ -166,10 +175,12 @@ impl Client {
                 .filter_map(|&(id, _)| Some((date_in(id)?, id)))
                 .filter(|&(date, _)| date <= in_use.found.window_start)
                 .collect();
-            archived.extend(self.search_before_dates(sender, &times, old).await?);
+            archived.extend(
+                self.search_before_dates(sender, &times, old, &mut accepted)
+                    .await?,
+            );
             if in_use.found.kept_since > 0 {
-                let paid = accepted_ids(&archived);
-                unchecked.retain(|id| !paid.contains(id));
+                unchecked.retain(|id| !accepted.contains(id));
                 let times = *times.start()..=in_use.found.kept_since.min(*times.end());
                 archived.extend(
                     self.search_random(sender, &in_use, &times, &unchecked)
@@ -187,6 +198,25 @@ impl Client {
             ))),
             Err(error) => Err(error),
         }
+    }
+
+    /// The IDs among `found`, the result of a search of `scope`, whose search may stop: those that
+    /// `sender` has paid under, or the caller if no sender is named. Anyone can use any ID, so another
+    /// sender's payment says nothing about the one that is wanted.
+    async fn paid_ids(
+        &self,
+        sender: Option<Sender>,
+        scope: Scope,
+        found: &[Entry],
+    ) -> Result<HashSet<Uuid>> {
+        let paid = accepted_ids(found);
+        if sender.is_some() || paid.is_empty() {
+            return Ok(paid);
+        }
+        let mut ids = Vec::from_iter(paid);
+        ids.sort_unstable();
+        let own = self.get_transfers(Some(Sender::Own), scope, &ids).await?;
+        Ok(accepted_ids(&own.found.entries))
     }
 
     async fn search_random(
@@ -219,6 +249,7 @@ impl Client {
         sender: Option<Sender>,
         times: &RangeInclusive<u64>,
         dated: Vec<(u64, Uuid)>,
+        paid: &mut HashSet<Uuid>,
     ) -> Result<Vec<Entry>> {
         let Some(&(latest, _)) = dated.iter().max() else {
             return Ok(Vec::new());
@@ -228,15 +259,17 @@ impl Client {
             .map(|&(date, id)| (date.saturating_sub(ALLOWED_LEAD_NANOS), id))
             .collect();
         let times = *times.start()..=latest.min(*times.end());
-        self.search_dated(sender, &times, days).await
+        self.search_dated(sender, &times, days, paid).await
     }
 
-    /// Searches forward from each ID's earliest time in growing steps, until it is found accepted.
+    /// Searches forward from each ID's earliest time in growing steps, until it is found
+    /// [paid](Self::paid_ids). Such IDs are added to `paid`.
     async fn search_dated(
         &self,
         sender: Option<Sender>,
         times: &RangeInclusive<u64>,
         mut missing: Vec<(u64, Uuid)>,
+        paid: &mut HashSet<Uuid>,
     ) -> Result<Vec<Entry>> {
         const FIRST_STEP: u64 = 4 * MAX_DATE_LEAD_NANOS;
         let mut entries = Vec::new();
@@ -255,8 +288,8 @@ impl Client {
             let ids: Vec<Uuid> = due.map(|&(_, id)| id).collect();
             let scope = Scope::During(Some(since), Some(until));
             let found = self.look_up(sender, scope, &ids).await?.found.entries;
-            let accepted = accepted_ids(&found);
-            missing.retain(|(_, id)| !accepted.contains(id));
+            paid.extend(self.paid_ids(sender, scope, &found).await?);
+            missing.retain(|(_, id)| !paid.contains(id));
             entries.extend(found);
             since = until + 1;
             step = step.saturating_mul(8);

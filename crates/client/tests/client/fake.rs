@@ -88,7 +88,11 @@ impl Fake {
                 shared: shared.clone(),
                 script,
                 frozen: Mutex::new(false),
-                status: Mutex::default(),
+                status: Mutex::new(GetStatusResponse {
+                    offered_level: 4,
+                    level: 4,
+                    ..Default::default()
+                }),
             };
             let replica = Arc::new(Replica(Arc::new(state)));
             replicas.push(Replica::clone(&replica));
@@ -103,6 +107,13 @@ impl Fake {
             addresses,
             replicas,
         }
+    }
+
+    /// Sets the level that a replica offers, and the ledger's, in its status.
+    pub fn set_levels(&self, replica: usize, offered: u32, level: u32) {
+        let mut status = self.replicas[replica].0.status.lock();
+        status.offered_level = offered;
+        status.level = level;
     }
 
     /// Freezes or thaws a replica. Calls that arrive while it is frozen are never answered.

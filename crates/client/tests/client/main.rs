@@ -4,6 +4,7 @@
 mod fake;
 mod outage;
 mod overload;
+mod upgrades;
 
 use std::time::Duration;
 

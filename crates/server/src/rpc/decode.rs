@@ -24,6 +24,17 @@ type Result<T> = std::result::Result<T, ConnectError>;
 /// item's path, such as `transfers[3]`.
 type Flaw = &'static str;
 
+/// Refuses a request with a field that this release does not know. Every handler calls this first.
+#[inline]
+pub fn check_known(request: &impl api::UnknownFields) -> Result<()> {
+    match request.with_unknown_field() {
+        None => Ok(()),
+        Some(message) => Err(ConnectError::invalid_argument(format!(
+            "{message} has a field that this replica's release does not know"
+        ))),
+    }
+}
+
 /// Decodes a `CreateAccounts` request.
 pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
@@ -32,6 +43,7 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
 
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
+    check_known(request)?;
     let id = request_id(caller, request.client_id, request.request_number)?;
     write_transfers(id, &request.transfers, request.long_references)
 }

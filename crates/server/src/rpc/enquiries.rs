@@ -95,7 +95,10 @@ pub fn encode_open_hold(hold: PlacedHold) -> api::Hold {
 
 /// Encodes a hold with its state.
 pub fn encode_hold(status: HoldStatus) -> api::Hold {
-    let open = encode_open_hold(status.hold);
+    let open = api::Hold {
+        reference: status.reference,
+        ..encode_open_hold(status.hold)
+    };
     let Some(entry) = status.closed_by else {
         return open;
     };

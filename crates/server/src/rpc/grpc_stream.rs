@@ -160,7 +160,7 @@ impl<B> Requests<B> {
                     .quota
                     .metrics()
                     .refused("message_too_large");
-                Err(ConnectError::resource_exhausted(format!(
+                Err(ConnectError::invalid_argument(format!(
                     "a message may have {MAX_MESSAGE} bytes, not {length}; send fewer transfers in each"
                 )))
             }
@@ -410,7 +410,7 @@ mod tests {
         );
         assert_eq!(
             read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &quota),
-            Err(ErrorCode::ResourceExhausted)
+            Err(ErrorCode::InvalidArgument)
         );
     }
 

@@ -124,6 +124,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::CreateAccountsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
+        decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?;
         self.write(
             caller_context,
@@ -172,6 +173,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ApplyControlsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
+        decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?;
         let message = request.view();
         if !super::rights::Right::Operate.is_held_by(caller_context.holder)
@@ -199,6 +201,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ProposeRequest>,
     ) -> ServiceResult<api::WriteResponse> {
+        decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?;
         let request = approvals::proposal(caller_context, request.view())?;
         self.write(caller_context, request).await
@@ -209,6 +212,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ApproveRequest>,
     ) -> ServiceResult<api::WriteResponse> {
+        decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?;
         let read = |query| read(&self.dispatcher, caller_context, query);
         let request = approvals::approval(caller_context, request.view(), read).await?;
@@ -218,8 +222,9 @@ impl api::LedgerService for Ledger {
     async fn list_proposals(
         &self,
         context: RequestContext,
-        _: ServiceRequest<'_, api::ListProposalsRequest>,
+        request: ServiceRequest<'_, api::ListProposalsRequest>,
     ) -> ServiceResult<api::ListProposalsResponse> {
+        decode::check_known(request.view())?;
         Response::ok(approvals::list(
             self.read(&context, Query::Approvals).await?,
         )?)
@@ -230,6 +235,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetLimitsRequest>,
     ) -> ServiceResult<api::GetLimitsResponse> {
+        decode::check_known(request.view())?;
         let query = decode::limits(CallerContext::of(&context)?.caller, request.view())?;
         let answer = self.read(&context, query).await?;
         let Found::Limits(banks) = answer.found else {
@@ -248,6 +254,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetPositionsRequest>,
     ) -> ServiceResult<api::GetPositionsResponse> {
+        decode::check_known(request.view())?;
         let bank =
             settlement::asked_bank(CallerContext::of(&context)?.caller, request.view().bank)?;
         let answer = self.read(&context, Query::Positions(bank)).await?;
@@ -259,6 +266,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetCycleRequest>,
     ) -> ServiceResult<api::GetCycleResponse> {
+        decode::check_known(request.view())?;
         let bank =
             settlement::asked_bank(CallerContext::of(&context)?.caller, request.view().bank)?;
         let asked = request.view().cycle;
@@ -272,6 +280,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetReturnableRequest>,
     ) -> ServiceResult<api::GetReturnableResponse> {
+        decode::check_known(request.view())?;
         let asked = request.view().payment_position;
         let answer = self
             .read(&context, settlement::decode_returnable(request.view())?)
@@ -284,6 +293,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetReceiptRequest>,
     ) -> ServiceResult<api::GetReceiptResponse> {
+        decode::check_known(request.view())?;
         let caller = CallerContext::of(&context)?.caller;
         let query = receipts::decode_receipt(caller, request.view())?;
         Response::ok(receipts::receipt(self.read(&context, query).await?)?)
@@ -294,6 +304,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetConsistencyRequest>,
     ) -> ServiceResult<api::GetConsistencyResponse> {
+        decode::check_known(request.view())?;
         let query = Query::Consistency {
             old_size: request.view().old_size,
             through: None,
@@ -306,6 +317,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetAccountsRequest>,
     ) -> ServiceResult<api::GetAccountsResponse> {
+        decode::check_known(request.view())?;
         let answer = self
             .read(&context, decode::account_ids(request.view())?)
             .await?;
@@ -325,6 +337,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetTransfersRequest>,
     ) -> ServiceResult<api::GetTransfersResponse> {
+        decode::check_known(request.view())?;
         let query = decode::transfer_ids(CallerContext::of(&context)?.caller, request.view())?;
         let answer = self.read(&context, query).await?;
         if answer.found == Found::TooMany {
@@ -351,6 +364,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetHoldsRequest>,
     ) -> ServiceResult<api::GetHoldsResponse> {
+        decode::check_known(request.view())?;
         let query = enquiries::decode_holds(request.view())?;
         let answer = self.read(&context, query).await?;
         let Found::Holds(holds) = answer.found else {
@@ -368,15 +382,27 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ListOpenHoldsRequest>,
     ) -> ServiceResult<api::ListOpenHoldsResponse> {
+        decode::check_known(request.view())?;
         let query =
             enquiries::decode_open_holds(CallerContext::of(&context)?.caller, request.view())?;
         let answer = self.read(&context, query).await?;
         let Found::OpenHolds(holds) = answer.found else {
             return Err(encode::mismatch());
         };
+        let positions = Vec::from_iter(holds.iter().map(|it| it.position));
+        let mut holds = Vec::from_iter(holds.into_iter().map(enquiries::encode_open_hold));
+        if request.view().with_references && !holds.is_empty() {
+            let placed = match self.read(&context, Query::Holds(positions)).await?.found {
+                Found::Holds(placed) if placed.len() == holds.len() => placed,
+                _ => return Err(encode::mismatch()),
+            };
+            for (hold, placed) in holds.iter_mut().zip(placed) {
+                hold.reference = placed.reference;
+            }
+        }
         Response::ok(api::ListOpenHoldsResponse {
             position: answer.position.0,
-            holds: holds.into_iter().map(enquiries::encode_open_hold).collect(),
+            holds,
             ..Default::default()
         })
     }
@@ -386,6 +412,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ListAccountsRequest>,
     ) -> ServiceResult<api::ListAccountsResponse> {
+        decode::check_known(request.view())?;
         let query =
             enquiries::decode_account_list(CallerContext::of(&context)?.caller, request.view())?;
         let answer = self.read(&context, query).await?;
@@ -408,6 +435,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetLogPositionRequest>,
     ) -> ServiceResult<api::GetLogPositionResponse> {
+        decode::check_known(request.view())?;
         let query = Query::PositionAt(Timestamp(request.view().time));
         let answer = self.read(&context, query).await?;
         let Found::Position(at_time) = answer.found else {
@@ -425,6 +453,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetStatementRequest>,
     ) -> ServiceResult<api::GetStatementResponse> {
+        decode::check_known(request.view())?;
         let answer = self
             .read(&context, decode::statement(request.view())?)
             .await?;
@@ -449,6 +478,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ReadLogRequest>,
     ) -> ServiceResult<ServiceStream<PreEncoded<api::ReadLogResponse>>> {
+        decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?.clone();
         let offload_thread = context.extensions().get::<OffloadThread>();
         let feed = Feed::open(

@@ -44,8 +44,9 @@ impl api::ReplicaService for Replica {
     async fn get_status(
         &self,
         context: RequestContext,
-        _: ServiceRequest<'_, api::GetStatusRequest>,
+        request: ServiceRequest<'_, api::GetStatusRequest>,
     ) -> ServiceResult<api::GetStatusResponse> {
+        super::decode::check_known(request.view())?;
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
         // Whoever has been told that the replica serves can rely on the stamp.
         self.shared.directory.stamp_if_serving(&fresh);
@@ -74,8 +75,9 @@ impl api::ReplicaService for Replica {
     async fn get_state_hash(
         &self,
         context: RequestContext,
-        _: ServiceRequest<'_, api::GetStateHashRequest>,
+        request: ServiceRequest<'_, api::GetStateHashRequest>,
     ) -> ServiceResult<api::GetStateHashResponse> {
+        super::decode::check_known(request.view())?;
         let Reply::StateHash(position, hash) = self.call(&context, Call::StateHash).await? else {
             return Err(encode::mismatch());
         };
@@ -91,6 +93,7 @@ impl api::ReplicaService for Replica {
         context: RequestContext,
         request: ServiceRequest<'_, api::EndWaitRequest>,
     ) -> ServiceResult<api::EndWaitResponse> {
+        super::decode::check_known(request.view())?;
         let Some(kind) = WaitKind::from_label(request.kind) else {
             return Response::ok(api::EndWaitResponse::default());
         };
@@ -110,6 +113,7 @@ impl api::ReplicaService for Replica {
         context: RequestContext,
         request: ServiceRequest<'_, api::HandOverRequest>,
     ) -> ServiceResult<api::HandOverResponse> {
+        super::decode::check_known(request.view())?;
         let wanted = request
             .replica
             .map(|it| mendlog_base::ReplicaId(it.try_into().unwrap_or(u8::MAX)));
@@ -128,6 +132,7 @@ impl api::ReplicaService for Replica {
         context: RequestContext,
         request: ServiceRequest<'_, api::ChangeMembersRequest>,
     ) -> ServiceResult<api::ChangeMembersResponse> {
+        super::decode::check_known(request.view())?;
         let call = Call::ChangeMembers(members::decode(&request)?);
         let Reply::MembersProposed(proposed) = self.call(&context, call).await? else {
             return Err(encode::mismatch());
@@ -141,8 +146,9 @@ impl api::ReplicaService for Replica {
     async fn scrub(
         &self,
         context: RequestContext,
-        _: ServiceRequest<'_, api::ScrubRequest>,
+        request: ServiceRequest<'_, api::ScrubRequest>,
     ) -> ServiceResult<api::ScrubResponse> {
+        super::decode::check_known(request.view())?;
         let Reply::Scrubbed(report) = self.call(&context, Call::Scrub).await? else {
             return Err(encode::mismatch());
         };

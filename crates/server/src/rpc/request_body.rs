@@ -187,7 +187,7 @@ impl BodyState {
         if self.scanner.largest_message > MAX_MESSAGE {
             self.charge.metrics().refused("message_too_large");
             let why = format!("a message may have {MAX_MESSAGE} bytes; send fewer items in each");
-            return Err(ConnectError::resource_exhausted(why));
+            return Err(ConnectError::invalid_argument(why));
         }
         self.arrived += chunk.len() + CHUNK_OVERHEAD;
         self.largest_chunk = self.largest_chunk.max(chunk.len());

@@ -72,8 +72,9 @@ pub(crate) fn is_right(
                 .iter()
                 .filter_map(|it| log.get((it.0 as usize).checked_sub(1)?));
             let visible = asked.filter(|entry| names(entry, |id| model.may_see(caller, id)));
-            let status = |hold| HoldStatus {
+            let status = |hold: PlacedHold| HoldStatus {
                 hold,
+                reference: log[hold.position.0 as usize - 1].reference().to_owned(),
                 closed_by: closed_by(log, hold).map(|entry| shown_to(caller, entry)),
             };
             visible

@@ -61,6 +61,7 @@ impl StateMachine {
             closed_by.iter_mut().for_each(|it| it.redact_for(caller));
             Some(HoldStatus {
                 hold: holds[nth],
+                reference: entries[nth].reference().to_owned(),
                 closed_by,
             })
         };

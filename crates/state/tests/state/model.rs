@@ -330,6 +330,7 @@ Some((Operation::Transfer(it), Outcome::Accepted)) if it.kind != TransferKind::N
                     });
                     Some(HoldStatus {
                         hold,
+                        reference: entry.reference().to_owned(),
                         closed_by: closed_by.map(redacted),
                     })
                 };

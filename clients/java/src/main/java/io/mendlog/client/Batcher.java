@@ -95,6 +95,10 @@ final class Batcher {
       due = System.nanoTime() + deadline;
     }
 
+    private boolean needsFinality() {
+      return items.stream().anyMatch(Levels::needsFinality);
+    }
+
     private boolean isResolving() {
       return items.isEmpty();
     }
@@ -253,7 +257,7 @@ final class Batcher {
         connect(link);
         return;
       }
-      send(nextBatch(), link);
+      send(nextBatch(link.hasFinality()), link);
     }
     if (queue.isEmpty() && connecting != null) {
       connecting.answer.cancel(false);
@@ -307,8 +311,10 @@ final class Batcher {
 
   /**
    * Takes the write at the head of the queue, and as many of those behind it as fit in one request.
+   * Unless the ledger has level 4, a write that needs it is merged only with others that do,
+   * because the whole request would be refused.
    */
-  private Batch nextBatch() {
+  private Batch nextBatch(boolean hasFinality) {
     List<Message> items = new ArrayList<>();
     List<Write> writes = new ArrayList<>();
     long size = 0;
@@ -322,6 +328,7 @@ final class Batcher {
     } while (write.mayMerge
         && hasSendable()
         && queue.peek().mayMerge
+        && (hasFinality || queue.peek().needsFinality() == write.needsFinality())
         && items.size() + queue.peek().count <= Config.MAX_ITEMS
         && size + queue.peek().size <= Request.MAX_SIZE);
 

@@ -43,7 +43,12 @@ final class FirstIds {
       return completedFuture(
           Optional.of(Hold.NotOpen.NEVER_PLACED).filter(why -> found.windowStart().isEmpty()));
     }
-    return client.hold(placed.getAsLong()).thenApply(hold -> hold.map(it -> fate(it, position)));
+    return client
+        .hold(placed.getAsLong())
+        .thenCompose(
+            hold ->
+                hold.map(it -> fate(client, it, position))
+                    .orElse(completedFuture(Optional.empty())));
   }
 
   private static boolean isHoldOf(Entry entry, Transfer closing) {
@@ -54,12 +59,19 @@ final class FirstIds {
         && hold.creditAccount() == closing.creditAccount();
   }
 
-  private static Hold.NotOpen fate(Hold hold, long position) {
+  private static CompletableFuture<Optional<Hold.NotOpen>> fate(
+      Client client, Hold hold, long position) {
     boolean wasClosed = hold.closedBy().filter(entry -> entry.position() < position).isPresent();
-    return switch (wasClosed ? hold.state() : Hold.State.EXPIRED) {
-      case POSTED -> Hold.NotOpen.POSTED;
-      case VOIDED -> Hold.NotOpen.VOIDED;
-      default -> Hold.NotOpen.EXPIRED;
+    return switch (wasClosed ? hold.state() : Hold.State.OPEN) {
+      case POSTED -> completedFuture(Optional.of(Hold.NotOpen.POSTED));
+      case VOIDED -> completedFuture(Optional.of(Hold.NotOpen.VOIDED));
+      case EXPIRED -> completedFuture(Optional.of(Hold.NotOpen.EXPIRED));
+      case UNRECOGNIZED -> completedFuture(Optional.empty());
+      // If it was not due, it had been closed only by the same chain, which was undone.
+      case OPEN ->
+          client
+              .positionAt(hold.deadline().minusNanos(1))
+              .thenApply(last -> Optional.of(Hold.NotOpen.EXPIRED).filter(why -> last < position));
     };
   }
 

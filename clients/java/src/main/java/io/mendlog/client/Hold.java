@@ -15,6 +15,7 @@ import java.util.UUID;
  * @param debitAccount the account on which it reserves the amount
  * @param creditAccount the account that a post pays
  * @param amount the amount that it reserves
+ * @param reference its reference, which its post or void is given too
  * @param deadline when it times out
  * @param firm whether it is {@linkplain Transfer#firmHold firm}
  * @param state whether it is open, and if not, how it was closed
@@ -27,6 +28,7 @@ public record Hold(
     long debitAccount,
     long creditAccount,
     long amount,
+    String reference,
     Instant deadline,
     boolean firm,
     State state,
@@ -60,12 +62,14 @@ public record Hold(
 
   /** The transfer that settles all of this hold. */
   public Transfer post() {
-    return Transfer.create(Transfer.Kind.POST, debitAccount, creditAccount, amount, id, null, null);
+    return Transfer.create(Transfer.Kind.POST, debitAccount, creditAccount, amount, id, null, null)
+        .withReference(reference);
   }
 
   /** The transfer that releases this hold. */
   public Transfer voidHold() {
-    return Transfer.create(Transfer.Kind.VOID, debitAccount, creditAccount, amount, id, null, null);
+    return Transfer.create(Transfer.Kind.VOID, debitAccount, creditAccount, amount, id, null, null)
+        .withReference(reference);
   }
 
   /** Which page of open holds to read, for {@link Client#openHolds}. */
@@ -73,7 +77,7 @@ public record Hold(
     final ListOpenHoldsRequest request;
 
     private Query(ListOpenHoldsRequest.Builder request) {
-      this.request = request.build();
+      this.request = request.setWithReferences(true).build();
     }
 
     /** The first {@code limit} holds, up to 1,000, that debit the calling bank's accounts. */

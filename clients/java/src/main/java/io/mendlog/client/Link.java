@@ -6,7 +6,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.mendlog.v1.GetReturnableRequest;
 import io.mendlog.v1.GetStatusRequest;
+import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
 import io.mendlog.v1.LedgerServiceGrpc;
 import io.mendlog.v1.ReplicaServiceGrpc;
@@ -29,6 +31,9 @@ final class Link {
 
   /** The problem that the replica reported in its last status, if any. */
   private volatile String trouble = "";
+
+  /** Whether the ledger is known to have reached level 4. */
+  private volatile boolean hasFinality;
 
   private CompletableFuture<?> opening;
 
@@ -53,18 +58,30 @@ final class Link {
     return trouble;
   }
 
+  boolean hasFinality() {
+    return hasFinality;
+  }
+
   /** Asks whether the replica is a primary or a backup that reports no problem. */
   CompletableFuture<Boolean> isServing(long timeout) {
-    return call(
+    return status(timeout)
+        .thenApply(
+            status ->
+                status.getTrouble().isEmpty()
+                    && (status.getRole() == Role.ROLE_PRIMARY
+                        || status.getRole() == Role.ROLE_BACKUP));
+  }
+
+  private CompletableFuture<GetStatusResponse> status(long timeout) {
+    return send(
             ReplicaServiceGrpc.getGetStatusMethod(),
             GetStatusRequest.getDefaultInstance(),
             within(timeout))
         .thenApply(
             status -> {
               trouble = status.getTrouble();
-              return trouble.isEmpty()
-                  && (status.getRole() == Role.ROLE_PRIMARY
-                      || status.getRole() == Role.ROLE_BACKUP);
+              hasFinality = status.getLevel() >= Levels.FINALITY;
+              return status;
             });
   }
 
@@ -77,8 +94,43 @@ final class Link {
     return call(LedgerServiceGrpc.getGetTransfersMethod(), request, within(timeout));
   }
 
-  /** Sends one request. Cancelling the future cancels the gRPC call. */
+  /**
+   * Sends one request, unless the replica's release is too old for it. Cancelling the future
+   * cancels the gRPC call.
+   *
+   * <p>Until the ledger is at the level, the replica may be upgraded or rolled back, so it is asked
+   * each time.
+   */
   <Q, A> CompletableFuture<A> call(MethodDescriptor<Q, A> method, Q request, CallOptions options) {
+    if (!hasFinality && request instanceof GetReturnableRequest) {
+      // An older release says that a hold that has been posted is not found.
+      return send(method, request, options)
+          .exceptionallyCompose(
+              error ->
+                  Status.fromThrowable(error).getCode() == Status.Code.NOT_FOUND
+                      ? requireFinality().thenCompose(ok -> CompletableFuture.failedFuture(error))
+                      : CompletableFuture.failedFuture(error));
+    }
+    if (hasFinality || !Levels.needsFinality(request)) {
+      return send(method, request, options);
+    }
+    var sent = requireFinality().thenApply(ok -> send(method, request, options));
+    CompletableFuture<A> answer = sent.thenCompose(call -> call);
+    answer.whenComplete(
+        (ignored, error) -> {
+          if (answer.isCancelled() && !sent.cancel(false)) {
+            sent.thenAccept(call -> call.cancel(false));
+          }
+        });
+    return answer;
+  }
+
+  private CompletableFuture<Void> requireFinality() {
+    return status(Config.MAX_ATTEMPT_TIMEOUT).thenAccept(Levels::requireFinality);
+  }
+
+  private <Q, A> CompletableFuture<A> send(
+      MethodDescriptor<Q, A> method, Q request, CallOptions options) {
     var answer = new CompletableFuture<A>();
     ClientCall<Q, A> call = newCall(method, options);
     var listener =

@@ -377,6 +377,7 @@ final class Wire {
         wire.getDebitAccount(),
         wire.getCreditAccount(),
         wire.getAmount(),
+        wire.getReference(),
         time(wire.getDeadline()),
         wire.getFirm(),
         HOLD_STATES.decode(wire.getState()),

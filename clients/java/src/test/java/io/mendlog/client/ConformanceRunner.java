@@ -183,6 +183,12 @@ public final class ConformanceRunner {
   private CompletableFuture<?> start(Client client, String call, Given with) {
     return switch (call) {
       case "pay" -> pay(client, with);
+      case "post_listed" ->
+          client.pay(Client.await(client.openHolds(Hold.Query.first(1).incoming())).get(0).post());
+      case "why_not_open" ->
+          client
+              .whyNotOpen(transfer(client, with.get("closing")), with.get("position").number())
+              .thenApply(why -> Map.of("why", why.map(ConformanceRunner::plain).orElse("none")));
       case "submit" -> client.submit(with.map(item -> transfer(client, item)));
       case "resolve" -> client.resolve(unresolved);
       case "create_accounts" -> client.createAccounts(with.map(ConformanceRunner::account));

@@ -5,6 +5,8 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.mendlog.v1.CreateTransfersRequest;
+import io.mendlog.v1.GetReturnableRequest;
+import io.mendlog.v1.GetReturnableResponse;
 import io.mendlog.v1.GetStatusRequest;
 import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
@@ -59,6 +61,9 @@ final class FakeReplica implements AutoCloseable {
 
   final BlockingQueue<Pending> writes = new LinkedBlockingQueue<>();
 
+  /** The level that it offers, and the ledger's. */
+  volatile int level = 4;
+
   /** How look-ups of transfers end. */
   volatile Status lookUps = Status.OK;
 
@@ -77,7 +82,8 @@ final class FakeReplica implements AutoCloseable {
         new ReplicaServiceGrpc.ReplicaServiceImplBase() {
           @Override
           public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
-            reply.onNext(GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP).build());
+            var answer = GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP);
+            reply.onNext(answer.setOfferedLevel(level).setLevel(level).build());
             reply.onCompleted();
           }
         };
@@ -87,6 +93,12 @@ final class FakeReplica implements AutoCloseable {
           public void createTransfers(
               CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
             writes.add(new Pending(request, reply));
+          }
+
+          @Override
+          public void getReturnable(
+              GetReturnableRequest request, StreamObserver<GetReturnableResponse> reply) {
+            reply.onError(Status.NOT_FOUND.asException());
           }
 
           @Override

@@ -1,0 +1,130 @@
+//! Sends transfers whose IDs the caller has chosen, and may have used at any time before.
+//!
+//! The ledger refuses only the IDs that it remembers. So everything that sends or proposes such a
+//! transfer first asks [`Client::judge`] what history says about its sender and ID.
+
+use super::find::Wanted;
+use crate::idempotency::{Owners, chains};
+use crate::transfer::date_now;
+use crate::validation::check_transfers;
+use crate::{Client, Found, Period, Receipt, Result, Sender, Transfer};
+
+/// What history says about some transfers that are about to be sent.
+struct Verdict {
+    /// For each transfer, its receipt if it must not be sent. A chain has all or none.
+    receipts: Vec<Option<Receipt>>,
+    /// Whether the ledger keeps new undated IDs for good.
+    keeps_undated: bool,
+}
+
+impl Client {
+    /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks
+    /// the transfers up first and sends only the chains that are not found, so that repeating a
+    /// large job does not fill the log with duplicates. Each look-up and the write have a deadline
+    /// of their own. After [`Error::Unknown`], call this again.
+    ///
+    /// This never pays twice, however long ago a transfer was first sent, provided that a random ID
+    /// has the same `created_at` each time, or none. If a transfer may be older than the ID window
+    /// (the recent history in which IDs are remembered), the archive is searched from its date on.
+    /// A transfer with no date is looked for as by [`find_transfers`](Self::find_transfers).
+    pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
+        self.send_unless_found(transfers, &ids_and_dates(transfers))
+            .await
+    }
+
+    /// Like [`resubmit`](Self::resubmit), but does not trust `created_at`: an ID that you have used
+    /// with any date is not paid again. This may fail with [`Error::SearchTooLong`].
+    pub async fn resubmit_by_id(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
+        self.send_unless_found(transfers, &ids_alone(transfers))
+            .await
+    }
+
+    /// Makes the search of [`resubmit_by_id`](Self::resubmit_by_id), and sends nothing. A transfer
+    /// gets `None` if it is safe to send, propose or approve. Otherwise it gets its original receipt,
+    /// or [`DuplicateId`](crate::Outcome::DuplicateId) if a different transfer has used its ID and
+    /// the ledger has forgotten that.
+    pub async fn earlier_receipts(&self, transfers: &[Transfer]) -> Result<Vec<Option<Receipt>>> {
+        Ok(self.judge(transfers, &ids_alone(transfers)).await?.receipts)
+    }
+
+    async fn judge(&self, transfers: &[Transfer], wanted: &[Wanted]) -> Result<Verdict> {
+        check_transfers(transfers)?;
+        let uses = self
+            .find(Some(Sender::Own), Period::default(), wanted)
+            .await?;
+        let keeps_undated = uses.in_use.keeps_undated;
+        let archived = Owners::new(uses.archived.clone());
+        let owners = Owners::new(uses.whole().entries);
+
+        let mut receipts = Vec::with_capacity(transfers.len());
+        for chain in chains(transfers) {
+            let members = &transfers[chain];
+            let found = owners.first_receipts(members);
+            if !found.contains(&None) {
+                receipts.extend(found);
+                continue;
+            }
+            // The ledger would not detect the reuse of an ID that has left the ID window, so
+            // detect it here. The chain's other IDs may have owners in the window.
+            match archived.conflict(members).and(owners.conflict(members)) {
+                Some(conflict) => receipts.extend(conflict.into_iter().map(Some)),
+                None => receipts.extend(members.iter().map(|_| None)),
+            }
+        }
+        Ok(Verdict {
+            receipts,
+            keeps_undated,
+        })
+    }
+
+    async fn send_unless_found(
+        &self,
+        transfers: &[Transfer],
+        wanted: &[Wanted],
+    ) -> Result<Vec<Receipt>> {
+        // Read the clock before searching. If the searches do not find an ID, the ID is then known
+        // to have been unused at the time `searched_at`.
+        let searched_at = date_now();
+        let Verdict {
+            mut receipts,
+            keeps_undated,
+        } = self.judge(transfers, wanted).await?;
+        // A date would let the ledger forget an ID that it would otherwise keep for good.
+        let default_date = (!keeps_undated).then_some(searched_at);
+        let unsent = Vec::from_iter((0..receipts.len()).filter(|&it| receipts[it].is_none()));
+        if !unsent.is_empty() {
+            let dated = |&index: &usize| Transfer {
+                created_at: transfers[index].created_at.or(default_date),
+                ..transfers[index].clone()
+            };
+            let sent = self.submit(unsent.iter().map(dated).collect()).await?;
+            unsent
+                .into_iter()
+                .zip(sent.iter())
+                .for_each(|(index, receipt)| receipts[index] = Some(receipt));
+        }
+        Ok(receipts
+            .into_iter()
+            .map(|receipt| receipt.expect("each transfer was found or sent"))
+            .collect())
+    }
+
+    /// Finds the entries with which you have already used the IDs of from 1 to 10,000 transfers,
+    /// and sends nothing. It searches as [`resubmit`](Self::resubmit) does, and reads only each
+    /// transfer's ID and date. An ID that was used again after the ID window has several entries.
+    pub async fn earlier_uses(&self, transfers: &[Transfer]) -> Result<Found> {
+        let wanted = ids_and_dates(transfers);
+        Ok(self
+            .find(Some(Sender::Own), Period::default(), &wanted)
+            .await?
+            .whole())
+    }
+}
+
+fn ids_and_dates(transfers: &[Transfer]) -> Vec<Wanted> {
+    transfers.iter().map(|it| (it.id, it.created_at)).collect()
+}
+
+fn ids_alone(transfers: &[Transfer]) -> Vec<Wanted> {
+    transfers.iter().map(|it| (it.id, None)).collect()
+}
