@@ -134,7 +134,9 @@ pub enum Rejection {
     )]
     NumberUsed,
     /// A queue or a quota had no room for the call. Clients get `RESOURCE_EXHAUSTED`.
-    #[error("the cluster is overloaded: {0}; send the same request again later")]
+    #[error(
+        "the cluster is overloaded: {0}; a write may or may not have run, so send the same request again later"
+    )]
     Overloaded(Overload),
     /// Too few replicas have disk space to commit a write. Clients get `RESOURCE_EXHAUSTED`.
     #[error("the cluster's disks are full; send the same request again once there is room")]
@@ -148,7 +150,7 @@ pub enum Rejection {
     /// Committed data is lost, so writes are halted or a read cannot be answered. Clients get
     /// `DATA_LOSS`.
     #[error(
-        "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
+        "no replica in reach holds an intact copy of some committed data; the replicas' status says which; a write may or may not have run"
     )]
     DataLoss,
     /// The bank has exceeded its rate of transfers, of refused transfers, or of repeated old
@@ -265,6 +267,23 @@ pub enum Unavailability {
 }
 
 impl Rejection {
+    /// Whether this is how a new write is refused, so that a caller may conclude that its request
+    /// has not run. It may be given only after a linearizable look-up has shown that.
+    pub fn needs_look_up(self) -> bool {
+        match self {
+            Self::DisksFull
+            | Self::LogFull
+            | Self::TransferRateLimit
+            | Self::NewClientLimit
+            | Self::IdWindowFull
+            | Self::AttachmentRateLimit => true,
+            // These say that the write may have run.
+            Self::Overloaded(_) | Self::Unavailable(_) | Self::DataLoss => false,
+            // These are themselves the results of look-ups.
+            Self::NumberUsed | Self::LevelNotOffered(_) | Self::LevelTooLow(_) => false,
+        }
+    }
+
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
     pub const ALL: [Self; 28] = [

@@ -4,6 +4,9 @@
 //! hides a failover from clients. Resending is safe because a request runs at most once, however
 //! often it is logged. Reads wait here for their read index.
 //!
+//! A refusal such as "the disks are full" is held back until a linearizable read has shown that the
+//! request has not run. The replica that refused it may be loading its state, or have been deposed.
+//!
 //! Only the frontend knows a call's certificate, so it enforces the log's denials. It tells the
 //! primary which revision of them it has applied, and the primary ignores it while that is old.
 
@@ -40,6 +43,8 @@ pub(crate) struct Frontend {
     sent_in: Option<View>,
     forward_at: Instant,
     resend_at: Instant,
+    /// Refused writes that must be looked up, and have yet to ask for a read index.
+    refused: Vec<(CallId, Request, Rejection)>,
     /// Reads that are waiting for a read index (rule 12).
     ungranted: VecDeque<(ReadId, CallId, Read)>,
     /// Reads that have a read index, in blocks, and are waiting for the state machine to apply the log that
@@ -69,7 +74,7 @@ struct Open {
 
 /// What a call does once the state machine has reached its read index.
 enum Read {
-    /// Runs a client's query.
+    /// Runs a client's query, or looks up a refused write.
     Query(Lookup),
     /// Checks the ledger's level for a write that needed a higher level than this replica knew of.
     Level(Request),
@@ -149,11 +154,7 @@ impl Frontend {
             self.open(cx, source, Some(request));
             return None;
         }
-        let origin = Origin {
-            replica: cx.me,
-            frontend: cx.boot,
-            call: self.open(cx, source, None),
-        };
+        let origin = Origin::local(cx, self.open(cx, source, None));
         Some(Lookup::Retry(origin, request))
     }
 
@@ -242,11 +243,56 @@ impl Frontend {
         call: CallId,
         answer: Result<Receipt, Rejection>,
     ) {
+        if let Err(refusal) = answer
+            && refusal.needs_look_up()
+        {
+            return self.refuse(cx, call, refusal);
+        }
         // An earlier primary's refusal of a raise is not final, because the request has since been
         // sent to a later primary, which may log it.
         let is_current = self.sent_in.map(|view| cx.members.primary_of(view)) == Some(from);
         if is_current || !matches!(answer, Err(Rejection::LevelNotOffered(_))) {
             self.answer(cx, call, answer.map(Reply::Written));
+        }
+    }
+
+    /// Refuses a write. If the refusal would tell the caller that the request has not run, the
+    /// request is looked up first, and gets its first answer if it has one.
+    fn refuse(&mut self, cx: &mut Context, call: CallId, refusal: Rejection) {
+        if !refusal.needs_look_up() {
+            self.answer(cx, call, Err(refusal));
+        } else if let Some(request) = self.stop_forwarding(cx, call) {
+            self.refused.push((call, request, refusal));
+            cx.wake = cx.now;
+        }
+    }
+
+    /// Takes a call's write, unless the call has ended or is already being looked up.
+    fn stop_forwarding(&mut self, cx: &Context, call: CallId) -> Option<Request> {
+        let write = self.slot(call)?.as_mut()?.write.take()?;
+        if let Some((admitted, _)) = write.in_flight {
+            self.admission.finish(cx.now, &cx.tuning, admitted, false);
+        }
+        Some(write.request)
+    }
+
+    /// Asks for read indexes for the writes that have been refused. If writes are halted, those that
+    /// the primary has not answered are refused too, while there is still time to look them up.
+    pub fn look_up_refused(&mut self, cx: &mut Context, halt: Option<Rejection>, node: &mut Node) {
+        if let Some(halt) = halt.filter(|it| it.needs_look_up()) {
+            for call in (self.first..self.end()).map(CallId) {
+                if let Some(Some(open)) = self.slot(call) {
+                    if !cx.due(open.arrived_at + cx.tuning.call_timeout / 2) {
+                        break;
+                    }
+                    self.refuse(cx, call, halt);
+                }
+            }
+        }
+        for (call, request, refusal) in self.refused.drain(..) {
+            let read = Read::Query(Lookup::Refused(call, request, refusal));
+            self.ungranted.push_back((node.begin_query(), call, read));
+            cx.wake = cx.now;
         }
     }
 
@@ -262,16 +308,9 @@ impl Frontend {
         call: CallId,
         refusal: Rejection,
     ) -> Option<Lookup> {
-        let write = self.slot(call)?.as_mut()?.write.take()?;
-        if let Some((admitted, _)) = write.in_flight {
-            self.admission.finish(cx.now, &cx.tuning, admitted, false);
-        }
-        let origin = Origin {
-            replica: cx.me,
-            frontend: cx.boot,
-            call,
-        };
-        Some(Lookup::OverLimit(origin, write.request, refusal))
+        let request = self.stop_forwarding(cx, call)?;
+        let origin = Origin::local(cx, call);
+        Some(Lookup::OverLimit(origin, request, refusal))
     }
 
     /// Records where the primary has put some of this frontend's writes.
@@ -296,8 +335,8 @@ impl Frontend {
     }
 
     /// Rejects the calls that have reached their deadline. `halt` is the reason that writes are
-    /// halted, if they are. A call that the halt held up is rejected with that reason, and any
-    /// other call with `cause`.
+    /// halted, if they are. A call is rejected with that reason if it leaves open whether a write
+    /// has run, and otherwise with `cause`.
     ///
     /// If this replica is cut off or `has_stopped`, all calls are rejected at once, so that their
     /// callers can try another replica.
@@ -313,8 +352,7 @@ impl Frontend {
         while let Some(Some(open)) = self.calls.front()
             && (reject_all || cx.due(open.arrived_at + cx.tuning.call_timeout))
         {
-            let stops_reads = |it| matches!(it, Rejection::DataLoss | Rejection::Unavailable(_));
-            let reason = halt.filter(|&reason| open.write.is_some() || stops_reads(reason));
+            let reason = halt.filter(|it| !it.needs_look_up());
             let cause = match cause {
                 Unavailability::Deadline if open.has_progressed => Unavailability::Unfinished,
                 cause => cause,
@@ -394,6 +432,12 @@ impl Frontend {
                 .unapplied
                 .pop_front_if(|(point, ..)| applied.blocks >= *point)?
             {
+                // Most refused requests are new, and a flood of them must not fill the queues of reads.
+                (_, call, Read::Query(Lookup::Refused(_, request, refusal)))
+                    if state_machine.has_never_run(request.id()) =>
+                {
+                    self.answer(cx, call, Err(refusal))
+                }
                 (_, _, Read::Query(lookup)) => return Some(lookup),
                 (_, call, Read::Level(request)) => {
                     self.check_level(cx, call, request, state_machine.stats().level)
@@ -528,11 +572,8 @@ impl Frontend {
             }
         }
         for call in released.shed {
-            self.answer(
-                cx,
-                call,
-                Err(halt.unwrap_or(Rejection::Overloaded(Overload::Admission))),
-            );
+            let refusal = halt.unwrap_or(Rejection::Overloaded(Overload::Admission));
+            self.refuse(cx, call, refusal);
         }
     }
 }

@@ -62,6 +62,17 @@ pub(crate) struct Origin {
     call: CallId,
 }
 
+impl Origin {
+    /// A call at this replica's own frontend.
+    fn local(cx: &Context, call: CallId) -> Self {
+        Self {
+            replica: cx.me,
+            frontend: cx.boot,
+            call,
+        }
+    }
+}
+
 /// Something to look up in the state machine.
 pub(crate) enum Lookup {
     /// A client's read.
@@ -72,6 +83,9 @@ pub(crate) enum Lookup {
     /// primary could not look up. It gets its original answer if it has already run, and otherwise
     /// this rejection.
     OverLimit(Origin, Request, Rejection),
+    /// A refused write of this replica's own caller, whose read index has been applied. It gets its
+    /// original answer if it has run, and otherwise this rejection.
+    Refused(CallId, Request, Rejection),
 }
 
 /// Items grouped by the frontend that they are for, so that each frontend gets one message.

@@ -28,7 +28,7 @@ use super::fair_queue::{FairQueue, SMALL_ITEMS, Size, Tenant};
 use super::old_reads::{OldReadJob, OldReadQueue};
 use super::page_limits::PageLimits;
 use super::searches::SavedSearches;
-use super::{Answers, Frontend, Lookup};
+use super::{Answers, Frontend, Lookup, Origin};
 use crate::apply::CheckpointSet;
 use crate::config::{
     MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_SEARCH_JOBS, MAX_SMALL_OLD_READ_ITEMS,
@@ -165,14 +165,18 @@ impl Lookup {
     fn items(&self) -> usize {
         match self {
             Self::Query(_, _, query) => query.items(),
-            Self::Retry(_, request) | Self::OverLimit(_, request, _) => request.count(),
+            Self::Retry(_, request)
+            | Self::OverLimit(_, request, _)
+            | Self::Refused(_, request, _) => request.count(),
         }
     }
 
     fn tenant(&self) -> Tenant {
         match self {
             Self::Query(_, caller, _) => Tenant::of_reader(*caller),
-            Self::Retry(_, request) | Self::OverLimit(_, request, _) => Tenant::of(request),
+            Self::Retry(_, request)
+            | Self::OverLimit(_, request, _)
+            | Self::Refused(_, request, _) => Tenant::of(request),
         }
     }
 
@@ -201,7 +205,9 @@ impl Lookup {
             Self::Query(_, caller, query) => {
                 state_machine.query(*caller, query).map(Finding::Answer)
             }
-            Self::Retry(_, request) | Self::OverLimit(_, request, _) => {
+            Self::Retry(_, request)
+            | Self::OverLimit(_, request, _)
+            | Self::Refused(_, request, _) => {
                 state_machine.look_up_retry(request).map(Finding::Retry)
             }
         }
@@ -224,6 +230,13 @@ impl Lookup {
             }
             (Self::OverLimit(origin, request, _), finding) => {
                 Self::Retry(origin, request).conclude(cx, finding, frontend, answers)
+            }
+            (Self::Refused(call, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
+                frontend.answer(cx, call, Err(rejection))
+            }
+            (Self::Refused(call, request, _), finding) => {
+                Self::Retry(Origin::local(cx, call), request)
+                    .conclude(cx, finding, frontend, answers)
             }
             (Self::Query(call, ..), Err(rejection)) => frontend.answer(cx, call, Err(rejection)),
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::Same(receipt)))) => {

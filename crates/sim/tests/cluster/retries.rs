@@ -2,8 +2,8 @@
 //! often it ran.
 
 use mendlog_ledger::{Operation, Request};
-use mendlog_replica::{Call, Reply};
-use mendlog_sim::{Cluster, Messages, Paid, transfer};
+use mendlog_replica::{Call, Rejection, Reply};
+use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
 use mendlog_state::Receipt;
 
 use crate::fixtures::*;
@@ -122,4 +122,59 @@ fn a_large_request_that_is_sent_again_before_it_has_run_is_logged_once() {
             .all(|response| response.is_ok() && *response == responses[0])
     );
     assert_eq!(cluster.commit(transfer(1, 2, 1)).position, before + 301);
+}
+
+/// Sends `request` to each of `frontends` every few milliseconds for a second.
+#[track_caller]
+fn assert_retries_get_the_first_answer_or_none(
+    cluster: &mut Cluster,
+    frontends: &[u8],
+    request: &Request,
+    receipt: &Receipt,
+) {
+    let mut tokens = Vec::new();
+    for _ in 0..200 {
+        for &frontend in frontends {
+            tokens.push(cluster.call(frontend, Call::Write(request.clone())));
+        }
+        cluster.run_for(millis(5));
+    }
+    for token in tokens {
+        match cluster.response(token) {
+            Err(Rejection::Unavailable(_)) => {}
+            response => assert_eq!(response, Ok(Reply::Written(receipt.clone()))),
+        }
+    }
+}
+
+#[test]
+fn a_paid_request_is_not_refused_while_replicas_with_full_disks_restart() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+    cluster.leave_room(ALL, 1 << 20).run_for(seconds(2));
+
+    cluster.reboot(ALL).stall(ALL, mendlog_replica::Lane::Apply);
+    assert_retries_get_the_first_answer_or_none(&mut cluster, &ALL, &request, &receipt);
+
+    cluster
+        .unstall(ALL, mendlog_replica::Lane::Apply)
+        .run_for(seconds(5));
+    let retry = cluster.ask(C, Call::Write(request));
+    assert_eq!(retry, Ok(Reply::Written(receipt)));
+    let token = cluster.submit(C, transfer(1, 2, 1));
+    assert_eq!(cluster.response(token), Err(Rejection::DisksFull));
+}
+
+#[test]
+fn a_paid_request_is_not_refused_by_a_full_replica_that_missed_it() {
+    let mut cluster = six();
+    cluster.leave_room([F], 1 << 20).run_for(seconds(1));
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+    cluster.leave_room(ALL, 1 << 20).run_for(seconds(2));
+
+    cluster.lose(Messages::of("forward"));
+    cluster.lose(Messages::of("answer"));
+    assert_retries_get_the_first_answer_or_none(&mut cluster, &[F], &request, &receipt);
 }

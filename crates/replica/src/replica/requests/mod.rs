@@ -262,6 +262,8 @@ impl Requests {
         let cause = unavailability(cx, replication.node(), support);
         let refusal = support.permits.refusal();
         self.frontend.expire(cx, refusal, cause, false);
+        self.frontend
+            .look_up_refused(cx, refusal, replication.node_mut());
         if let Some(view) = replication.node().active_view()
             && support.permits.forwarding.is_ok()
         {
