@@ -76,6 +76,9 @@ impl History {
         }
         let victim = self.dice.below(up.len());
         let destroyed = self.maybe_damage(&mut up[victim]);
+        if destroyed.is_some() && up.iter().all(|it| it.origin != Origin::Copy) {
+            up.iter_mut().for_each(|it| self.maybe_lose_records(it));
+        }
         let election = Election {
             blocks: &self.blocks,
             quorums: self.quorums,
@@ -113,6 +116,15 @@ impl History {
             _ => {}
         }
         None
+    }
+
+    /// Sometimes destroys a stopped replica's newest records of commits, which leaves no trace.
+    fn maybe_lose_records(&mut self, replica: &mut Replica) {
+        if replica.trust_level != TrustLevel::CaughtUp {
+            let lost = self.dice.below(3) as u64;
+            let kept = self.blocks.length(replica.commit).saturating_sub(lost);
+            replica.commit = self.blocks.prefix(replica.commit, kept);
+        }
     }
 
     fn change_view(&mut self, side: usize, tally: &mut Tally) {

@@ -134,8 +134,8 @@ pub enum Cause {
     UnknownStart,
     /// The suspects last ran in an environment that the others deny, and may have more than they do.
     OtherEnvironment,
-    /// The suspects have lost their state. The other replicas are a bare majority of three or five,
-    /// so one old disk among them would hide acknowledged entries.
+    /// The suspects have lost their state, or the last block of their logs. The other replicas are a
+    /// bare majority of three or five, so one old disk among them would hide acknowledged entries.
     BareMajority,
     /// The ends of the suspects' logs are lost, and only a view that too few replicas have
     /// installed says that those ends were not acknowledged.
@@ -277,8 +277,17 @@ impl<'a> Reports<'a> {
             let forgetful = self.voters().filter(|it| !remembers(it));
             return Err((Cause::BareMajority, replicas(forgetful)));
         }
-        // A replica whose log is set aside still gives its commit point. An acknowledged entry is
-        // within the commit points of a majority, so beside a bare majority it exposes a wrong disk.
+        // Beside a bare majority, a block that is dropped may have been acknowledged by a disk that is
+        // now old. Commit points cannot rule that out, since damage lowers them without a trace.
+        let committed = most_committed(self.voters());
+        let is_dropped = |it: &&Witness| {
+            self.is_set_aside(it) && self.stands(it) && it.report.head.blocks > committed
+        };
+        let dropped = replicas(self.witnesses().filter(is_dropped));
+        let rest = self.voters().filter(|it| remembers(it) && !is_dropped(it));
+        if (self.quorums.majority()..self.quorums.cold_start()).contains(&rest.count()) {
+            return Err((Cause::BareMajority, dropped));
+        }
         let sure = self.voters().filter(|it| self.knows_its_head(it));
         let is_whole =
             |it: &Witness| self.knows_its_head(it) && !(self.is_set_aside(it) && self.stands(it));

@@ -34,6 +34,9 @@ fn log_name(head: Head) -> String {
 pub(super) fn describe(stalemate: &Stalemate) -> String {
     let doubt = stalemate.doubt;
     let suspects = doubt.suspects;
+    let is_sound_suspect =
+        |it: &Witness| suspects.contains(it.replica) && it.report.trust_level.is_sound();
+    let has_sound_suspect = stalemate.witnesses.iter().any(is_sound_suspect);
     let cause = match doubt.cause {
         Cause::Conflict => format!(
             "some disk is old or is a copy's, and replicas {suspects:?} may have acknowledged \
@@ -50,6 +53,10 @@ pub(super) fn describe(stalemate: &Stalemate) -> String {
         Cause::OtherEnvironment => format!(
             "the disks of replicas {suspects:?} last ran with other addresses or another CA than \
              the rest know of, and may have entries that the rest lack"
+        ),
+        Cause::BareMajority if has_sound_suspect => format!(
+            "the logs of replicas {suspects:?} end in a block that is intact nowhere, and the rest \
+             are too few to show that it was never acknowledged, since one of their disks may be old"
         ),
         Cause::BareMajority => format!(
             "replicas {suspects:?} have lost their state, and the rest are too few to show that \

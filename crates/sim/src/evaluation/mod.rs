@@ -9,7 +9,7 @@ mod cases;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Event, Rejection, Reply};
+use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
 use mendlog_store::BLOCK_SIZE;
 
 use crate::check::{Guarantee, ensure};
@@ -106,6 +106,9 @@ fn judge(mut cluster: Cluster) -> Verdict {
     let losses = cluster
         .world
         .committed_losses(cluster.world.setup.everyone());
+    let everyone = cluster.world.setup.everyone();
+    let uncommitted = cluster.world.uncommitted(everyone);
+    let is_tail_lost = (uncommitted.iter()).any(|it| cluster.world.intact(it, everyone).is_empty());
     let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
     let readable = readable_replicas(&cluster);
     let asked = readable.iter().next().expect("at most one is unreadable");
@@ -125,6 +128,11 @@ fn judge(mut cluster: Cluster) -> Verdict {
         cluster.accept_log().primary();
     }
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
+    if is_tail_lost && response == Err(Rejection::Unavailable(Unavailability::Waiting)) {
+        // The other two cannot show that neither of them has acknowledged the lost block (rule 3).
+        cluster.accept_log().primary();
+        response = cluster.ask(asked.0, Call::Write(request.clone()));
+    }
     if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {
         // The only intact copy of an entry is on a replica that cannot read its superblock, so it
         // is correct for the cluster to refuse the write at first. Once that replica stops waiting

@@ -1,9 +1,9 @@
 //! The quorum rules in clusters of one, three, five and six replicas.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Event, WaitKind};
+use mendlog_replica::{Call, Event, WaitKind};
 use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, millis, seconds, transfer};
-use mendlog_store::BLOCK_SIZE;
+use mendlog_store::{BLOCK_SIZE, FileName};
 
 /// Starts a cluster led by replica 0, and stops all but a bare majority. Returns the cluster and
 /// the numbers of the replicas that are still up.
@@ -174,6 +174,37 @@ fn a_holder_whose_last_block_is_lost_is_not_set_aside_beside_an_old_disk() {
 
     cluster.start(0..3).assert_refuses_writes();
     cluster.put_back([0], last).assert_serves();
+}
+
+#[test]
+fn rule_3_a_damaged_last_block_is_not_dropped_beside_an_old_disk_if_its_records_are_lost() {
+    for replicas in [3, 5, 6] {
+        let (mut cluster, holders) = bare_majority(replicas);
+        let before = cluster.run_for(seconds(1)).disk_image(0);
+        // Every backup acks before it is asked to record the commit, so that takes a side record.
+        let request = cluster.request(transfer(1, 2, 100));
+        cluster.hold(Messages::of("prepare-ok"));
+        cluster.lose(Messages::of("record-with-ack"));
+        let token = cluster.call(0, Call::Write(request.clone()));
+        cluster.run_for(millis(10));
+        cluster.release(Messages::of("prepare-ok")).heal();
+        assert!(cluster.response(token).is_ok());
+        let x = Paid::of(&request, cluster.world.truth.commit_position());
+
+        let damaged = holders[1..].to_vec();
+        cluster
+            .crash(holders)
+            .roll_back(0, &before)
+            .damage(damaged.clone(), x.position)
+            .tamper(damaged, |it| it.medium.lose_file(FileName::SideRecords));
+        cluster.start(cluster.all()).assert_refuses_writes();
+        if replicas < 6 {
+            let trouble = cluster.assert_waits(WaitKind::Log).status(0).trouble;
+            assert!(trouble.contains("has been rolled back"), "{trouble}");
+        }
+        cluster.put_back([1], x.position);
+        cluster.assert_serves().assert_holds(x);
+    }
 }
 
 #[test]
