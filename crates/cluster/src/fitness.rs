@@ -104,16 +104,37 @@ impl Fitness {
         cx: &Context,
         peers: &Peers,
         is_unfit: bool,
-        is_cluster_full: bool,
+        condition: Condition,
     ) -> bool {
         // Do not delay if full disks have made every replica unfit. No better candidate exists, and
-        // reads cannot be served until some replica leads.
+        // reads cannot be served until some replica leads. But one that cannot apply the log is a
+        // worse candidate than the rest, since it could not clear a cold start.
         let all_are_unfit = || {
             peers
                 .gossip(cx)
                 .all(|(_, gossip)| gossip.alarms.unfit_to_lead)
         };
-        self.fetch_stalled || is_unfit && !(is_cluster_full && all_are_unfit())
+        let can_apply = self.has_working_state_machine(cx, condition.applied);
+        self.fetch_stalled
+            || is_unfit && !(condition.is_cluster_full && can_apply && all_are_unfit())
+    }
+
+    /// Whether this replica, the primary since `view_began`, has no room to apply the log, while a
+    /// backup has applied more. Only a primary that has applied the starting log clears a cold start,
+    /// so that backup should lead even if full disks make it unfit.
+    pub fn is_stranded(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+        condition: Condition,
+        view_began: Instant,
+    ) -> bool {
+        let applied = condition.applied.unwrap_or(Head::GENESIS).position;
+        let mut backups = peers.gossip(cx).filter(|(_, it)| it.role == Role::Backup);
+        condition.is_disk_full
+            && !self.has_working_state_machine(cx, condition.applied)
+            && cx.now - view_began > cx.tuning.timeout
+            && backups.any(|(_, it)| it.applied > applied)
     }
 
     /// Why this replica, the primary since `view_began`, should resign now. Returns `None` if it

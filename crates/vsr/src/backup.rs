@@ -168,7 +168,7 @@ impl Backup {
         if !common.is_voter() {
             return;
         }
-        let progress = if common.caught_up {
+        let progress = if common.may_ack(log_state) {
             Progress::CaughtUp {
                 round: self.round,
                 ack: log_state.held_in(self.view),

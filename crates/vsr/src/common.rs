@@ -141,10 +141,15 @@ impl Common {
         }
     }
 
+    /// Whether this replica may ack what it holds.
+    pub fn may_ack(&self, log_state: &LogState) -> bool {
+        self.caught_up && !log_state.withholds_acks
+    }
+
     /// What this replica has durably acked and recorded in `view`.
     pub fn reached(&self, view: View, log_state: &LogState) -> Reached {
         Reached {
-            ack: log_state.held_in(view).filter(|_| self.caught_up),
+            ack: log_state.held_in(view).filter(|_| self.may_ack(log_state)),
             recorded: log_state.durable.recorded,
         }
     }

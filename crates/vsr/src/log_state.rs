@@ -122,6 +122,9 @@ pub struct LogState {
     /// Whether the replica has a complete checkpoint, and has reread and verified enough of its log
     /// since it restarted. Until this is true, the replica stays suspect and does not ack.
     pub checked: bool,
+    /// Whether the replica must not ack even if it is caught up. A full disk catches up without
+    /// all of the log, and must fetch the rest as soon as it has room.
+    pub withholds_acks: bool,
     /// Whether the replica would make a poor primary at present, so that others should campaign
     /// first.
     pub unfit_to_lead: bool,

@@ -53,8 +53,6 @@ pub(crate) struct Applier {
     hashing_for: Vec<CallToken>,
     /// Whether the state machine must stay closed, because something else has its memory.
     is_suspended: bool,
-    /// Whether the cluster cannot wait for this replica's gap to be filled, and need not.
-    is_gap_excused: bool,
 }
 
 /// The steps of opening the state machine, in order.
@@ -115,7 +113,6 @@ impl Applier {
             hash_calls: Vec::new(),
             hashing_for: Vec::new(),
             is_suspended: false,
-            is_gap_excused: false,
         }
     }
 
@@ -161,20 +158,12 @@ impl Applier {
     ///
     /// A disk that `is_full` cannot finish its state transfer, and reads may be waiting for its ack.
     /// So unless it was empty it counts without the checkpoint, as it would had it not restarted.
-    /// So does one whose gap is [excused](Self::excuse_gap).
     pub fn may_count(&self, cx: &Context, was_empty: bool, is_full: bool) -> bool {
-        if (is_full || self.is_gap_excused) && !was_empty && self.checkpoints.gap.is_some() {
-            return self.checkpoints.log_checked
-                || self.skipped().is_some()
-                || self.is_gap_excused && self.check.has_checked_end(cx);
+        if is_full && !was_empty && self.checkpoints.gap.is_some() {
+            return self.checkpoints.log_checked || self.skipped().is_some();
         }
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
-    }
-
-    /// Says whether this replica may count before it has filled its gap.
-    pub fn excuse_gap(&mut self, is_excused: bool) {
-        self.is_gap_excused = is_excused;
     }
 
     /// Records that the commit point has skipped from `from` to `to`, and has the log between them
@@ -327,14 +316,11 @@ impl Applier {
     /// Advances state transfer and maintenance (flushes, compactions and checkpoints). These are
     /// polled separately because they use up disk space.
     pub fn poll_growth(&mut self, cx: &mut Context, repairer: &Repairer, budget: &mut Budget) {
-        // While commits wait for this replica's first ack, leave the disk to that.
-        if !self.is_gap_excused {
-            if self.skipped().is_some() {
-                self.check.poll(cx, repairer, self.generation);
-            }
-            self.state_transfer
-                .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
+        if self.skipped().is_some() {
+            self.check.poll(cx, repairer, self.generation);
         }
+        self.state_transfer
+            .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
         if let Stage::Open(open) = &mut self.stage {
             open.maintenance
                 .poll(cx, &open.state_machine, self.generation, repairer, budget);

@@ -340,11 +340,6 @@ impl Apply {
         self.applier.start_over(cx, reload_action, log, repairer);
     }
 
-    /// See [`Applier::excuse_gap`].
-    pub fn excuse_gap(&mut self, is_excused: bool) {
-        self.applier.excuse_gap(is_excused);
-    }
-
     /// Notes that the commit point has skipped from `from` to `to`. The blocks between may hold a
     /// raise, so the superblock that names them must record the ledger's `level` (rule 18).
     pub fn on_skip(&mut self, cx: &mut Context, from: Head, to: Head, level: Level) {

@@ -491,9 +491,18 @@ impl Cluster {
     }
 
     /// Why this replica should hand over, if it is the primary.
-    pub fn reason_to_resign(&self, cx: &Context, condition: Condition) -> Option<Reason> {
+    pub fn reason_to_resign(
+        &self,
+        cx: &Context,
+        condition: Condition,
+        is_cleared: bool,
+    ) -> Option<Reason> {
         if !self.alarms.unfit_to_lead {
             return None;
+        }
+        if !is_cleared && (self.fitness).is_stranded(cx, &self.peers, condition, self.active_since)
+        {
+            return Some(Reason::Lagging);
         }
         self.fitness
             .reason_to_resign(cx, &self.peers, condition, self.active_since)

@@ -1,7 +1,7 @@
 //! Decides whether commits are waiting for a backup that has much to fetch, and whether it may
 //! leave that for later. See "Skipping to the commit point" in `docs/design/protocol.md`.
 
-use mendlog_base::{Head, Level, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_vsr::TrustLevel;
 
 use crate::cluster::gossip::Peers;
@@ -19,16 +19,7 @@ pub struct Shortage {
 
 impl Shortage {
     /// Looks for a shortage in the peers' gossip. The primary of `view` has announced `commit`.
-    ///
-    /// The disk of a backup that `is_suspect` may be old, and have lost its copies of committed
-    /// entries. A witness set must then hold them, so that every majority still includes a copy.
-    pub fn find(
-        cx: &Context,
-        peers: &Peers,
-        view: View,
-        commit: Head,
-        is_suspect: bool,
-    ) -> Option<Self> {
+    pub fn find(cx: &Context, peers: &Peers, view: View, commit: Head) -> Option<Self> {
         let primary = cx.members.primary_of(view);
         let caught_up = peers.gossip(cx).filter(|&(peer, it)| {
             it.trust_level == TrustLevel::CaughtUp && seems_alive(cx, peers, view, peer, it)
@@ -46,11 +37,9 @@ impl Shortage {
         }
         let holding =
             caught_up.filter(|(_, it)| it.missing_blocks == 0 && it.commit.blocks >= commit.blocks);
-        let holders: ReplicaSet = holding.clone().map(|it| it.0).collect();
         let applied = holding.filter(|(_, it)| it.applied >= commit.position);
         let level = applied.map(|(_, it)| it.level).min()?;
-        let is_held = !is_suspect || cx.members.is_witness_set(holders);
-        (is_held && level >= Level::FINALITY).then_some(Self { commit, level })
+        (level >= Level::FINALITY).then_some(Self { commit, level })
     }
 }
 

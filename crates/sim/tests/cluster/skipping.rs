@@ -1,5 +1,5 @@
-//! A majority that needs a backup which is still catching up: that backup acks new batches first,
-//! and fetches the committed log afterwards.
+//! A majority that needs a backup which is still catching up. One that has only lagged acks new
+//! batches first, and fetches the committed log afterwards. One that has restarted may not.
 
 use std::time::Duration;
 
@@ -48,17 +48,11 @@ fn withhold_batches(cluster: &mut Cluster) -> &mut Cluster {
     cluster.lose(Messages::of("commit-hash"))
 }
 
-/// F has restarted, and is stuck far behind the payment that is returned.
+/// F is stuck far behind the payment that is returned.
 fn with_f_behind(mut cluster: Cluster) -> (Cluster, Paid) {
-    cluster
-        .assert_converges()
-        .lose(Messages::of("recovery-response"))
-        .reboot([F])
-        .run_for(millis(300));
+    cluster.assert_converges();
     let paid = pay_through_c(withhold_batches(&mut cluster), 15).commit(transfer(1, 2, 100));
-    pay_through_c(&mut cluster, 25)
-        .clear_rules_for("recovery-response")
-        .assert_stay_suspect([F], millis(300));
+    pay_through_c(&mut cluster, 25).run_for(millis(300));
     assert!(cluster.status(F).durable < paid.position && !has_skipped(&cluster, F));
     (cluster, paid)
 }
@@ -100,8 +94,9 @@ fn a_failover_that_needs_a_backup_which_is_far_behind_takes_under_500_ms() {
 
             let pause = time_to_pay(cluster.pause([A]));
             println!("{batches} batches, {round_trip} ms, restarted: {has_restarted}: {pause:?}");
-            assert!(pause < millis(500));
-            assert!(has_skipped(&cluster, E) || has_skipped(&cluster, F));
+            assert!(has_restarted || pause < millis(500));
+            let has_either_skipped = has_skipped(&cluster, E) || has_skipped(&cluster, F);
+            assert_eq!(has_either_skipped, !has_restarted);
             cluster.resume([A]).assert_repairs();
             assert_eq!(damage_counts(&cluster, F), [0, 0, 0]);
         }
@@ -109,7 +104,7 @@ fn a_failover_that_needs_a_backup_which_is_far_behind_takes_under_500_ms() {
 }
 
 #[test]
-fn a_failover_does_not_wait_for_a_restarted_backups_checkpoint() {
+fn a_failover_waits_for_a_restarted_backups_checkpoint() {
     let mut cluster = with_checkpoints();
     cluster
         .crash([E, F])
@@ -123,9 +118,9 @@ fn a_failover_does_not_wait_for_a_restarted_backups_checkpoint() {
         .clear_rules_for("pulled")
         .assert_stay_suspect([F], seconds(1));
 
-    let pause = time_to_pay(cluster.pause([A]));
-    assert!(pause < millis(500), "{pause:?}");
-    cluster.heal().resume([A]).assert_repairs();
+    cluster.crash([A]).assert_refuses_writes();
+    assert!(!cluster.is_caught_up(F));
+    cluster.heal().assert_serves().assert_repairs();
 }
 
 #[test]
@@ -138,7 +133,7 @@ fn a_backup_answers_no_read_until_it_has_fetched_what_it_skipped() {
     assert!(cluster.response(read).is_err());
     assert!(cluster.assert_verifies(F).verify(F).missing_blocks > 25);
 
-    pay_through_c(cluster.reboot([F]), 3);
+    cluster.reboot([F]).assert_stay_suspect([F], seconds(2));
     cluster.heal().assert_repairs().assert_holds(paid);
     assert_eq!(damage_counts(&cluster, F), [0, 0, 0]);
 }
@@ -157,11 +152,17 @@ fn a_payment_that_a_backup_acked_after_a_skip_survives_on_its_disk_alone() {
 }
 
 #[test]
-fn a_restarted_backup_skips_nothing_unless_three_others_hold_it() {
-    let (mut cluster, paid) = with_f_behind(Cluster::led_by(A, setup()));
+fn a_restarted_backup_skips_nothing_although_three_others_hold_it() {
+    let mut cluster = Cluster::led_by(A, setup());
     cluster
-        .lose(Messages::of("gossip").from([C]).to([F]))
-        .run_for(seconds(1))
+        .assert_converges()
+        .lose(Messages::of("recovery-response"))
+        .reboot([F])
+        .run_for(millis(300));
+    let paid = pay_through_c(withhold_batches(&mut cluster), 40).commit(transfer(1, 2, 100));
+    cluster
+        .clear_rules_for("recovery-response")
+        .run_for(millis(300))
         .crash([D, E])
         .run_for(seconds(2));
     assert!(!has_skipped(&cluster, F) && !cluster.is_caught_up(F));
@@ -237,4 +238,42 @@ fn rule_18_a_backup_that_skips_a_raise_records_its_level() {
     assert!(cluster.status(F).required_level < Level::FINALITY);
     make_f_skip(&mut cluster);
     assert_eq!(cluster.status(F).required_level, Level::FINALITY);
+}
+
+/// Only A, B, C and F are up. F has restarted, and its disk has filled before it had its checkpoint.
+fn with_a_gap_on_a_full_disk() -> Cluster {
+    let mut cluster = with_checkpoints();
+    cluster
+        .crash([E, F])
+        .commit_blocks(60)
+        .lose(Messages::of("blocks").to([F]))
+        .lose(Messages::of("pulled"))
+        .start([F])
+        .run_until_event(F, "takes a checkpoint", |event| {
+            matches!(event, Event::StateTransferStarted(_))
+        })
+        .clear_rules_for("pulled")
+        .run_for(seconds(1))
+        .leave_room([F], 1 << 20)
+        .run_until_caught_up(F)
+        .crash([D])
+        .run_for(seconds(2));
+    cluster
+}
+
+#[test]
+fn a_restarted_backup_that_counted_while_it_was_full_acks_no_payment_without_its_checkpoint() {
+    let mut cluster = with_a_gap_on_a_full_disk();
+    cluster.leave_room([F], 1 << 40).run_for(seconds(2));
+    cluster.assert_refuses_writes();
+    cluster.heal().assert_serves().assert_repairs();
+}
+
+#[test]
+fn reads_go_on_if_a_full_replica_with_a_gap_wins_a_cold_start() {
+    let mut cluster = with_a_gap_on_a_full_disk();
+    let balance = cluster.balance(2);
+    cluster.nominate(F).reboot([A, B]).run_until_leading(F);
+    assert_eq!(cluster.heal().balance(2), balance);
+    assert_ne!(cluster.leader(), Some(F));
 }

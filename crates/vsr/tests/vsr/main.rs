@@ -98,6 +98,7 @@ impl Rig {
             checked: true,
             unfit_to_lead: false,
             loading: false,
+            withholds_acks: false,
             may_lack_pruned_blocks: false,
             halted: false,
         };

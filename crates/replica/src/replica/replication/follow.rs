@@ -16,8 +16,6 @@ impl Replication {
     /// skipping some, or by starting a state transfer. Returns the checkpoint to start over from, in
     /// that case.
     pub fn poll_log(&mut self, cx: &mut Context, support: &mut Support) -> Option<ReloadAction> {
-        let shortage = self.shortage(cx, support);
-        support.apply.excuse_gap(shortage.is_some());
         let RoleInfo::Backup { view, target, .. } = self.node.role_info() else {
             return None;
         };
@@ -49,8 +47,7 @@ impl Replication {
                 return Some(reload_action);
             }
             Some(_) => {}
-            None if let Some(Shortage { commit, level }) = shortage
-                && self.log.is_far_behind(cx)
+            None if let Some(Shortage { commit, level }) = self.shortage(cx, support)
                 && !support.cluster.health().must_not_grow(cx) =>
             {
                 if self.log.is_idle() && support.fencing.has_noted_origin() {
@@ -73,25 +70,23 @@ impl Replication {
         None
     }
 
-    /// The shortage that this backup could end by acking before it has the whole committed log. An
-    /// empty replica never does that, nor one whose log or roster may differ from the primary's.
+    /// The shortage that this backup could end by acking before it has the whole committed log. A
+    /// replica that has yet to hold that log since it started never does that, since its disk may be
+    /// old. Nor does one whose log or roster may differ from the primary's.
     fn shortage(&self, cx: &Context, support: &Support) -> Option<Shortage> {
         let RoleInfo::Backup { view, .. } = self.node.role_info() else {
             return None;
         };
         let peers = support.cluster.peers();
-        let is_suspect = !self.node.is_caught_up();
-        let is_held_up =
-            self.log.is_far_behind(cx) || is_suspect && support.apply.checkpoints().gap.is_some();
-        if !is_held_up
+        if !self.log.is_far_behind(cx)
             || !cx.is_voter()
-            || self.node.hard_state().lost_state
+            || !self.has_been_whole
             || !peers.has_our_roster(cx, cx.members.primary_of(view))
         {
             return None;
         }
         let commit = self.log.announced_commit()?;
-        Shortage::find(cx, peers, view, commit, is_suspect)
+        Shortage::find(cx, peers, view, commit)
     }
 
     /// On a backup: whether the disk is too full to copy the primary's log, which ends at `target`.

@@ -43,6 +43,9 @@ pub(super) struct Replication {
     /// What is left of the log, if this replica started as empty.
     remnants: Remnants,
     leadership: Option<Leadership>,
+    /// Whether this process has been caught up with a checkpoint and the log after it. A full disk
+    /// catches up without them, so that reads can go on.
+    has_been_whole: bool,
     /// The commit point when the invariants were last checked.
     checked_commit: Head,
 }
@@ -83,6 +86,7 @@ impl Replication {
             overflow: Overflow::default(),
             remnants,
             leadership: None,
+            has_been_whole: false,
             checked_commit: state.commit,
         };
         replication.recall_remnant(cx);
@@ -185,9 +189,11 @@ impl Replication {
     /// On the primary, hands over to a replica that is fitter to lead, if there is one.
     pub fn resign_if_unfit(&mut self, cx: &Context, support: &Support) {
         if matches!(self.node.role_info(), RoleInfo::Primary { .. })
-            && let Some(reason) = support
-                .cluster
-                .reason_to_resign(cx, self.condition(cx, support))
+            && let Some(reason) = support.cluster.reason_to_resign(
+                cx,
+                self.condition(cx, support),
+                support.fencing.is_cleared(),
+            )
         {
             self.node.resign(reason);
         }

@@ -39,6 +39,7 @@ impl Replication {
             self.poll_candidacy(cx, support);
             self.poll_commit_recorder(cx);
             let deadline = self.node.poll(&self.log_state(cx, support));
+            self.has_been_whole |= self.node.is_caught_up() && self.is_whole(cx, support);
             if !self.run_protocol_effects(cx, support) && !self.poll_commit_recorder(cx) {
                 cx.wake = cx.wake.min(deadline);
                 return;
@@ -174,16 +175,29 @@ impl Replication {
                     recorded.critical.roster.as_ref(),
                     self.log.heard_commit().position,
                 ),
+            withholds_acks: !self.is_whole(cx, support)
+                && !self.log.is_out_of_room()
+                && !support.cluster.health().must_not_grow(cx),
             unfit_to_lead: support.cluster.fitness().should_delay_campaign(
                 cx,
                 support.cluster.peers(),
                 support.cluster.alarms().unfit_to_lead,
-                support.permits.is_cluster_full(),
+                self.condition(cx, support),
             ),
             may_lack_pruned_blocks: self.has_peer_pruned_past_checkpoint(cx, support),
             loading: support.cluster.alarms().loading,
             halted: support.permits.halt().is_some(),
         }
+    }
+
+    /// Whether this replica has held a checkpoint and the log after it at some time since it started.
+    /// Until then it takes no part in committing a payment, since its disk may be old.
+    pub fn is_whole(&self, cx: &Context, support: &Support) -> bool {
+        let hard_state = self.node.hard_state();
+        let applier = support.apply.applier();
+        self.has_been_whole
+            || hard_state.vouched_log().is_none()
+                && applier.may_count(cx, hard_state.lost_state, false)
     }
 
     /// Whether this replica is being rebuilt, and has yet to note where its peers run. It must not
