@@ -46,3 +46,7 @@ Four changes went in together, and were not timed apart:
 - I judged a peer's lag by its gossiped length alone. That is a period old, so with the tests' small windows a healthy peer could look far behind. Its own count of missing blocks now bounds it.
 - A peer that had just crashed still counted among the three holders, for 430 ms. The test of that guard found it.
 - Only a state transfer closed a gap, and it needed a manifest. So a skip before the first checkpoint left the replica "catching up". Three tests found that.
+
+## Afterwards
+
+The shortcut for a restarted replica was withdrawn: see [K102](bugs/K102.md). Only one that has lagged still skips.

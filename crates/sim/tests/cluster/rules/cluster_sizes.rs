@@ -133,6 +133,7 @@ fn a_holder_that_reports_but_supplies_no_blocks_is_waited_for_beside_an_old_disk
     cluster.start(cluster.all()).run_for(seconds(10));
     assert!(cluster.has_event(|event| matches!(event, Event::SetAside(_))));
     assert_eq!(cluster.leader(), None);
+    assert_eq!(cluster.find_wait(WaitKind::Log), None);
     cluster.heal().assert_serves().assert_holds(x);
 }
 
@@ -173,6 +174,7 @@ fn a_holder_whose_last_block_is_lost_is_not_set_aside_beside_an_old_disk() {
         .damage([0], last);
 
     cluster.start(0..3).assert_refuses_writes();
+    assert_eq!(cluster.find_wait(WaitKind::Log), None);
     cluster.put_back([0], last).assert_serves();
 }
 
