@@ -296,7 +296,7 @@ impl Files {
                 continue;
             };
             if !name.starts_with('.') {
-                let slash = if entry.file_type()?.is_dir() { "/" } else { "" };
+                let slash = if is_directory(&entry)? { "/" } else { "" };
                 children.push(format!("{prefix}{name}{slash}"));
             }
         }
@@ -312,6 +312,24 @@ impl Files {
             }
         }
         Ok(())
+    }
+}
+
+/// Whether `entry` is a directory or a link to one. Puts and gets follow links, so a listing that
+/// did not would hide objects. A link to nothing is an error, since its volume may be unmounted.
+fn is_directory(entry: &fs::DirEntry) -> io::Result<bool> {
+    let file_type = entry.file_type()?;
+    if !file_type.is_symlink() {
+        return Ok(file_type.is_dir());
+    }
+    match fs::metadata(entry.path()) {
+        Ok(target) => Ok(target.is_dir()),
+        // A loop of links hides nothing. It is listed as an object, which cannot be read.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::LOOP) => Ok(false),
+        Err(error) => {
+            let detail = format!("cannot follow {}: {error}", entry.path().display());
+            Err(io::Error::new(error.kind(), detail))
+        }
     }
 }
 
@@ -413,6 +431,22 @@ mod tests {
         assert_eq!(put(PutMode::Create), Err(BucketError::AlreadyExists));
         put(PutMode::Overwrite).unwrap();
         assert_eq!(store.get("key", None).unwrap(), "new");
+    }
+
+    #[test]
+    fn a_listing_follows_a_linked_directory_and_fails_while_its_target_is_gone() {
+        let scratch = tempfile::tempdir().unwrap();
+        let root = scratch.path().join("store");
+        let volume = scratch.path().join("volume");
+        let store = open(&root, IfAbsent::Create);
+        store.put("log/0/a", "a".into(), PutMode::Create).unwrap();
+        fs::rename(root.join("log/0"), &volume).unwrap();
+        std::os::unix::fs::symlink(&volume, root.join("log/0")).unwrap();
+        assert_eq!(store.list("log/", "", 10).unwrap(), ["log/0/a"]);
+
+        fs::remove_dir_all(&volume).unwrap();
+        let error = store.list("log/", "", 10).unwrap_err();
+        assert!(error.to_string().contains("log/0"), "{error}");
     }
 
     #[test]
