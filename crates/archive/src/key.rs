@@ -48,6 +48,13 @@ pub fn part_blocks(geometry: Geometry) -> u64 {
     geometry.log_file_blocks.min(MAX_PART_BLOCKS).into()
 }
 
+/// Whether the archive of any ledger could have an object with this key, or under this prefix.
+pub fn is_archive_key(key: &str) -> bool {
+    key == IDENTITY
+        || key.starts_with(INCARNATIONS)
+        || Prefix::of_object(key).is_some_and(|it| key.starts_with(&it.name()))
+}
+
 /// The key prefix of one incarnation's objects: the ledger ID and the incarnation number, shown as
 /// `L-I` at the top of this module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

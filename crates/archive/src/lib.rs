@@ -28,7 +28,7 @@ mod unreadable;
 
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
-pub use key::{Object, part_blocks};
+pub use key::{Object, is_archive_key, part_blocks};
 pub use memory::MemoryBucket;
 pub use metadata::{
     BucketId, EpochMarker, Fork, Identity, Incarnation, MetadataError, Origin, incarnations,

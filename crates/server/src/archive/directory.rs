@@ -285,19 +285,32 @@ impl Files {
         limit: usize,
         keys: &mut Vec<String>,
     ) -> io::Result<()> {
-        let entries = match fs::read_dir(self.root.join(prefix)) {
+        let directory = self.root.join(prefix);
+        let entries = match fs::read_dir(&directory) {
+            Ok(entries) => entries,
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            entries => entries?,
+            Err(error) => {
+                let detail = format!("cannot list {}: {error}", directory.display());
+                return Err(io::Error::new(error.kind(), detail));
+            }
         };
+        // What cannot be the archive's, such as `lost+found`, hides nothing if it cannot be read.
+        let is_stray = |child: &str| prefix.is_empty() && !mendlog_archive::is_archive_key(child);
         let mut children = Vec::new();
         for entry in entries {
             let entry = entry?;
             let Ok(name) = entry.file_name().into_string() else {
                 continue;
             };
-            if !name.starts_with('.') {
-                let slash = if is_directory(&entry)? { "/" } else { "" };
-                children.push(format!("{prefix}{name}{slash}"));
+            if name.starts_with('.') {
+                continue;
+            }
+            let subdirectory = format!("{prefix}{name}/");
+            match is_directory(&entry) {
+                Ok(true) => children.push(subdirectory),
+                Ok(false) => children.push(format!("{prefix}{name}")),
+                Err(_) if is_stray(&subdirectory) => {}
+                Err(error) => return Err(error),
             }
         }
         children.sort_unstable();
@@ -308,7 +321,10 @@ impl Files {
             if !child.ends_with('/') {
                 keys.extend(Some(child).filter(|key| key.as_str() > after));
             } else if child.as_str() > after || after.starts_with(&child) {
-                self.list(&child, after, limit, keys)?;
+                match self.list(&child, after, limit, keys) {
+                    Err(_) if is_stray(&child) => {}
+                    result => result?,
+                }
             }
         }
         Ok(())
@@ -485,6 +501,22 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn only_the_archives_own_directories_must_be_readable() {
+        let root = tempfile::tempdir().unwrap();
+        let bucket = open(root.path(), IfAbsent::Fail);
+        // Permissions do not bind root, so links to nothing stand for unreadable entries.
+        let break_entry = |name| std::os::unix::fs::symlink("nowhere", root.path().join(name));
+        fs::create_dir(root.path().join("lost+found")).unwrap();
+        break_entry("lost+found/1").unwrap();
+        break_entry("notes").unwrap();
+        assert_eq!(bucket.list("", "", 9), Ok(Vec::new()));
+
+        break_entry("incarnations").unwrap();
+        let error = bucket.list("", "", 9).unwrap_err().to_string();
+        assert!(error.contains("/incarnations"), "{error}");
     }
 
     #[test]

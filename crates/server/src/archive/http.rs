@@ -149,7 +149,7 @@ impl HttpService for Client {
             .map_err(|error| HttpError::new_boxed(HttpErrorKind::Interrupted, error))?
             .to_bytes();
         let checked = expected.check(head.status, &body);
-        checked.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        let body = checked.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         let body = Full::<Bytes>::new(body).map_err(|never| match never {});
         Ok(HttpResponse::from_parts(head, HttpResponseBody::new(body)))
     }

@@ -4,8 +4,10 @@
 //! page of its own. `object_store` would read either as a listing with no keys, from which the
 //! archive would conclude that history is lost.
 
+use bytes::Bytes;
 use hyper::{Method, StatusCode, Uri};
-use serde::Deserialize;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 /// The longest S3 error code that is passed on.
 const MAX_CODE_LENGTH: usize = 48;
@@ -53,16 +55,46 @@ pub(super) enum Expected {
     Anything,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
 enum Document {
     #[serde(rename_all = "PascalCase")]
     ListBucketResult {
         #[serde(default)]
         is_truncated: bool,
-        #[serde(default)]
+        #[serde(default, skip_serializing_if = "String::is_empty")]
         next_continuation_token: String,
+        #[serde(skip_serializing)]
         error: Option<serde::de::IgnoredAny>,
+        #[serde(default)]
+        contents: Vec<Listed>,
     },
+}
+
+/// The fields of a listed object that `object_store` requires.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listed {
+    key: String,
+    size: u64,
+    last_modified: String,
+}
+
+/// The listing in `body` without the keys that `object_store` cannot represent, or `None` unless it
+/// is a complete listing. The archive writes no such key. `object_store` would strip the last slash
+/// of a folder object, which puts it out of order, and would fail the whole listing for `a//b`.
+fn usable_listing(body: &[u8]) -> Option<Bytes> {
+    let mut document = quick_xml::de::from_reader(body).ok()?;
+    let Document::ListBucketResult {
+        is_truncated,
+        next_continuation_token,
+        error,
+        contents,
+    } = &mut document;
+    if error.is_some() || *is_truncated && next_continuation_token.is_empty() {
+        return None;
+    }
+    contents.retain(|it| Path::parse(&it.key).is_ok_and(|path| path.as_ref() == it.key));
+    quick_xml::se::to_string(&document).ok().map(Bytes::from)
 }
 
 impl Expected {
@@ -78,25 +110,15 @@ impl Expected {
 
     /// Fails unless the response is a success, by both its status and its body. A listing must be
     /// complete, and must give the token of the next page if it says that there is one.
-    pub fn check(self, status: StatusCode, body: &[u8]) -> Result<(), ErrorResponse> {
-        let is_success = status.is_success()
-            && match self {
-                Self::Listing => quick_xml::de::from_reader(body).is_ok_and(|document| {
-                    let Document::ListBucketResult {
-                        is_truncated,
-                        next_continuation_token,
-                        error,
-                    } = document;
-                    error.is_none() && !(is_truncated && next_continuation_token.is_empty())
-                }),
-                Self::NoDocument => !body.trim_ascii_start().starts_with(b"<"),
-                Self::Anything => true,
-            };
-        if is_success {
-            Ok(())
-        } else {
-            Err(ErrorResponse::new(status, body))
-        }
+    /// Returns the body to pass on.
+    pub fn check(self, status: StatusCode, body: &Bytes) -> Result<Bytes, ErrorResponse> {
+        let checked = match self {
+            _ if !status.is_success() => None,
+            Self::Listing => usable_listing(body),
+            Self::NoDocument if body.trim_ascii_start().starts_with(b"<") => None,
+            Self::NoDocument | Self::Anything => Some(body.clone()),
+        };
+        checked.ok_or_else(|| ErrorResponse::new(status, body))
     }
 }
 

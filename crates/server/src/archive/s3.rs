@@ -389,6 +389,21 @@ mod tests {
     }
 
     #[test]
+    fn a_listing_passes_over_folder_objects_and_keys_that_are_no_paths() {
+        let object = |key| {
+            format!(
+                "<Contents><Key>{key}</Key><Size>0</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+            )
+        };
+        for stray in ["a/", "a//b", "a/../b", "/a"] {
+            let objects = [stray, "a/k&amp;l"].map(object).concat();
+            let body = format!("<ListBucketResult>{objects}</ListBucketResult>");
+            let store = store_answering("", 200, "", &body).0;
+            assert_eq!(store.list("", "", 9).unwrap(), ["a/k&l"], "{stray}");
+        }
+    }
+
+    #[test]
     fn an_error_with_status_200_is_neither_an_object_nor_a_stored_one() {
         let store = |body| store_answering("", 200, "", body).0;
         for body in [ERROR, PAGE] {

@@ -59,7 +59,7 @@ pub async fn run(args: Args) -> Result {
     let receipts = args.cluster.client()?.apply_controls(vec![control]).await?;
     let position = receipts.all_accepted()?;
     if !cancel {
-        wait_for_proof(&replicas, &name, position).await?;
+        wait_for_proof(&replicas, &before, &name, position).await?;
     }
     let result = json!({"store": name, "dropped": !cancel, "position": position});
     args.format.print_one_written(&result, || match cancel {
@@ -87,7 +87,7 @@ fn check(recorded: &[StoreRecord], name: &str) -> Result {
 }
 
 /// Waits until the drop that was logged at `position` has ended, and prints its progress.
-async fn wait_for_proof(replicas: &[Replica], name: &str, position: u64) -> Result {
+async fn wait_for_proof(replicas: &[Replica], before: &GetStatusResponse, name: &str, position: u64) -> Result {
     let mut shown = String::new();
     loop {
         tokio::time::sleep(POLL_PERIOD).await;
@@ -96,12 +96,16 @@ async fn wait_for_proof(replicas: &[Replica], name: &str, position: u64) -> Resu
             .filter(|it| it.applied_position >= position && !it.archive.recorded_stores.is_empty())
         {
             None => "waiting for a replica to answer".to_owned(),
+            Some(status) if status.founding != before.founding => {
+                let error = Error::new("the ledger was recovered or restored before the proof ended");
+                return Err(error.help("keep the store, and run this command again"));
+            }
             Some(status) => {
-                let mut recorded = status.archive.recorded_stores.iter();
-                match recorded.find(|it| it.name == name && it.state != StoreState::Dropped) {
+                let [before, now] = [before, &status].map(|it| &it.archive.recorded_stores[..]);
+                match undropped(before, now, name) {
                     None => return Ok(()),
                     Some(it) if it.state == StoreState::Dropping => progress(&status, it),
-                    Some(_) => return Err(Error::new(format!("{name} stays in use")).help("unless the drop was cancelled, it is the only store of pruned history; first add another to --archive")),
+                    Some(_) => return Err(Error::new(format!("{name} stays in use")).help("unless the drop was cancelled, it is the only store of archived history; first add another to --archive")),
                 }
             }
         };
@@ -110,6 +114,28 @@ async fn wait_for_proof(replicas: &[Replica], name: &str, position: u64) -> Resu
             shown = line;
         }
     }
+}
+
+/// The present record of the store that had `name` in `before`, unless it has been dropped.
+///
+/// A new primary may rename the record, so it is also followed by its ID, which a copy of the store
+/// shares. Within one incarnation, the ledger removes a record only once it is dropped.
+fn undropped<'a>(
+    before: &[StoreRecord],
+    now: &'a [StoreRecord],
+    name: &str,
+) -> Option<&'a StoreRecord> {
+    let is_kept = |it: &&StoreRecord| it.state != StoreState::Dropped;
+    let id = before.iter().find(|it| it.name == name).map(|it| it.id);
+    let kept_before = before.iter().filter(is_kept);
+    let copies = kept_before.filter(|it| Some(it.id) == id && it.name != name);
+    let mut kept = now.iter().filter(is_kept);
+    let mut with_id = Vec::from_iter(kept.clone().filter(|it| Some(it.id) == id));
+    with_id.sort_by_key(|it| it.state == StoreState::Dropping);
+    let renamed = with_id.last().filter(|it| {
+        it.state == StoreState::Dropping || with_id.len() > copies.count()
+    });
+    kept.find(|it| it.name == name).or(renamed.copied())
 }
 
 /// How far the proof has got, and whatever may be holding it up.
@@ -142,4 +168,32 @@ async fn newest_status(replicas: &[Replica]) -> Option<GetStatusResponse> {
             it.role == mendlog_client::api::Role::ROLE_PRIMARY,
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renamed_record_is_not_taken_for_a_dropped_one() {
+        let record = |name: &str, id, state: StoreState| StoreRecord {
+            id,
+            name: name.into(),
+            state: state.into(),
+            ..Default::default()
+        };
+        // The other store may be a copy, with the same ID.
+        for other_id in [1, 2] {
+            let other = record("b", other_id, StoreState::InUse);
+            let before = [record("a", 1, StoreState::InUse), other.clone()];
+            for name in ["a", "another URL"] {
+                for state in [StoreState::InUse, StoreState::Dropping, StoreState::Dropped] {
+                    let now = [record(name, 1, state), other.clone()];
+                    let expected = (state != StoreState::Dropped).then_some(&now[0]);
+                    assert_eq!(undropped(&before, &now, "a"), expected);
+                }
+            }
+            assert_eq!(undropped(&before, &[other], "a"), None);
+        }
+    }
 }
