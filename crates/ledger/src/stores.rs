@@ -161,6 +161,13 @@ impl StoreSet {
             .filter(|it| it.state != StoreState::Dropped)
     }
 
+    /// Whether any store is being dropped.
+    pub fn is_dropping(&self) -> bool {
+        self.records
+            .iter()
+            .any(|it| it.state.proven_epochs().is_some())
+    }
+
     /// The record of the store with this URL or name.
     pub fn named(&self, url: &str) -> Option<&StoreRecord> {
         let name = StoreName::of(url);

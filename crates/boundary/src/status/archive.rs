@@ -35,6 +35,8 @@ pub struct ArchiveStatus {
 pub struct BucketStatus {
     /// The bucket's URL, without credentials.
     pub name: String,
+    /// The bucket's ID, if the log records it or a majority of the replicas has used it.
+    pub id: Option<mendlog_archive::BucketId>,
     /// Whether this replica's calls to the bucket succeed.
     pub health: BucketHealth,
     /// How long the oldest committed entry that the bucket lacks has been waiting for upload. It is

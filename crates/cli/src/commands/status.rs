@@ -387,6 +387,15 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
                 store.uploaded_position
             )
         }));
+        let statuses = reports.iter().flat_map(|report| &report.status);
+        let newest = statuses.max_by_key(|it| it.applied_position);
+        let mut records = newest.iter().flat_map(|it| &it.archive.recorded_stores);
+        if records.any(|it| it.name == *url && it.state == mendlog_client::api::StoreState::Dropped)
+        {
+            lines.push(format!(
+                "archive {url}: it has been dropped; restart the replicas without it, or keep it with `mendlog archive drop '{url}' --cancel`"
+            ));
+        }
         let users = views.iter().map(|&(replica, _)| replica).collect();
         let others: BTreeSet<_> = with.difference(&users).collect();
         if !others.is_empty() {

@@ -277,3 +277,19 @@ async fn a_store_passes_its_check_once_its_other_log_is_given_up() {
 
     assert_eq!(check.code, Some(0), "{}", check.stderr);
 }
+
+#[tokio::test]
+async fn open_lists_a_store_that_is_unmounted_as_not_read() {
+    let cluster = restored_from_a_lagging_store().await;
+    assert_eq!(balance(&cluster, 2), 1);
+    uploaded(&cluster).await;
+    let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
+    let bare = cluster.root().join("bare");
+    fs::create_dir(&bare).unwrap();
+    // This makes it read-only, even for root, so the replica cannot claim it as a new store.
+    fs::write(bare.join(".incoming"), "").unwrap();
+    fs::rename(&store, &away).unwrap();
+    fs::rename(&bare, &store).unwrap();
+
+    cluster.run("open").assert_fails(1, "was not read");
+}

@@ -151,6 +151,7 @@ impl<'a> Replay<'a> {
         let mut lost_run = epochs[number].run;
         if let Some(run) = lost_run
             && check.is_intact(run, host)?
+            && is_in_every_store(check, run)?
         {
             lost_run = None;
         }
@@ -335,4 +336,20 @@ fn explain(source: &Source, fault: Fault) -> RestoreError {
         Fault::Damage(damage) => source.explain(damage),
         Fault::Write(error) => error.into(),
     }
+}
+
+/// Whether each store by itself has every block of `table`, which they have between them.
+fn is_in_every_store(check: &ArchiveCheck, table: Table) -> Result<bool, RestoreError> {
+    let source = &check.source;
+    for part in parts(0..table.blocks(), source.part_blocks()) {
+        let names = table
+            .names(source.store(), part)
+            .map_err(|it| source.explain(it))?;
+        for archive in source.archives() {
+            if archive.intact(&names)?.contains(&false) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
 }

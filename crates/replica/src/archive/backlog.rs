@@ -15,15 +15,18 @@ pub(super) struct Backlog {
     /// Samples of the commit point, oldest first. A sample's time is when the blocks between the
     /// previous sample and this one were first seen to be committed.
     samples: VecDeque<(Instant, Head)>,
-    /// The first commit point that this process observed.
-    at_start: Option<Head>,
+    /// The first commit point that this process observed, and the time on its clock then. An empty
+    /// log does not count, since the replica may be about to catch up.
+    at_start: Option<(Head, Timestamp)>,
 }
 
 impl Backlog {
     /// Records the commit point, and drops the samples whose blocks are now in every bucket, except
     /// the newest sample. `uploaded_blocks` is the length of the shortest log in any bucket.
-    pub fn observe(&mut self, now: Instant, commit: Head, uploaded_blocks: u64) {
-        self.at_start.get_or_insert(commit);
+    pub fn observe(&mut self, now: Instant, wall: Timestamp, commit: Head, uploaded_blocks: u64) {
+        if commit.blocks > 0 {
+            self.at_start.get_or_insert((commit, wall));
+        }
         if self
             .samples
             .back()
@@ -56,8 +59,10 @@ impl Backlog {
     pub fn waited_before_start(&self, end: LogEnd) -> Duration {
         let earlier = self
             .at_start
-            .filter(|commit| commit.blocks > end.blocks && end.time > Timestamp(0));
-        earlier.map_or(Duration::ZERO, |commit| commit.time - end.time)
+            .filter(|(commit, _)| commit.blocks > end.blocks && end.time > Timestamp(0));
+        earlier.map_or(Duration::ZERO, |(commit, wall)| {
+            wall.max(commit.time) - end.time
+        })
     }
 
     /// The newest commit point observed.

@@ -345,7 +345,7 @@ fn holes(within: Range<u64>, covered: &[Range<u64>]) -> Vec<Range<u64>> {
 
 /// Describes the end of a log of `blocks` blocks. The local blocks are read without verifying their
 /// hashes, since they supply only the position and time that the status reports.
-fn log_end(store: &Store, blocks: u64) -> LogEnd {
+pub(super) fn log_end(store: &Store, blocks: u64) -> LogEnd {
     let own = |index| {
         let found = store.survey(Address::Log(index), 1).remove(0);
         found.ok().and_then(LogBlock::parse)

@@ -61,7 +61,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Identity, Miss, Reader};
-use mendlog_base::{Hash, Head, Instant, Level, ReplicaId};
+use mendlog_base::{Hash, Head, Instant, Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Control, RecordStore, StoreName, StoreSet};
 use mendlog_state::{ArchiveMarks, Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, FileName, Store};
@@ -93,8 +93,8 @@ pub(crate) struct Archiver {
     /// `None` if there is no archive, or until the replica knows which ledger it holds.
     connected: Option<Connected>,
     review_at: Instant,
-    /// Whether the replica was trusted to write to the buckets at the last poll.
-    was_trusted: bool,
+    /// How many blocks were committed when the replica became trusted, if it still is.
+    trusted_from: Option<u64>,
     removal: Removal,
     recompute: Recompute,
     /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
@@ -104,8 +104,9 @@ pub(crate) struct Archiver {
     start_checks: [StartCheck; ArchiveConfig::MAX_BUCKETS],
     base_finder: BaseFinder,
     recorded: Recorded,
-    /// What this replica would log about the stores, if it is the primary.
-    store_change: Option<RecordStore>,
+    /// What this replica would log about the stores, if it is the primary, and the marks on which
+    /// it decided that.
+    store_change: Option<(RecordStore, ArchiveMarks)>,
     /// What the operator must put right about the stores.
     store_warning: Option<String>,
     /// Whether pruning would leave one copy of the history, and the operator has not allowed that.
@@ -143,9 +144,13 @@ pub(crate) struct ReplicaContext<'a> {
     pub checkpoints: &'a CheckpointSet,
     pub peers: &'a Peers,
     pub primary: Option<ReplicaId>,
+    /// The time on this replica's own clock.
+    pub wall: Timestamp,
     /// Whether this replica counts in quorums, its log has been shown not to have forked from the
     /// cluster's, and its view is cleared to serve. Until then, it writes nothing to a bucket.
     pub is_trusted: bool,
+    /// Whether it has also applied all that was committed when it became trusted. The archiver sets this.
+    pub is_up_to_date: bool,
     /// Whether the log holds everything that was committed before the present view.
     pub has_whole_log: bool,
     /// Whether this incarnation was made by a recovery that may have given up entries.
@@ -221,7 +226,7 @@ impl Archiver {
             cluster,
             connected: None,
             review_at: Instant(0),
-            was_trusted: false,
+            trusted_from: None,
             removal: Removal::default(),
             recompute: Recompute::default(),
             lost_block: None,
@@ -386,11 +391,15 @@ impl Archiver {
         peers: &Peers,
         checkpoints: &CheckpointSet,
     ) -> Option<Control> {
-        if let Some(change) = self.store_change
-            && let Some(state_machine) = checkpoints.state_machine()
-            && state_machine.stores().revision() == change.revision
+        let stores = checkpoints.state_machine()?.stores();
+        if let Some((change, seen_marks)) = self.store_change
+            && stores.revision() == change.revision
+            && seen_marks == marks(checkpoints)
         {
             return Some(Control::RecordStore(change));
+        }
+        if recorded::keeps_no_store(&stores) {
+            return None;
         }
         let buckets = self.connected.as_ref()?.targets.len();
         let peers = peers.gossip(cx).map(|(_, gossip)| &gossip.archive);
@@ -434,9 +443,13 @@ impl Archiver {
         };
         // A rehearsal reads the history, and writes to no bucket.
         replica.is_trusted &= !founding.is_rehearsal();
-        if std::mem::replace(&mut self.was_trusted, replica.is_trusted) != replica.is_trusted {
+        if self.trusted_from.is_some() != replica.is_trusted {
+            let committed = replica.log.heard_commit().max(replica.log.commit());
+            self.trusted_from = replica.is_trusted.then_some(committed.blocks);
             self.review_at = cx.now;
         }
+        let progress = replica.applied.zip(self.trusted_from);
+        replica.is_up_to_date = progress.is_some_and(|(applied, from)| applied.blocks >= from);
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(founding, replica);
         let targets = self.connected.iter().flat_map(|it| &it.targets);
@@ -459,7 +472,7 @@ impl Archiver {
         }
         self.recorded = Recorded::new(replica.stores(), &connected.targets);
         for (nth, target) in connected.targets.iter_mut().enumerate() {
-            target.set_record(self.recorded.record_of(nth));
+            target.set_record(replica, self.recorded.record_of(nth));
         }
         let lost_block = connected.review(cx, replica, &self.recompute);
         for target in &mut connected.targets {
@@ -490,7 +503,8 @@ impl Archiver {
         self.store_change = self
             .recorded
             .next_change(cx, replica, targets.unwrap_or_default())
-            .filter(|_| may_log);
+            .filter(|_| may_log)
+            .map(|change| (change, replica.marks()));
 
         let absent = self.recorded.absent().map(|name| {
             format!(
@@ -505,6 +519,7 @@ impl Archiver {
              add a second store, or start with --prune-with-one-store",
         );
         self.store_warning = absent
+            .or_else(|| self.recorded.warning())
             .or_else(|| self.targets().iter().find_map(|it| it.warning(cx)))
             .or_else(|| self.targets().iter().find_map(Target::move_warning))
             .or(too_few.map(String::from));
@@ -709,7 +724,8 @@ impl Connected {
             .map(|target| target.log_end().blocks)
             .min()
             .unwrap_or(0);
-        self.backlog.observe(cx.now, replica.log.commit(), uploaded);
+        self.backlog
+            .observe(cx.now, replica.wall, replica.log.commit(), uploaded);
         if let Some(healthy) = self
             .targets
             .iter()

@@ -25,12 +25,17 @@ pub(super) struct Recorded {
     indexes: Vec<Option<usize>>,
     /// How many of the buckets that have no record have not shown their IDs yet.
     unidentified: usize,
+    /// The epoch at which a drop's proof waits for a store that is out of reach.
+    unproven_epoch: Option<u32>,
 }
 
 impl Recorded {
-    /// Pairs buckets with records by both ID and name, then by ID, and then by name. Replicas may
-    /// have different URLs for one store, a copy has its original's ID, and an emptied store has a
-    /// new one.
+    /// Pairs buckets with records by both ID and name, and then by ID. Replicas may have different
+    /// URLs for one store, and a copy has its original's ID.
+    ///
+    /// A name alone pairs a bucket that has not shown its ID, or an emptied store that is in use.
+    /// That one counts as incomplete, and takes the record over only once it has been filled again.
+    /// Any other new ID is a new store, which inherits nothing.
     pub fn new(set: Arc<StoreSet>, targets: &[Target]) -> Self {
         let mut indexes = vec![None; targets.len()];
         for (by_id, by_name) in [(true, true), (true, false), (false, true)] {
@@ -39,6 +44,7 @@ impl Recorded {
                     let record = &set.records()[index];
                     !indexes.contains(&Some(index))
                         && (!by_id || target.id() == Some(BucketId(record.id)))
+                        && (by_id || target.id().is_none() || record.state == StoreState::InUse)
                         && (!by_name || name_of(target) == record.name)
                 });
                 indexes[nth] = indexes[nth].or(found);
@@ -49,6 +55,7 @@ impl Recorded {
             unidentified: unpaired.filter(|it| it.0.id().is_none()).count(),
             set,
             indexes,
+            unproven_epoch: None,
         }
     }
 
@@ -71,7 +78,18 @@ impl Recorded {
 
     /// Whether history must stay on the disk, because a store in use is absent, or none will be left.
     pub fn forbids_pruning(&self) -> bool {
-        self.absent().is_some() || self.in_use() == 0 && !self.records().is_empty()
+        self.absent().is_some() || keeps_no_store(&self.set)
+    }
+
+    /// What to tell the operator, if a drop's proof needs a store that is out of reach.
+    pub fn warning(&self) -> Option<String> {
+        let epoch = self.unproven_epoch?;
+        Some(format!(
+            "a store cannot be dropped, since no store in reach has all of epoch {epoch}; put back every \
+             store that the ledger records, or give up whatever only they hold of the first {epochs} epochs \
+             with `mendlog archive accept-loss --epochs {epochs}`",
+            epochs = epoch + 1
+        ))
     }
 
     fn in_use(&self) -> usize {
@@ -89,7 +107,7 @@ impl Recorded {
 
     /// The change that the primary should log next, if any. It also drives the proof for a drop.
     pub fn next_change(
-        &self,
+        &mut self,
         cx: &Context,
         replica: ReplicaContext,
         targets: &mut [Target],
@@ -99,7 +117,7 @@ impl Recorded {
             .find_map(|nth| self.describe(cx, replica, nth, &targets[nth]))
             .or(progress)
             .map(|(index, record)| (index, Some(record)))
-            .or_else(|| Some((self.unused(cx, replica)?, None)))?;
+            .or_else(|| Some((self.unused(cx, replica, targets)?, None)))?;
         Some(RecordStore {
             revision: self.set.revision(),
             index: index.try_into().ok()?,
@@ -116,21 +134,44 @@ impl Recorded {
         target: &Target,
     ) -> Option<(usize, StoreRecord)> {
         let id = target.id().filter(|_| target.is_shared())?;
+        let route = name_of(target);
+        let namesake = self.records().iter().position(|it| it.name == route);
+        let namesake = namesake.filter(|&it| Some(it) != self.indexes[nth]);
+        // The operator drops a store by its name, so no two records may have the same.
+        let name = namesake.map_or(route, |_| StoreName::of(&format!("{route}#{:016x}", id.0)));
         let whole = StoreRecord {
             id: id.0,
-            name: name_of(target),
+            name,
             state: StoreState::InUse,
             is_incomplete: false,
         };
+        // Wait for the end of the rolling restart that adds the store. The replicas that still
+        // lack it would otherwise warn, and hold that restart up.
+        let others =
+            self.with_id(id) - usize::from(self.record_of(nth).is_some_and(|it| it.id == id.0));
+        let mut peers = replica.peers.gossip(cx);
+        let may_add =
+            peers.all(|it| most_with_id(&it.1.archive, id) > others) && target.is_usable();
         let Some(index) = self.indexes[nth] else {
-            // Wait for the end of the rolling restart that adds the store. The replicas that still
-            // lack it would otherwise warn, and hold that restart up.
-            let mut peers = replica.peers.gossip(cx);
-            let is_everywhere = peers.all(|it| most_with_id(&it.1.archive, id) > self.with_id(id));
-            let is_due = is_everywhere && target.is_usable();
-            return is_due.then_some((self.records().len(), whole));
+            let added = match namesake.filter(|&it| self.is_replaced(it)) {
+                Some(index) => (
+                    index,
+                    StoreRecord {
+                        name: route,
+                        ..whole
+                    },
+                ),
+                None => (self.records().len(), whole),
+            };
+            return may_add.then_some(added);
         };
         let old = self.records()[index];
+        if old.state == StoreState::Dropped {
+            // A copy of a dropped store has its ID, but was never used at this URL before the drop.
+            let is_copy = old.name != name && !target.was_relied_on();
+            let is_needed = self.in_use() == 0 && replica.marks().archived_epochs > 0;
+            return (may_add && (is_copy || is_needed)).then_some((index, whole));
+        }
         let new = if target.is_found_incomplete(cx) {
             StoreRecord {
                 is_incomplete: true,
@@ -147,10 +188,15 @@ impl Recorded {
         (new != old).then_some((index, new))
     }
 
+    /// Whether the record at `index` is of a dropped store that this replica no longer has.
+    fn is_replaced(&self, index: usize) -> bool {
+        self.records()[index].state == StoreState::Dropped && !self.indexes.contains(&Some(index))
+    }
+
     /// Has the stores that stay read back, if this is the primary and a store is being dropped.
     /// Returns that store's next record, with its index, once there is progress to log.
     fn prove(
-        &self,
+        &mut self,
         cx: &Context,
         replica: ReplicaContext,
         targets: &mut [Target],
@@ -159,6 +205,16 @@ impl Recorded {
         let dropping = records
             .find_map(|(index, it)| Some((index, it.state.proven_epochs()?)))
             .filter(|_| replica.primary == Some(cx.me));
+        let answers = |(nth, target): &(usize, &Target)| {
+            let record = self
+                .record_of(*nth)
+                .filter(|it| it.state != StoreState::Dropped);
+            record.is_some_and(|it| target.id() == Some(BucketId(it.id)))
+        };
+        let do_all_answer =
+            targets.iter().enumerate().filter(answers).count() == self.set.required().count();
+        let state_machine = replica.checkpoints.state_machine();
+        let accepted_epochs = state_machine.map_or(0, |it| it.loss_accepted_in_drop());
         let mut proven = 0;
         let mut finished = 0;
         for (nth, target) in targets.iter_mut().enumerate() {
@@ -172,10 +228,11 @@ impl Recorded {
             let is_proven = match target.prove(cx, replica, self.set.revision(), next) {
                 None => false,
                 Some(Ending::Whole) => true,
-                // No bucket has those blocks, but a store that is not in the settings may.
+                Some(Ending::GaveUp) if do_all_answer || epoch < Some(accepted_epochs) => true,
+                // No bucket has those blocks, but a store that is left out or unmounted may.
                 Some(Ending::GaveUp) => {
-                    self.unpaired().all(|it| it.state == StoreState::Dropped)
-                        || epoch < Some(replica.marks().loss_accepted_epochs)
+                    self.unproven_epoch = epoch;
+                    false
                 }
             };
             proven += usize::from(is_proven || is_finished);
@@ -183,8 +240,9 @@ impl Recorded {
         }
         let (index, epoch) = dropping?;
         let staying = self.in_use();
-        let state = if staying == 0 {
-            fate_of_last_store(cx, replica)?
+        // Any member may have deleted an archived epoch's log, or the index of its IDs.
+        let state = if staying == 0 && replica.marks().archived_epochs > 0 {
+            StoreState::InUse
         } else if finished == staying {
             StoreState::Dropped
         } else {
@@ -195,17 +253,22 @@ impl Recorded {
         Some((index, StoreRecord { state, ..old }))
     }
 
-    /// The index of a dropped store that no replica's settings name any more.
-    fn unused(&self, cx: &Context, replica: ReplicaContext) -> Option<usize> {
+    /// The index of a dropped store that no replica's settings name any more, or whose URL
+    /// now leads to another recorded store.
+    fn unused(&self, cx: &Context, replica: ReplicaContext, targets: &[Target]) -> Option<usize> {
         (0..self.records().len()).find(|&index| {
             let record = &self.records()[index];
             let id = BucketId(record.id);
             let peers = replica.peers.gossip(cx);
             let without = peers.filter(|it| most_with_id(&it.1.archive, id) < self.with_id(id));
-            record.state == StoreState::Dropped
-                && !self.indexes.contains(&Some(index))
+            let mut paired = targets
+                .iter()
+                .zip(&self.indexes)
+                .filter(|it| it.1.is_some());
+            let has_successor = paired.any(|it| name_of(it.0) == record.name);
+            self.is_replaced(index)
                 && self.unidentified == 0
-                && without.count() == cx.peers().len()
+                && (has_successor || without.count() == cx.peers().len())
         })
     }
 
@@ -257,15 +320,10 @@ pub(super) fn lacked(
     })
 }
 
-/// What becomes of a store that is being dropped while no other is in use. Only the disks can take
-/// its place, so every replica must say that it has pruned nothing.
-fn fate_of_last_store(cx: &Context, replica: ReplicaContext) -> Option<StoreState> {
-    let mut peers = replica.peers.gossip(cx);
-    let hears_all = peers.clone().count() == cx.peers().len();
-    if super::pruned_epochs(cx) > 0 || peers.any(|it| it.1.pruned_epochs > 0) {
-        return Some(StoreState::InUse);
-    }
-    hears_all.then_some(StoreState::Dropped)
+/// Whether every store that the log records has been dropped, or is being dropped.
+pub(super) fn keeps_no_store(set: &StoreSet) -> bool {
+    let mut states = set.records().iter().map(|it| it.state);
+    !set.records().is_empty() && states.all(|it| it != StoreState::InUse)
 }
 
 /// How many of a peer's buckets may have this ID, counting those whose IDs it does not know.

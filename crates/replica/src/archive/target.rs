@@ -16,7 +16,7 @@ mod wholeness;
 use std::time::Duration;
 
 use mendlog_archive::{Addresses, Archive, BucketId, Identity, Outage, OutageCause};
-use mendlog_base::{Instant, ReplicaSet};
+use mendlog_base::{Instant, ReplicaSet, Timestamp};
 use mendlog_store::{Address, Damage, Flaw, Store, Table};
 
 use recheck::Rechecks;
@@ -25,7 +25,7 @@ use wholeness::Wholeness;
 use super::backlog::Backlog;
 use super::epoch_markers::EpochMarkers;
 use super::inventory::Surveyed;
-use super::log_audit::{Audited, LogAudit};
+use super::log_audit::{Audited, LogAudit, log_end};
 use super::log_upload::LogUpload;
 use super::passes::{BucketState, Passes, Step};
 use super::probe::{ProbeFailure, Probed};
@@ -75,6 +75,10 @@ pub(super) struct Target {
     outnumbered_since: Option<Instant>,
     /// Whether a majority of the replicas uses this very bucket.
     is_shared: bool,
+    /// The last ID for which that was so.
+    shared_id: Option<BucketId>,
+    /// When the oldest entry that this replica knows of was logged, once it has looked.
+    log_began: Option<Timestamp>,
     twin: Twin,
     /// The consecutive failures of log uploads and of the steps of passes.
     writes: Streak,
@@ -175,6 +179,8 @@ pub(super) enum Outcome {
         first: u64,
         result: Result<LogEnd, Failure>,
     },
+    /// The time of the log's first block, or 0 if it cannot be read.
+    Dated(Timestamp),
     /// Whether the bucket is the same as its [`Twin`].
     Compared(Result<bool, Outage>),
     /// A survey of the epoch with this number has ended.
@@ -212,6 +218,8 @@ impl Target {
             is_unreadable: false,
             outnumbered_since: None,
             is_shared: false,
+            shared_id: None,
+            log_began: None,
             twin: Twin::None,
             writes: Streak::default(),
             health: BucketHealth::Unknown,
@@ -314,14 +322,19 @@ impl Target {
 
     /// This bucket's health and upload progress, for the replica's status.
     pub fn status(&self, cx: &Context, backlog: &Backlog) -> BucketStatus {
-        let hole = self.hole.or(self.audit.hole());
-        let end = hole.map_or(self.log.end(), |(end, _)| end);
+        // A store counts as having only what this replica has seen in it, or heard from a peer.
+        let id = self.confirmed_id();
+        let hole = id.and(self.hole.or(self.audit.hole()));
+        let seen = id.map(|_| self.log.end()).unwrap_or_default();
+        let mut end = hole.map_or(seen, |(end, _)| end);
+        end.time = end.time.max(self.log_began.unwrap_or_default());
         let waited = hole
             .map(|(_, since)| since)
             .or(backlog.waiting_since(end.blocks))
             .map(|at| cx.now - at);
         BucketStatus {
             name: self.name(),
+            id,
             health: self.reported_health(cx),
             lag: waited.map_or(Duration::ZERO, |waited| {
                 waited + backlog.waited_before_start(end)
@@ -377,6 +390,10 @@ impl Target {
         let is_outnumbered = self.id.is_some() && bucket_peers.is_outnumbered();
         self.outnumbered_since = is_outnumbered.then(|| self.outnumbered_since.unwrap_or(cx.now));
         self.is_shared = self.id.is_some() && bucket_peers.peers.len() + 1 >= cx.quorums.majority();
+        if self.is_shared {
+            self.shared_id = self.id;
+        }
+        self.find_log_beginning(cx, replica);
         if self.id.is_some() {
             self.hear_peers(cx, replica, &bucket_peers);
         }
@@ -394,6 +411,28 @@ impl Target {
             // bucket has the hash of this replica's own checkpoint.
             self.passes.retire(cx, replica, &self.epoch_markers);
             self.start_steps(cx, replica, sources, id, Some(Goal::Recheck));
+        }
+    }
+
+    /// Finds out how old the log is, which is the lag of a store that is not known to hold any of it.
+    fn find_log_beginning(&mut self, cx: &mut Context, replica: ReplicaContext) {
+        // Just after a start, every bucket is unconfirmed.
+        let is_unconfirmed =
+            self.id != self.confirmed_id() && cx.now - cx.started > BUCKET_PROBE_PERIOD;
+        let is_needed = (self.is_failing() || self.hole.is_some() || is_unconfirmed)
+            && replica.is_up_to_date
+            && replica.log.commit().blocks > 0;
+        if is_needed && self.log_began.is_none() {
+            // The first block may have been pruned.
+            self.log_began = Some(
+                replica
+                    .epochs()
+                    .first()
+                    .map_or(Timestamp(0), |it| it.end.time),
+            );
+            self.spawn(cx, "date log", |store, _| {
+                Outcome::Dated(log_end(store, 0).time)
+            });
         }
     }
 
@@ -543,6 +582,10 @@ impl Target {
                 result,
             } => self.on_audited(cx, id, was_relist, result),
             Outcome::Uploaded { id, first, result } => self.on_uploaded(cx, id, first, result),
+            Outcome::Dated(time) => {
+                self.log_began = Some(time).filter(|it| it.0 > 0).or(self.log_began);
+                None
+            }
             Outcome::Compared(result) => {
                 self.twin = match result {
                     Ok(true) => Twin::Same,

@@ -2,6 +2,7 @@
 
 use mendlog_archive::BucketId;
 use mendlog_base::{Head, Level};
+use mendlog_ledger::{StoreName, StoreState};
 use mendlog_state::StateMachine;
 
 use super::Replica;
@@ -167,12 +168,22 @@ impl Replica {
 
     fn recorded_stores(&self, start: Head) -> Option<Recorded> {
         let set = self.state_at_start()?.stores();
-        let required = set.required().filter(|_| self.start_to_check().is_some());
+        // A dropped store that is still in the settings takes uploads, which may be the only ones.
+        let buckets = &self.support.upkeep.archiver().config().buckets;
+        let is_in_settings = |name| buckets.iter().any(|it| StoreName::of(it.name()) == name);
+        let required = (set.records().iter())
+            .filter(|it| it.state != StoreState::Dropped || is_in_settings(it.name))
+            .filter(|_| self.start_to_check().is_some());
+        // A plan clears the records, and the stores that they named may still hold payments.
+        let was_cleared = set.records().is_empty()
+            && set.revision() > 0
+            && !self.state_at_start()?.stats().closed;
         Some(Recorded {
             stores: required
                 .map(|it| (it.name.to_string(), BucketId(it.id)))
                 .collect(),
-            is_complete: self.cx.levels.in_force() >= Level::FINALITY || start.blocks == 0,
+            is_complete: self.cx.levels.in_force() >= Level::FINALITY && !was_cleared
+                || start.blocks == 0,
         })
     }
 
@@ -183,6 +194,7 @@ impl Replica {
             start_to_check: self.start_to_check(),
             can_judge_start: self.state_at_start().is_some(),
             can_be_spared: self.can_be_spared(),
+            wall: self.support.cluster.clocks().own_wall(),
         }
     }
 

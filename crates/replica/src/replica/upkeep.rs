@@ -52,6 +52,8 @@ pub(super) struct Standing {
     pub can_judge_start: bool,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
+    /// The time on this replica's own clock.
+    pub wall: mendlog_base::Timestamp,
 }
 
 impl Upkeep {
@@ -294,6 +296,7 @@ impl Upkeep {
             peers,
             primary: node.active_view().map(|view| cx.members.primary_of(view)),
             is_trusted: node.is_caught_up() && log.is_proven_unforked() && standing.is_cleared,
+            is_up_to_date: false,
             follows_lossy_recovery: crate::Founding::follows_loss(hard_state.view),
             has_whole_log: node.is_caught_up() && hard_state.log_view == hard_state.view,
             applied: apply.applied(),
@@ -301,6 +304,7 @@ impl Upkeep {
             can_judge_start: standing.can_judge_start,
             would_prune: self.pruner.would_prune(),
             can_be_spared: standing.can_be_spared,
+            wall: standing.wall,
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(cx, replica_context);

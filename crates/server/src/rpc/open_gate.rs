@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use connectrpc::ConnectError;
+use mendlog_archive::{Archive, Outage, OutageCause};
 use mendlog_base::Position;
 use mendlog_checker::{CheckError, KeptLog, Review, Sources};
 use mendlog_ledger::{Control, Restores};
-use mendlog_replica::{Config, Founding, LackedStore, Status};
+use mendlog_replica::{BucketHealth, BucketStatus, Config, Founding, LackedStore, Status};
 use mendlog_store::Disk;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
@@ -145,9 +146,10 @@ impl OpenGate {
                 blocks: Vec::new(),
                 disks: vec![self.disk.clone()],
             };
+            let known = known_stores(status)?;
             let (sender, receiver) = oneshot::channel();
             let run = move || {
-                let result = review_those_that_answer(sources, &log, founding);
+                let result = review_those_that_answer(sources, &known, &log, founding);
                 _ = sender.send((Instant::now(), result));
             };
             let thread = std::thread::Builder::new().name("open check".into());
@@ -183,15 +185,52 @@ fn expect_no_fork(review: &Review, restores: &Restores) -> Result<(), ConnectErr
     }
 }
 
-/// Reviews the stores. One that does not answer is listed as gone, so that the operator can give it
-/// up like any other loss.
+/// What the replica knows of its stores, once each has either shown the cluster's ID or failed.
+fn known_stores(status: &Status) -> Result<Vec<BucketStatus>, ConnectError> {
+    let stores = Vec::from_iter(status.archive.iter().flat_map(|it| &it.buckets).cloned());
+    let is_known =
+        |it: &BucketStatus| it.id.is_some() || matches!(it.health, BucketHealth::Failing(_));
+    if !stores.iter().all(is_known) {
+        return Err(ConnectError::unavailable(COMPARING_STORES));
+    }
+    Ok(stores)
+}
+
+/// Fails unless each store shows the ID that the cluster has for it. An empty mount point lists
+/// nothing, and so would agree with any log.
+fn expect_ids(sources: &Sources, known: &[BucketStatus]) -> Result<(), CheckError> {
+    for store in &sources.stores {
+        let name = store.name().to_owned();
+        let archive = Archive::new(store.clone(), sources.ledger, 0, sources.geometry);
+        let result = match known.iter().find(|it| it.name == name).and_then(|it| it.id) {
+            Some(id) => archive.expect_bucket(id),
+            None => Err(Outage::new(
+                OutageCause::Unshared,
+                "it has not shown the cluster's ID for it",
+            )),
+        };
+        result.map_err(|outage| CheckError::Store { name, outage })?;
+    }
+    Ok(())
+}
+
+/// Reviews the stores. One that does not answer, or is not mounted, is listed as gone, so that the
+/// operator can give it up like any other loss.
 fn review_those_that_answer(
     mut sources: Sources,
+    known: &[BucketStatus],
     log: &KeptLog,
     founding: Founding,
 ) -> Result<Review, CheckError> {
+    let review = |sources: &Sources| {
+        expect_ids(sources, known)?;
+        let review =
+            mendlog_checker::review(sources, log, founding.incarnation, founding.first_view())?;
+        expect_ids(sources, known)?;
+        Ok(review)
+    };
     loop {
-        match mendlog_checker::review(&sources, log, founding.incarnation, founding.first_view()) {
+        match review(&sources) {
             Err(CheckError::Store { name, outage }) => {
                 tracing::warn!(store = name, %outage, "cannot compare a store with the log");
                 sources.stores.retain(|it| it.name() != name);

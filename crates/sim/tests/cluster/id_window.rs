@@ -588,7 +588,7 @@ fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archiv
 }
 
 #[test]
-fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
+fn a_ledger_restored_with_all_its_history_can_lose_its_archive_later() {
     let (mut cluster, plan, request, receipt) = restored_with_a_forgotten_request();
     cluster.world.setup.keep = seconds(3600);
     cluster.start([A, B, C]).open(&plan);
@@ -605,6 +605,8 @@ fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
     cluster.stop([A, B, C]).world.omits_archive = true;
     cluster
         .start([A, B, C])
+        .assert_waits(mendlog_replica::WaitKind::Store)
+        .waive_stores()
         .assert_serves()
         .run_for(seconds(10));
     for replica in [A, B, C] {
@@ -612,6 +614,25 @@ fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
         let answer = cluster.call_until_answered(replicas([replica]), &retry);
         assert_eq!(answer, receipt);
     }
+}
+
+#[test]
+fn a_ledger_that_runs_without_its_archive_forgets_no_more_ids() {
+    let (mut cluster, plan, ..) = restored_with_a_forgotten_request();
+    cluster.world.omits_archive = true;
+    let opened = cluster.start([A, B, C]).open(&plan).status(A).commit;
+
+    pay_for(&mut cluster, seconds(10));
+
+    let moves = cluster.read_log().into_iter().filter(|it| {
+        let operation = it.result.unwrap().0;
+        it.position > opened
+            && matches!(
+                operation,
+                Operation::Control(mendlog_ledger::Control::MoveHorizon(_))
+            )
+    });
+    assert_eq!(moves.count(), 0);
 }
 
 #[test]

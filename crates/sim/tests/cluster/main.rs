@@ -65,6 +65,7 @@ mod startup;
 mod state_transfer;
 mod statement_index;
 mod status_timings;
+mod store_records;
 mod stores;
 mod superblock;
 mod superseded;

@@ -15,7 +15,7 @@ use crate::pruning::{archived, pass_epochs, prune};
 const FIRST_PART: &str = "/log/0000000000/000/";
 
 /// A cluster that has pruned several epochs, and a payment in the first.
-fn pruned(buckets: u8) -> (Cluster, Paid) {
+pub fn pruned(buckets: u8) -> (Cluster, Paid) {
     let setup = Setup {
         buckets,
         ..archived(6, Duration::ZERO)
@@ -27,7 +27,7 @@ fn pruned(buckets: u8) -> (Cluster, Paid) {
 }
 
 #[track_caller]
-fn until(cluster: &mut Cluster, is_done: impl Fn(&Cluster) -> bool) -> &mut Cluster {
+pub fn until(cluster: &mut Cluster, is_done: impl Fn(&Cluster) -> bool) -> &mut Cluster {
     for _ in 0..600 {
         if is_done(cluster) {
             return cluster;
@@ -52,12 +52,12 @@ fn all_report_incomplete(cluster: &Cluster) -> bool {
     (ALL.into_iter()).all(|it| health(cluster, it, 0) == "incomplete" && warns(it))
 }
 
-fn state(cluster: &Cluster, name: &str) -> Option<StoreState> {
+pub fn state(cluster: &Cluster, name: &str) -> Option<StoreState> {
     let mut recorded = cluster.archive_status(C).recorded.into_iter();
     Some(recorded.find(|it| it.name.as_str() == name)?.state)
 }
 
-fn drop_store(cluster: &mut Cluster, name: &str) -> Outcome {
+pub fn drop_store(cluster: &mut Cluster, name: &str) -> Outcome {
     let name = StoreName::of(name);
     let control = Control::DropStore {
         name,
@@ -76,7 +76,7 @@ fn has_declared_a_loss(cluster: &Cluster) -> bool {
     cluster.has_event(|it| matches!(it, Event::ArchivedEntriesLost(_)))
 }
 
-fn can_read(cluster: &mut Cluster, paid: Paid) -> bool {
+pub fn can_read(cluster: &mut Cluster, paid: Paid) -> bool {
     let token = cluster.look_up(C, paid.transfer.id);
     cluster.response(token).is_ok()
 }

@@ -277,6 +277,7 @@ impl Writer {
         let State {
             ledger,
             archive,
+            loss_accepted_in_drop,
             stores,
             level,
             ..
@@ -350,6 +351,11 @@ impl Writer {
             if is_controls {
                 for &control in operations.iter().filter_map(control) {
                     archive.apply(&Operation::Control(control));
+                    if !stores.is_dropping() {
+                        *loss_accepted_in_drop = 0;
+                    } else if let Control::AcceptArchiveLoss { epochs } = control {
+                        *loss_accepted_in_drop = epochs.min(archive.archived_epochs);
+                    }
                 }
                 if let Some(&Control::RaiseLevel(raised)) = first_control {
                     *level = raised.max(*level);

@@ -131,6 +131,8 @@ pub(crate) struct State {
     /// that checkpoint or skipped it. The next checkpoint is scheduled from this point.
     pub last_due: CheckpointMark,
     pub archive: ArchiveMarks,
+    /// See [`StateMachine::loss_accepted_in_drop`].
+    pub loss_accepted_in_drop: u32,
     pub stores: Arc<StoreSet>,
     pub level: Level,
 }

@@ -196,6 +196,7 @@ impl Handles {
             position: head.position,
             last_due,
             archive,
+            loss_accepted_in_drop: 0,
             stores,
             level,
         };

@@ -19,6 +19,7 @@ pub struct Published {
     denials: Arc<Denials>,
     members: Arc<Members>,
     stores: Arc<StoreSet>,
+    loss_accepted_in_drop: u32,
     pub(super) window_use: Arc<WindowUse>,
 }
 
@@ -31,6 +32,7 @@ impl Published {
             denials: state.ledger.denials().clone(),
             members: state.ledger.members().clone(),
             stores: state.stores.clone(),
+            loss_accepted_in_drop: state.loss_accepted_in_drop,
             window_use,
         }
     }
@@ -55,6 +57,12 @@ impl StateMachine {
     /// Returns the archive's stores in this handle's summary.
     pub fn stores(&self) -> Arc<StoreSet> {
         self.published.stores.clone()
+    }
+
+    /// For how many epochs the operator has accepted losses since the present drop of a store began.
+    /// No checkpoint keeps this, so after a restart the operator may be asked again.
+    pub fn loss_accepted_in_drop(&self) -> u32 {
+        self.published.loss_accepted_in_drop
     }
 
     /// Returns all that this handle's summary says about the cluster's members.

@@ -87,7 +87,12 @@ fn check(recorded: &[StoreRecord], name: &str) -> Result {
 }
 
 /// Waits until the drop that was logged at `position` has ended, and prints its progress.
-async fn wait_for_proof(replicas: &[Replica], before: &GetStatusResponse, name: &str, position: u64) -> Result {
+async fn wait_for_proof(
+    replicas: &[Replica],
+    before: &GetStatusResponse,
+    name: &str,
+    position: u64,
+) -> Result {
     let mut shown = String::new();
     loop {
         tokio::time::sleep(POLL_PERIOD).await;
@@ -97,7 +102,8 @@ async fn wait_for_proof(replicas: &[Replica], before: &GetStatusResponse, name: 
         {
             None => "waiting for a replica to answer".to_owned(),
             Some(status) if status.founding != before.founding => {
-                let error = Error::new("the ledger was recovered or restored before the proof ended");
+                let error =
+                    Error::new("the ledger was recovered or restored before the proof ended");
                 return Err(error.help("keep the store, and run this command again"));
             }
             Some(status) => {
@@ -131,10 +137,10 @@ fn undropped<'a>(
     let copies = kept_before.filter(|it| Some(it.id) == id && it.name != name);
     let mut kept = now.iter().filter(is_kept);
     let mut with_id = Vec::from_iter(kept.clone().filter(|it| Some(it.id) == id));
-    with_id.sort_by_key(|it| it.state == StoreState::Dropping);
-    let renamed = with_id.last().filter(|it| {
-        it.state == StoreState::Dropping || with_id.len() > copies.count()
-    });
+    with_id.sort_by_key(|it| (it.state == StoreState::Dropping, !before.contains(it)));
+    let renamed = with_id
+        .last()
+        .filter(|it| it.state == StoreState::Dropping || with_id.len() > copies.count());
     kept.find(|it| it.name == name).or(renamed.copied())
 }
 

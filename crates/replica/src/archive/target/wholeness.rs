@@ -26,6 +26,8 @@ pub(super) struct Wholeness {
     inventory: Inventory,
     /// What the log says about the bucket.
     record: Option<StoreRecord>,
+    /// The ID of the last such record that this replica saw in use, while it was up to date.
+    relied_on: Option<BucketId>,
     /// The last ID that the bucket was known by, and how many blocks were committed when this
     /// replica first saw that ID.
     first_seen: Option<(BucketId, u64)>,
@@ -49,8 +51,26 @@ impl Wholeness {
 
 impl Target {
     /// Takes note of what the log says about this bucket.
-    pub fn set_record(&mut self, record: Option<StoreRecord>) {
+    pub fn set_record(&mut self, replica: ReplicaContext, record: Option<StoreRecord>) {
         self.wholeness.record = record;
+        if let Some(record) = record.filter(|it| it.state != StoreState::Dropped)
+            && replica.is_up_to_date
+        {
+            self.wholeness.relied_on = Some(BucketId(record.id));
+        }
+    }
+
+    /// Whether this process has seen the ledger rely on the store that is now at this URL.
+    pub fn was_relied_on(&self) -> bool {
+        self.id.is_some() && self.wholeness.relied_on == self.id
+    }
+
+    /// The bucket's ID, if the log records it or a majority has used it. Any other bucket may be a
+    /// bare mount point, whose contents say nothing about the cluster's store.
+    pub(super) fn confirmed_id(&self) -> Option<BucketId> {
+        let recorded = self.wholeness.record.map(|it| BucketId(it.id));
+        self.id
+            .filter(|&id| [recorded, self.shared_id].contains(&Some(id)))
     }
 
     /// Starts a scrub of the bucket, and a survey.

@@ -3,7 +3,9 @@
 //! Each of these gets a batch of its own, and goes before the queued requests.
 
 use mendlog_base::{Head, Instant, Level, Timestamp, View};
-use mendlog_ledger::{Control, CursorLimits, IdWindow, Operation, Request, RequestId, Restored};
+use mendlog_ledger::{
+    Control, CursorLimits, IdWindow, Operation, Request, RequestId, Restored, StoreState,
+};
 use mendlog_state::StateMachine;
 
 use super::PrimaryState;
@@ -157,8 +159,15 @@ fn id_window_control(primary: &PrimaryState, time: Timestamp) -> Option<Control>
     if let Some(policy) = primary.id_window.filter(is_due) {
         return Some(Control::SetIdWindow(policy));
     }
-    let horizon = primary.state_machine.next_horizon(position, time);
-    horizon.map(Control::MoveHorizon)
+    let horizon = primary.state_machine.next_horizon(position, time)?;
+    // The IDs that leave the window can be found only in a store. Below level 4 none is recorded.
+    let stores = primary.state_machine.stores();
+    let has_store = stores
+        .records()
+        .iter()
+        .any(|it| it.state == StoreState::InUse);
+    let may_forget = has_store || primary.state_machine.stats().level < Level::FINALITY;
+    may_forget.then_some(Control::MoveHorizon(horizon))
 }
 
 /// This replica's founding, if a recovery that may have given up entries made it, and the applied log

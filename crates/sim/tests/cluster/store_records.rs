@@ -1,0 +1,160 @@
+//! A store is its ID. Another store at its URL inherits nothing from it, and answers for nothing.
+
+use std::sync::Arc;
+
+use mendlog_archive::{MemoryBucket, OutageCause};
+use mendlog_ledger::{Control, Operation, StoreState};
+use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
+use mendlog_sim::{Cluster, Setup, seconds, transfer};
+use mendlog_store::MemoryDisk;
+
+use crate::fixtures::*;
+use crate::pruning::{archived, pass_epochs};
+use crate::stores::{drop_store, pruned, state, until};
+
+fn with_stores(buckets: u8) -> Cluster {
+    let setup = Setup {
+        buckets,
+        ..archived(6, seconds(3600))
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster
+        .commit_blocks(2)
+        .run_for(seconds(2))
+        .assert_archived();
+    cluster
+}
+
+fn restart_in_turn(cluster: &mut Cluster) -> &mut Cluster {
+    for replica in ALL {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    cluster
+}
+
+fn states(cluster: &Cluster) -> Vec<(String, StoreState)> {
+    let recorded = cluster.archive_status(C).recorded;
+    Vec::from_iter(recorded.iter().map(|it| (it.name.to_string(), it.state)))
+}
+
+fn in_use(names: [&str; 2]) -> Vec<(String, StoreState)> {
+    names.map(|it| (it.to_owned(), StoreState::InUse)).into()
+}
+
+fn has_records(cluster: &Cluster, names: [&str; 2]) -> bool {
+    let mut states = states(cluster);
+    states.sort_by_key(|it| it.0.clone());
+    states == in_use(names)
+}
+
+fn with_a_dropped_store() -> Cluster {
+    let mut cluster = with_stores(2);
+    drop_store(&mut cluster, "sim://1");
+    until(&mut cluster, |it| {
+        state(it, "sim://1") == Some(StoreState::Dropped)
+    });
+    cluster
+}
+
+#[test]
+fn a_new_store_at_a_dropped_ones_url_is_in_use() {
+    let mut cluster = with_a_dropped_store();
+    restart_in_turn(&mut cluster).run_for(seconds(5));
+    assert_eq!(state(&cluster, "sim://1"), Some(StoreState::Dropped));
+
+    cluster.bucket(1).remove("");
+
+    until(&mut cluster, |it| has_records(it, ["sim://0", "sim://1"]));
+}
+
+#[test]
+fn a_copy_of_a_dropped_store_at_a_new_url_is_in_use() {
+    let mut cluster = with_a_dropped_store();
+    let objects = cluster.bucket(1).objects.with_objects(|it| it.clone());
+    cluster
+        .add_bucket()
+        .bucket(2)
+        .objects
+        .with_objects(|it| *it = objects);
+    cluster.world.buckets.remove(1);
+
+    until(restart_in_turn(&mut cluster), |it| {
+        has_records(it, ["sim://0", "sim://2"])
+    });
+}
+
+#[test]
+fn a_cold_start_waits_for_a_dropped_store_that_still_takes_uploads() {
+    let mut cluster = with_a_dropped_store();
+    cluster.crash(ALL).bucket(1).divert(ALL);
+
+    cluster
+        .start(ALL)
+        .assert_waits(mendlog_replica::WaitKind::Store);
+}
+
+#[test]
+fn the_last_store_stays_once_an_epoch_is_archived_though_no_voter_has_pruned() {
+    let mut cluster = with_stores(1);
+    pass_epochs(&mut cluster, 2).assert_archived();
+
+    drop_store(&mut cluster, "sim://0");
+
+    assert_eq!(
+        state(cluster.run_for(seconds(5)), "sim://0"),
+        Some(StoreState::InUse)
+    );
+}
+
+#[test]
+fn only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof() {
+    let (mut cluster, _) = pruned(2);
+    let accept = [Operation::Control(Control::AcceptArchiveLoss { epochs: 3 })];
+    cluster.commit_all(accept);
+    cluster.world.buckets.pop();
+    restart_in_turn(&mut cluster)
+        .bucket(0)
+        .remove("/log/0000000000/001/");
+
+    drop_store(&mut cluster, "sim://1");
+
+    let stuck = state(cluster.run_for(seconds(40)), "sim://1");
+    assert_eq!(stuck, Some(StoreState::Dropping { proven_epochs: 0 }));
+    let primary = cluster.primary();
+    let warnings = cluster.status(primary).warnings.concat();
+    assert!(warnings.contains("accept-loss --epochs 1"), "{warnings}");
+    cluster.commit_all(accept);
+    until(&mut cluster, |it| state(it, "sim://1").is_none());
+}
+
+#[test]
+fn a_dead_stores_lag_outlasts_restarts_and_a_bare_mount_point() {
+    let mut cluster = with_stores(1);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(seconds(60));
+    cluster
+        .bucket(0)
+        .divert_to([F], Arc::new(MemoryBucket::default()));
+
+    restart_in_turn(&mut cluster).run_for(seconds(10));
+
+    for status in ALL.map(|it| cluster.archive_status(it)) {
+        assert!(
+            status.lag >= seconds(70) && status.uploaded < paid.position,
+            "{status:?}"
+        );
+    }
+}
+
+#[test]
+fn a_repair_uploads_a_run_that_only_one_store_lacks() {
+    let (mut cluster, _) = pruned(2);
+    let lost = cluster.crash(ALL).bucket(1).remove("/run-00000000-");
+    assert!(!lost.is_empty() && !cluster.verify_archive(1).is_empty());
+
+    let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+    Replay::repair_epoch(&check, 0, Arc::new(MemoryDisk::default()), 1, &Sequential).unwrap();
+
+    assert!(cluster.verify_archive(1).is_empty());
+}
