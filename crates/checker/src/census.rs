@@ -21,6 +21,8 @@ use crate::sources::{CheckError, KeptLog, Sources};
 pub struct Facts {
     /// The incarnation whose log is kept. Its plan counts only if the log's hashes bear that out.
     pub incarnation: u64,
+    /// The end of the log from which the kept one was cut. It counts only if its hashes bear that out.
+    pub uncut: Head,
     /// The size that is assumed for a cluster whose size no source gives.
     pub replicas: u8,
     /// The disks that a replica has used.
@@ -134,6 +136,7 @@ impl Census {
     ) -> Result<Self, CheckError> {
         let mut names = Names::default();
         let kept = names.read_kept(sources, log)?;
+        let refilled = refilled_since(sources, log, facts.uncut, &names)?;
         let continued = facts.continued(&kept)?;
         let accepted = continued.and_then(|it| facts.list_of(it));
         let is_new = |loss: &&Loss| accepted.is_none_or(|it| !it.0.contains(loss));
@@ -200,7 +203,8 @@ impl Census {
         for (store, identity) in sources.stores.iter().zip(&identities) {
             let own = identity.as_ref().map(|it| it.bucket.0);
             names.stores.retain(|&(name, id)| {
-                name != StoreName::of(store.name()) || id.zip(own).is_some_and(|it| it.0 != it.1)
+                let is_another = |(id, own)| id != own && !refilled.contains(&(name, id, own));
+                name != StoreName::of(store.name()) || id.zip(own).is_some_and(is_another)
             });
         }
         unknowns.extend((!sources.disks.is_empty()).then_some(Unknown::Copies));
@@ -246,6 +250,39 @@ impl Census {
         let names = names.iter().chain(&self.unread_stores);
         names.map(|it| Loss::gone(it)).collect()
     }
+}
+
+/// The stores of the kept log to which the rest of that log, up to `uncut`, gives a new ID, each with both
+/// IDs. The log does that once a store which was emptied has been filled again.
+fn refilled_since(
+    sources: &Sources,
+    log: &KeptLog,
+    uncut: Head,
+    kept: &Names,
+) -> Result<Vec<(StoreName, u64, u64)>, CheckError> {
+    let mut refilled = Vec::new();
+    if uncut == log.head {
+        return Ok(refilled);
+    }
+    let whole = KeptLog {
+        head: uncut,
+        ..log.clone()
+    };
+    let mut later = Names::default();
+    let whole = later.read_kept(sources, &whole)?;
+    // A batch that was cut short has been sealed again, so compare the block before it.
+    let (mut blocks, mut hash) = (log.head.blocks, log.head.hash);
+    while let Some(sealed) = log.blocks.iter().find(|it| it.hash() == hash) {
+        blocks -= 1;
+        hash = sealed.parent();
+    }
+    if whole.holes().is_empty() && whole.has(blocks, hash)? {
+        for &(name, old) in kept.stores.difference(&later.stores) {
+            let same_name = later.stores.iter().filter(|it| it.0 == name);
+            refilled.extend(same_name.filter_map(|it| Some((name, old?, it.1?))));
+        }
+    }
+    Ok(refilled)
 }
 
 impl Facts {

@@ -11,7 +11,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use mendlog_base::{Hash, ReplicaId, Roster};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet, Roster};
 use mendlog_offline::restore::{
     self, Applied, Assignment, Plan, RestoreError, Settings, Sources, Survey, SurveyError,
 };
@@ -355,7 +355,23 @@ fn apply(
     let local = directories
         .iter()
         .filter_map(|it| plan.seat_of(it.assignment.replica));
-    planning.expect_safe(plan, &sources, local.collect())?;
+    let local: ReplicaSet = local.collect();
+    // Once the plan is stored, the other machines can apply it without the salvaged disks.
+    let has_holder = plan.holders().iter().any(|it| local.contains(it));
+    let is_first = plan.has_archive && !plan.is_stored(&sources).map_err(explain)?;
+    if is_first && plan.has_salvaged_disks() && !has_holder {
+        let problem = "none of these directories can take the history that only the salvaged disks \
+            may have, so nothing was changed";
+        return Err(Error::new(problem).help(format!(
+            "confirm the plan first with the same --salvage and the directory of one of replicas {:?}",
+            plan.holders()
+        )));
+    }
+    planning.expect_safe(plan, &sources, local)?;
+    let salvaged = Sources {
+        surveys: Vec::new(),
+        ..sources.without_unused_stores().map_err(explain)?
+    };
 
     // A survey holds its directory's lock, so it must go before that is opened for writing.
     sources.surveys.retain(Survey::is_saved);
@@ -402,7 +418,9 @@ fn apply(
     if plan.report().leaves_closed {
         eprintln!("The ledger is closed to payments. Check it, and then run `mendlog open`.");
     }
-    Ok(())
+    // Unlock the directories, so that their replicas can start meanwhile.
+    drop((sources, members));
+    planning.secure_history(plan, &salvaged)
 }
 
 fn unusable(path: &Path, error: DirectoryError) -> Error {

@@ -13,6 +13,8 @@ use mendlog_store::{Address, LogBlock};
 
 use super::chain::Chain;
 use super::extent::newest_usable;
+use super::history::archived_blocks;
+use super::lineage::Lineage;
 use super::pool::{Claim, Pool, PooledDisk};
 use super::tail::Tail;
 use super::walk::{Prefixes, Walk, Walked};
@@ -57,6 +59,8 @@ pub(super) struct Chooser<'a> {
     pub walk: Walk<'a>,
     /// The checkpoints that the new cluster could start from.
     pub bases: &'a [Checkpoint],
+    /// Every checkpoint, with the incarnation of the source that has it, if that is known.
+    pub owners: &'a [(Option<u64>, Checkpoint)],
     pub claims: Vec<Claim>,
 }
 
@@ -156,10 +160,17 @@ impl Chooser<'_> {
         let pool = self.pool;
         let rebuilt = || tail.rebuilt.iter().map(|it| it.block().clone());
         pool.source.add(rebuilt());
+        let of_generation = pool
+            .foundings
+            .iter()
+            .filter(|it| it.generation() == claim.generation);
+        let recorder = of_generation.max_by_key(|it| it.incarnation == claim.incarnation);
+        let recorder = recorder.copied().unwrap_or(pool.founding(0));
+        let lineage = Lineage::of(pool, recorder)?;
         let mut controls = Vec::new();
         let (tip, Walked { chain, base }) = match self.settings.is_in_place {
-            true => self.walk_to_a_disk(tail.head, &mut controls)?,
-            false => self.walk_to_a_base(tail.head, &mut controls)?,
+            true => self.walk_to_a_disk(tail.head, &lineage, &mut controls)?,
+            false => self.walk_to_a_base(tail.head, &lineage, &mut controls)?,
         };
 
         let log = KeptLog {
@@ -167,12 +178,6 @@ impl Chooser<'_> {
             blocks: rebuilt().chain(pool.source.spliced_rows()).collect(),
             ..KeptLog::default()
         };
-        let of_generation = pool
-            .foundings
-            .iter()
-            .filter(|it| it.generation() == claim.generation);
-        let recorder = of_generation.max_by_key(|it| it.incarnation == claim.incarnation);
-        let recorder = recorder.copied().unwrap_or(pool.founding(0));
         let (list, recorded) = mendlog_checker::check_with_record(
             &pool.for_checker(),
             &log,
@@ -276,15 +281,7 @@ impl Chooser<'_> {
             checkpoints: self.bases,
             ..self.walk
         };
-        walk.back_from(end, 0, is_base, |block| {
-            let first = controls.len();
-            for operation in mendlog_state::operations(block) {
-                if let Operation::Control(control) = operation {
-                    controls.push((block.stamp().first, control));
-                }
-            }
-            controls[first..].reverse();
-        })
+        walk_noting_controls(walk, end, controls, is_base)
     }
 
     /// For a recovery in place, which keeps an entry that a disk has committed even if no copy of it is
@@ -293,6 +290,7 @@ impl Chooser<'_> {
     fn walk_to_a_disk(
         &self,
         mut end: Head,
+        lineage: &Lineage,
         controls: &mut Controls,
     ) -> Result<(Head, Walked), RestoreError> {
         // A manifest can reach a disk before the superblock that records its commit. The chain must
@@ -312,13 +310,16 @@ impl Chooser<'_> {
             {
                 return Err(RestoreError::OutOfReach);
             }
-            end = self.committed_before(hole)?;
+            end = self.committed_before(hole, lineage)?;
             walked = self.walk_back(end, controls, is_base)?;
         }
         let mut start = walked.chain.start();
         while walked.base.is_none() && start.blocks > 0 {
-            let earlier =
-                self.walk_back(self.committed_before(start.blocks - 1)?, controls, is_base)?;
+            let earlier = self.walk_back(
+                self.committed_before(start.blocks - 1, lineage)?,
+                controls,
+                is_base,
+            )?;
             walked.base = earlier.base;
             start = earlier.chain.start();
         }
@@ -330,6 +331,7 @@ impl Chooser<'_> {
     fn walk_to_a_base(
         &self,
         mut end: Head,
+        lineage: &Lineage,
         controls: &mut Controls,
     ) -> Result<(Head, Walked), RestoreError> {
         let pool = self.pool;
@@ -340,7 +342,8 @@ impl Chooser<'_> {
             true => pool.source.clone(),
             false => pool.stores_alone(&incarnations)?,
         };
-        let mut tip = None;
+        // The end of the log, and a checkpoint on it that is beyond the target.
+        let mut tip: Option<(Head, Checkpoint)> = None;
         loop {
             let is_base = |it: Checkpoint| match target.keeps(it.head) {
                 true => Ok(newest_usable(&shared, self.walk.host, &[it])?.is_some()),
@@ -351,22 +354,59 @@ impl Chooser<'_> {
             match (walked.base, walked.chain.start().blocks.checked_sub(1)) {
                 // A checkpoint names the earlier ones, so the log between need not be read.
                 (Some(base), _) if !target.keeps(base.head) => {
-                    tip = Some(end);
+                    tip = Some((end, base));
                     let epochs = pool.source.manifest(base)?.map(|it| it.epochs);
                     let mut ends = epochs.iter().flatten().map(|it| it.end);
                     end = ends.find(|&it| !target.keeps(it)).unwrap_or(base.head);
                 }
-                (None, Some(hole)) => end = self.committed_before(hole)?,
-                _ => return Ok((tip.unwrap_or(end), walked)),
+                (None, Some(hole)) => {
+                    if let Some(walked) = self.walk_to_pruned_disks(end, hole, controls)? {
+                        return Ok((tip.map_or(end, |it| it.0), walked));
+                    }
+                    let indexed = tip.map(|it| self.walk.indexed_before(it.1, hole));
+                    let indexed = indexed.transpose()?.flatten();
+                    // Without the index, nothing shows that what precedes the hole leads to the tip.
+                    tip = tip.filter(|_| indexed.is_some());
+                    end = indexed.map_or_else(|| self.committed_before(hole, lineage), Ok)?;
+                }
+                _ => return Ok((tip.map_or(end, |it| it.0), walked)),
             }
         }
     }
 
-    /// The best log that ends before a hole. No hash leads there, so a block counts only if its source
-    /// knows it to be committed. Any other may be a deposed primary's.
-    fn committed_before(&self, hole: u64) -> Result<Head, RestoreError> {
+    /// Walks back to a checkpoint that only the disks have, if `hole` is in the history that they had
+    /// left to the archive. Such history can be lost with no effect on any balance.
+    fn walk_to_pruned_disks(
+        &self,
+        end: Head,
+        hole: u64,
+        controls: &mut Controls,
+    ) -> Result<Option<Walked>, RestoreError> {
+        let source = &self.pool.source;
+        if self.pool.disks.is_empty() || self.pool.sources.buckets.is_empty() {
+            return Ok(None);
+        }
+        let is_base = |it: Checkpoint| {
+            Ok(self.settings.target.keeps(it.head)
+                && (source.manifest(it)?).is_some_and(|it| hole < archived_blocks(&it))
+                && newest_usable(source, self.walk.host, &[it])?.is_some())
+        };
+        let mut passed = Vec::new();
+        let walked = walk_noting_controls(self.walk, end, &mut passed, is_base)?;
+        if walked.base.is_none() {
+            return Ok(None);
+        }
+        *controls = passed;
+        Ok(Some(walked))
+    }
+
+    /// The best log of `lineage` that ends before a hole. No hash leads there, so a block counts only if
+    /// its source knows it to be committed. Any other may be a deposed primary's.
+    fn committed_before(&self, hole: u64, lineage: &Lineage) -> Result<Head, RestoreError> {
         let pool = self.pool;
-        let claims = self.eligible().filter(|it| it.head.blocks <= hole);
+        let limit = |owner| lineage.limit(owner).min(hole);
+        let claims = self.claims.iter();
+        let claims = claims.filter(|it| it.head.blocks <= limit(Some(it.incarnation)));
         let mut ends: Vec<(u64, Head)> = claims.map(|it| (it.generation, it.head)).collect();
         let floor = ends.iter().map(|it| it.1.blocks).max().unwrap_or(0);
         let size = pool.source.part_blocks();
@@ -374,7 +414,9 @@ impl Chooser<'_> {
             let mut blocks = Vec::new();
             for disk in &pool.disks {
                 let metadata = &disk.survey.evidence.metadata;
-                let count = size.min(metadata.commit().blocks.saturating_sub(part * size));
+                let end = limit(metadata.founding().map(|it| it.incarnation));
+                let end = end.min(metadata.commit().blocks);
+                let count = size.min(end.saturating_sub(part * size));
                 let store = metadata.store(&disk.survey.disk, &pool.cluster)?;
                 blocks.extend(
                     store
@@ -383,20 +425,22 @@ impl Chooser<'_> {
                         .flatten(),
                 );
             }
-            for (_, archive) in pool
-                .archives()
-                .filter(|it| self.is_eligible(it.0.incarnation))
-            {
-                blocks.extend(archive.log_part(part)?);
+            for (founding, archive) in pool.archives() {
+                let end = limit(Some(founding.incarnation));
+                if end > part * size {
+                    let found = archive.log_part(part)?.into_iter();
+                    blocks.extend(found.filter(|it| it.address().index() < end));
+                }
             }
             let blocks = blocks.into_iter().filter_map(LogBlock::parse);
             let last = blocks
                 .filter(|it| it.index() < hole)
                 .max_by_key(|it| (it.stamp().view, it.index()));
             // The blocks before a checkpoint may be lost too, and are not needed.
-            let bases = self.bases.iter().map(|it| it.head);
-            let base = bases
-                .filter(|it| (part * size + 1..=hole).contains(&it.blocks))
+            let base = (self.owners.iter())
+                .filter(|it| (part * size + 1..=limit(it.0)).contains(&it.1.head.blocks))
+                .filter(|it| self.bases.contains(&it.1))
+                .map(|it| it.1.head)
                 .max_by_key(|it| it.blocks);
             let generation = last
                 .as_ref()
@@ -471,6 +515,24 @@ impl Chooser<'_> {
         }
         Ok(tips)
     }
+}
+
+/// Like [`Walk::back_from`], and adds to `controls` those that it passes.
+fn walk_noting_controls(
+    walk: Walk,
+    end: Head,
+    controls: &mut Controls,
+    is_base: impl Fn(Checkpoint) -> Result<bool, RestoreError>,
+) -> Result<Walked, RestoreError> {
+    walk.back_from(end, 0, is_base, |block| {
+        let first = controls.len();
+        for operation in mendlog_state::operations(block) {
+            if let Operation::Control(control) = operation {
+                controls.push((block.stamp().first, control));
+            }
+        }
+        controls[first..].reverse();
+    })
 }
 
 /// Groups the sources that end with the same block.

@@ -1,29 +1,30 @@
-//! Checks the history before a plan's base checkpoint, and puts back into the archive the part of it
-//! that only the salvaged disks still have.
+//! Checks the history before a plan's base checkpoint, and copies the part of it that only the salvaged
+//! disks still have to the archive, or to the disks that a recovery takes over.
 //!
 //! A restored cluster reads old history from the archive, and the old disks may then be erased. So
 //! an object that the archive has lost since it was read back would otherwise be lost for good.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 
 use mendlog_archive::{Archive, Outage};
 use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
-use mendlog_store::{Block, BlockRef, FileName, Table};
+use mendlog_store::{Block, BlockRef, FileName, Store, Table};
 
 use super::extent::{Extent, parts};
+use super::install::write_missing;
 use super::source::Source;
-use super::{Host, RestoreError, Stage, map_in_waves, unless_missing};
+use super::{History, Host, RestoreError, Stage, map_in_waves, unless_missing};
 
 /// Says which of some blocks an archive has: [`Archive::listed`] or [`Archive::intact`].
 type Has = fn(&Archive, &[BlockRef]) -> Result<Vec<bool>, Outage>;
 
-/// Uploads to `archives` each block of the history before `base` that the disks have and that none
-/// of `parents` has.
+/// Uploads to `archives` each block of `held` that the disks have and that none of `parents` has.
 pub(super) fn upload_lacking(
     source: &Source,
     host: &dyn Host,
-    base: Checkpoint,
+    held: Held,
     parents: &[Archive],
     archives: &[Archive],
     has: Has,
@@ -54,7 +55,7 @@ pub(super) fn upload_lacking(
     let Held {
         extents,
         mut unindexed,
-    } = held(source, base)?;
+    } = held;
     let stage = Stage::Publishing;
     let segments = map_in_waves(host, stage, &extents, Extent::blocks, upload_extent)?;
     unindexed.extend(segments.into_iter().flatten());
@@ -66,6 +67,37 @@ pub(super) fn upload_lacking(
         })?;
     }
     Ok(())
+}
+
+/// Writes to `store` each block of `held` that it has no intact copy of, and that some source has.
+pub(super) fn copy_lacking(source: &Source, held: Held, store: &Store) -> Result<(), RestoreError> {
+    let mut unindexed = held.unindexed;
+    for extent in held.extents {
+        let Some(names) = unless_missing(extent.names(source))? else {
+            unindexed.extend(extent.segment().map(|it| (it.start.blocks, it.end)));
+            continue;
+        };
+        let lacking = store.check_durable(&names).into_iter().zip(names);
+        let lacking = Vec::from_iter(lacking.filter(|it| it.0.is_err()).map(|it| it.1));
+        let mut blocks = Vec::new();
+        for result in source.store().read_each(&lacking) {
+            blocks.extend(unless_missing(result.map_err(|it| source.explain(it)))?);
+        }
+        store.write(&blocks)?;
+    }
+    unindexed.dedup();
+    for (first, end) in unindexed {
+        follow_back(source, first, end, |blocks| {
+            Ok(write_missing(std::slice::from_ref(store), blocks)?)
+        })?;
+    }
+    Ok(())
+}
+
+/// How many log blocks are in the epochs that a checkpoint counts as archived.
+pub(super) fn archived_blocks(manifest: &Manifest) -> u64 {
+    let archived = &manifest.epochs[..History::Recent.first_epoch(manifest)];
+    archived.last().map_or(0, |it| it.end.blocks)
 }
 
 /// Reads the whole log before `base`, and counts the blocks of which no source has a copy that can
@@ -121,7 +153,7 @@ pub(super) fn count_without_files(
 
 /// Follows the log back from `end` to block `first` by its parent hashes, and counts the blocks
 /// that cannot be reached. This is for history whose index is lost, which by itself loses no entry.
-fn count_unlinked(source: &Source, first: u64, end: Head) -> Result<u64, RestoreError> {
+pub(super) fn count_unlinked(source: &Source, first: u64, end: Head) -> Result<u64, RestoreError> {
     follow_back(source, first, end, |_| Ok(()))
 }
 
@@ -145,38 +177,50 @@ fn follow_back(
 }
 
 /// The tables and log of the epochs of which some disk has a log file.
-struct Held {
+pub(super) struct Held {
     extents: Vec<Extent>,
     /// The first block and the end of each epoch that has lost the list of its segments.
     unindexed: Vec<(u64, Head)>,
 }
 
-/// What the disks may hold of the history before `base`.
-fn held(source: &Source, base: Checkpoint) -> Result<Held, RestoreError> {
-    let file_blocks = u64::from(source.store().geometry().log_file_blocks);
-    let mut first_held = u64::MAX;
-    for disk in source.disks() {
-        for file in disk.disk().list()? {
-            if let FileName::LogFile(number) = file {
-                first_held = first_held.min(number.saturating_mul(file_blocks));
+impl Held {
+    /// What the disks may hold of the history before a checkpoint, in the epochs that end `within` these
+    /// lengths of the log. The checkpoint's own tables count as history that ends where it does.
+    pub fn of(
+        source: &Source,
+        manifest: &Manifest,
+        within: impl RangeBounds<u64>,
+    ) -> Result<Self, RestoreError> {
+        let file_blocks = u64::from(source.store().geometry().log_file_blocks);
+        let mut first_held = u64::MAX;
+        for disk in source.disks() {
+            for file in disk.disk().list()? {
+                if let FileName::LogFile(number) = file {
+                    first_held = first_held.min(number.saturating_mul(file_blocks));
+                }
             }
         }
-    }
-    let is_held = |end: Head| end.blocks > first_held;
-    let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
-    let mut tables: Vec<Table> = Vec::new();
-    let mut segments: Vec<SegmentIndex> = manifest.segments.clone();
-    let mut unindexed = Vec::new();
-    for epoch in manifest.epochs.iter().filter(|it| is_held(it.end)) {
-        let listed = epoch.segments(source.store());
-        match unless_missing(listed.map_err(|it| source.explain(it)))? {
-            Some(listed) => segments.extend(listed),
-            None => unindexed.push((epoch.start.blocks, epoch.end)),
+        let is_held = |end: Head| end.blocks > first_held && within.contains(&end.blocks);
+        let mut tables: Vec<Table> = Vec::new();
+        let mut segments: Vec<SegmentIndex> = Vec::new();
+        if within.contains(&manifest.checkpoint.head.blocks) {
+            tables.extend(manifest.tables());
+            segments.extend(&manifest.segments);
         }
-        tables.extend([epoch.table].into_iter().chain(epoch.run));
+        let mut unindexed = Vec::new();
+        for epoch in manifest.epochs.iter().filter(|it| is_held(it.end)) {
+            let listed = epoch.segments(source.store());
+            match unless_missing(listed.map_err(|it| source.explain(it)))? {
+                Some(listed) => segments.extend(listed),
+                None => unindexed.push((epoch.start.blocks, epoch.end)),
+            }
+            tables.extend([epoch.table].into_iter().chain(epoch.run));
+        }
+        tables.extend(segments.iter().map(|it| it.table));
+        tables.sort_by_key(|it| it.name);
+        tables.dedup();
+        let mut extents = Extent::of_tables(source, tables);
+        extents.extend(Extent::of_log(source, &segments));
+        Ok(Self { extents, unindexed })
     }
-    tables.extend(segments.iter().map(|it| it.table));
-    let mut extents = Extent::of_tables(source, tables);
-    extents.extend(Extent::of_log(source, &segments));
-    Ok(Held { extents, unindexed })
 }

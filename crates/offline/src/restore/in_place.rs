@@ -6,7 +6,7 @@
 //! 4. On a *holder*, write the rest of the kept log and the `Restored` entry, and then a superblock
 //!    that covers them. Any other disk catches up once the replicas run.
 //!
-//! No history is copied. Every step can be repeated.
+//! History is copied only where a holder lacks what a salvaged disk has. Every step can be repeated.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,17 +21,18 @@ use mendlog_store::{BLOCK_SIZE, Block, Disk, LogBlock, Store};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::choice::Chosen;
+use super::history::{Held, copy_lacking};
 use super::install::write_missing;
 use super::marker::{Marker, write_padded};
 use super::metadata::Metadata;
-use super::pool::Pool;
+use super::pool::{Pool, disk_name};
 use super::report::Step;
 use super::seating::{completed, seat_in};
 use super::source::Source;
 use super::sparse::read_file;
 use super::survey::Evidence;
 
-use super::{Assignment, Plan, RestoreError, Sources, Survey};
+use super::{Assignment, DiskReport, Plan, RestoreError, Sources, Survey};
 
 /// One of the old cluster's disks, open for writing.
 #[derive(Clone)]
@@ -224,6 +225,9 @@ impl Plan {
                 self.cluster.geometry,
                 0,
             )];
+            if self.has_salvaged_disks() {
+                self.mend_history(&source, &state, &store[0])?;
+            }
             for run in self.runs(step.metadata.history_end()) {
                 write_missing(&store, &run.read(&source)?)?;
             }
@@ -240,6 +244,37 @@ impl Plan {
             (false, true) => Applied::Late,
             (false, false) => Applied::Now,
         })
+    }
+
+    /// Whether the plan read a disk that it does not take over, and that no replica will read again.
+    pub fn has_salvaged_disks(&self) -> bool {
+        let report = self.report();
+        let is_taken_over = |disk: &DiskReport| {
+            report.steps.iter().any(|it| {
+                disk.name == disk_name(it.replica, &self.cluster)
+                    && disk.committed == it.metadata.commit()
+            })
+        };
+        !report.disks.iter().all(is_taken_over)
+    }
+
+    /// Gives a holder, whose superblock will be `state`, what it lacks of the history that it keeps.
+    fn mend_history(
+        &self,
+        source: &Source,
+        state: &State,
+        store: &Store,
+    ) -> Result<(), RestoreError> {
+        let mut checkpoints =
+            Vec::from_iter(state.critical.checkpoint.into_iter().chain(self.base));
+        checkpoints.dedup();
+        for checkpoint in checkpoints {
+            if let Some(manifest) = source.manifest(checkpoint)? {
+                let held = Held::of(source, &manifest, state.critical.floor.blocks + 1..)?;
+                copy_lacking(source, held, store)?;
+            }
+        }
+        Ok(())
     }
 
     /// Copies to the marker's file each block beyond the disk's commit point that is damaged, or is not

@@ -8,7 +8,7 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
-//! | Choose a log | `choice`, `tail`, `tree`, `walk`, `chain` |
+//! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
 //! | Say what is given up | `planner`, `report`, `cautions`, `entry` |
 //! | Make sure of one ledger | `fence`, `publish` |
 //! | Write the disks | `marker`, and then `install` or `in_place` |
@@ -27,6 +27,7 @@ mod follow;
 mod history;
 mod in_place;
 mod install;
+mod lineage;
 mod marker;
 mod metadata;
 mod plan;
@@ -218,7 +219,7 @@ pub enum RestoreError {
     Changed(ReplicaId),
     /// The ledger has a store with this name, which was neither read nor declared gone.
     #[error(
-        "the store {0} was not given, or is empty, and it may hold entries that this plan lacks"
+        "the store {0} was not given, or is empty or was once emptied, and it may hold entries that this plan lacks"
     )]
     UnreadStore(String),
     /// A plan is resumed without a disk that it read, which has this name on its list.

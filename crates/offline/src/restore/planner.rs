@@ -30,7 +30,9 @@ impl Plan {
         let has_archive = !pool.sources.buckets.is_empty();
         let archived = pool.archived_checkpoints()?;
         let in_stores: Vec<Checkpoint> = archived.iter().map(|it| it.1).collect();
-        let on_disks = pool.checkpoints_on_disks()?;
+        let mut owners = pool.checkpoints_on_disks()?;
+        let on_disks: Vec<Checkpoint> = owners.iter().map(|it| it.1).collect();
+        owners.extend(archived.iter().map(|it| (Some(it.0), it.1)));
         let walk = Walk {
             source: &pool.source,
             host,
@@ -46,6 +48,7 @@ impl Plan {
             settings,
             walk,
             bases,
+            owners: &owners,
             claims: pool.claims()?,
         };
         let chosen = chooser.choose()?;
@@ -128,7 +131,7 @@ impl Plan {
             false => mendlog_checker::check(&sources, &log)?.losses,
         };
         log.blocks.extend(pool.source.spliced_rows());
-        let facts = pool.facts(given, chosen.incarnation)?;
+        let facts = pool.facts(given, chosen.incarnation, chosen.tip)?;
         let census = Census::take(&sources, &log, &losses, &facts)?;
         losses.extend(census.unread());
         // A disk says nothing of another cluster. To name an incarnation is to say that there is one.

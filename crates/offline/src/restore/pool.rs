@@ -8,7 +8,7 @@ use mendlog_checker::{EarlierPlan, Facts, SourceDisk, UsedDisk};
 use mendlog_datadir::superblock::checkpoints_on_disk;
 use mendlog_datadir::{Cluster, Founding};
 use mendlog_state::Checkpoint;
-use mendlog_store::{Address, BlockRef, FileName, LedgerId, LogBlock};
+use mendlog_store::{Address, BlockRef, FileName, LedgerId, LogBlock, RepairOverlay, Store};
 
 use super::contents::Contents;
 use super::source::{ATTEMPTS, Source, Sources};
@@ -210,7 +210,12 @@ impl Pool {
     }
 
     /// What the superblocks and the earlier plans say, for the checker's census.
-    pub fn facts(&self, given: &Sources, incarnation: u64) -> Result<Facts, RestoreError> {
+    pub fn facts(
+        &self,
+        given: &Sources,
+        incarnation: u64,
+        uncut: Head,
+    ) -> Result<Facts, RestoreError> {
         let mut disks = Vec::new();
         for PooledDisk {
             survey,
@@ -238,6 +243,7 @@ impl Pool {
         let stores = given.buckets.iter().map(|it| it.name().to_owned());
         Ok(Facts {
             incarnation,
+            uncut,
             replicas: self.cluster.replicas,
             disks,
             rosters: self
@@ -250,11 +256,16 @@ impl Pool {
         })
     }
 
-    /// The checkpoints whose manifests are on the disks.
-    pub fn checkpoints_on_disks(&self) -> Result<Vec<Checkpoint>, RestoreError> {
+    /// The checkpoints whose manifests are on the disks, each with its disk's incarnation, if known.
+    pub fn checkpoints_on_disks(&self) -> Result<Vec<(Option<u64>, Checkpoint)>, RestoreError> {
         let mut found = Vec::new();
-        for disk in self.source.disks() {
-            found.extend(checkpoints_on_disk(disk, &disk.disk().list()?));
+        let geometry = self.cluster.geometry;
+        for PooledDisk { survey, .. } in &self.disks {
+            let owner = survey.evidence.metadata.founding().map(|it| it.incarnation);
+            let disk = RepairOverlay::over(survey.disk.clone(), self.ledger, geometry)?;
+            let store = Store::new(disk, self.ledger, geometry, 0);
+            let files = store.disk().list()?;
+            found.extend(checkpoints_on_disk(&store, &files).map(|it| (owner, it)));
         }
         Ok(found)
     }
@@ -399,10 +410,7 @@ fn survey_all(
     archived: Option<&Cluster>,
 ) -> Result<Vec<PooledDisk>, RestoreError> {
     let numbered = |survey: Survey| PooledDisk {
-        name: match survey.replica() {
-            founder if founder.0 < survey.cluster().replicas => format!("replica {founder}"),
-            member => format!("member {member}"),
-        },
+        name: disk_name(survey.replica(), survey.cluster()),
         replica: Some(survey.replica()),
         survey,
     };
@@ -452,6 +460,14 @@ fn survey_all(
         });
     }
     Ok(disks)
+}
+
+/// What a report calls a member's disk.
+pub(super) fn disk_name(member: ReplicaId, cluster: &Cluster) -> String {
+    match member.0 < cluster.replicas {
+        true => format!("replica {member}"),
+        false => format!("member {member}"),
+    }
 }
 
 fn expect_distinct(mut replicas: impl Iterator<Item = ReplicaId>) -> Result<(), RestoreError> {

@@ -7,10 +7,12 @@
 use mendlog_archive::{Archive, BucketId, Fork, Identity, MetadataError, Origin};
 use mendlog_base::Hash;
 use mendlog_datadir::Founding;
+use mendlog_state::Manifest;
 use mendlog_store::{Block, Geometry};
 
 use super::chain::Run;
 use super::contents::Contents;
+use super::history::Held;
 use super::source::Sources;
 use super::{Host, Plan, RestoreError, Stage, history, map_in_waves};
 
@@ -147,14 +149,16 @@ impl Plan {
             return Ok(());
         };
         let own = self.archives(sources, self.founding.incarnation);
-        history::upload_lacking(
-            &self.source(sources)?,
-            host,
-            base,
-            &own,
-            &own,
-            Archive::intact,
-        )
+        let source = self.source(sources)?;
+        let manifest = Manifest::read_listing(source.store(), base);
+        let manifest = manifest.map_err(|it| source.explain(it))?;
+        // After a recovery in place, the replicas write the origin and upload the later epochs.
+        let (end, parents) = match self.is_in_place() {
+            true => (history::archived_blocks(&manifest), source.archives()),
+            false => (u64::MAX, &own[..]),
+        };
+        let held = Held::of(&source, &manifest, ..=end)?;
+        history::upload_lacking(&source, host, held, parents, &own, Archive::intact)
     }
 
     /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
@@ -193,8 +197,10 @@ impl Plan {
         };
         let parents = self.archives(sources, self.parent);
         if let Some(base) = self.base.filter(|_| !sources.disks.is_empty()) {
+            let manifest = Manifest::read_listing(source.store(), base);
+            let held = Held::of(&source, &manifest.map_err(|it| source.explain(it))?, ..)?;
             // Compare only keys here, since the disks may hold days of history.
-            history::upload_lacking(&source, host, base, &parents, archives, Archive::listed)?;
+            history::upload_lacking(&source, host, held, &parents, archives, Archive::listed)?;
         }
         // A disk may have filled a hole before the fork, and the other machines cannot read it.
         let mut inherited = self.runs(0);

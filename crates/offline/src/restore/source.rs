@@ -327,6 +327,14 @@ impl Source {
 
     /// Finds the newest readable base checkpoint in the archive, and what had to be passed over.
     pub fn epochs(&self) -> Result<Epochs, RestoreError> {
+        self.epochs_without(|_| Ok(false))
+    }
+
+    /// Like [`epochs`](Self::epochs), as if the checkpoints of another log were not there.
+    pub fn epochs_without(
+        &self,
+        is_of_another_log: impl Fn(Checkpoint) -> Result<bool, RestoreError>,
+    ) -> Result<Epochs, RestoreError> {
         let mut epochs = Epochs::default();
         let mut read = Vec::new();
         let mut epoch_markers = Vec::new();
@@ -351,6 +359,9 @@ impl Source {
                     continue;
                 }
             };
+            if is_of_another_log(checkpoint)? {
+                continue;
+            }
             read.push(listed.segments);
             match Manifest::read_listing(&self.store, checkpoint).map_err(|it| self.explain(it)) {
                 Err(RestoreError::Missing(address)) => epochs.lost.push((checkpoint, address)),

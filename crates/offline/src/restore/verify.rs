@@ -11,14 +11,16 @@ use mendlog_archive::{Bucket, OutageCause};
 use mendlog_base::Head;
 use mendlog_checker::{KeptLog, Review};
 use mendlog_datadir::Founding;
-use mendlog_state::{Epoch, Manifest};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Geometry, Table};
 
 use super::chain::Chain;
 use super::contents::Contents;
 use super::extent::Extent;
+use super::history::count_unlinked;
 use super::source::{Epochs, Source, Sources};
-use super::{Host, RestoreError, Stage, map_in_waves};
+use super::walk::Walk;
+use super::{Host, Plan, RestoreError, Sequential, Stage, map_in_waves};
 
 /// One incarnation's history in some buckets, ready to be checked.
 pub struct ArchiveCheck {
@@ -98,8 +100,19 @@ impl ArchiveCheck {
         let geometry = contents.identity.geometry;
         let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?
             .reporting_unreadable_tables();
+        // The parent's prefix may also have the checkpoints of a branch that the restore gave up.
+        let inherited = inherited_head(&source)?;
+        let walk = Walk {
+            source: &source,
+            host: &Sequential,
+            checkpoints: &[],
+        };
+        let is_given_up = |it: Checkpoint| {
+            Ok(it.head.blocks <= inherited.blocks
+                && walk.compare(inherited, [it.head])?.includes(it.head) == Some(false))
+        };
         Ok(Self {
-            epochs: source.epochs()?,
+            epochs: source.epochs_without(is_given_up)?,
             source,
             founding,
             buckets: sources.buckets,
@@ -147,11 +160,24 @@ impl ArchiveCheck {
         let segments = epoch
             .segments(source.store())
             .map_err(|it| source.explain(it));
-        let segments = checked.note(segments)?.unwrap_or_default();
+        let segments = checked.note(segments)?;
+        let mut unindexed = Vec::from_iter(segments.is_none().then_some((epoch.start, epoch.end)));
+        let segments = segments.unwrap_or_default();
         let tables = segments.iter().map(|it| it.table).chain(epoch.run);
-        let mut extents = Extent::of_tables(source, tables);
-        extents.extend(Extent::of_log(source, &segments));
-        self.read(&extents, host, &mut checked)?;
+        self.read(&Extent::of_tables(source, tables), host, &mut checked)?;
+        let is_indexed = |segment: &SegmentIndex| {
+            let index = Address::Table(segment.table.name, 0);
+            checked.missing.iter().all(|it| it.first.at(0) != index)
+        };
+        let (indexed, others): (Vec<_>, Vec<_>) = segments.into_iter().partition(is_indexed);
+        self.read(&Extent::of_log(source, &indexed), host, &mut checked)?;
+        unindexed.extend(others.iter().map(|it| (it.start, it.end)));
+        for (start, end) in unindexed {
+            if let Some(count @ 1..) = checked.note(count_unlinked(source, start.blocks, end))? {
+                let first = Address::Log(start.blocks);
+                checked.add_missing(MissingBlocks { first, count });
+            }
+        }
         Ok(checked)
     }
 
@@ -180,7 +206,9 @@ impl ArchiveCheck {
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;
-        let listed_end = listed_end.max(self.epochs.marked_end());
+        let listed_end = listed_end
+            .max(self.epochs.marked_end())
+            .max(self.planned_end()?);
         if listed_end > end.blocks {
             checked.note(self.read_objects_at(end.blocks))?;
             let first = Address::Log(end.blocks);
@@ -190,6 +218,19 @@ impl ArchiveCheck {
             });
         }
         Ok((checked, end))
+    }
+
+    /// How many blocks the restore that began the incarnation put in these buckets, or relied on there.
+    fn planned_end(&self) -> Result<u64, RestoreError> {
+        let sources = Sources {
+            buckets: self.buckets.clone(),
+            ..Sources::default()
+        };
+        match Plan::read(&sources, self.founding, self.source.store().geometry())? {
+            // A restore uploads its blocks before its plan. After a recovery the replicas upload them.
+            Some(plan) if !plan.is_in_place() && plan.report.is_some() => Ok(plan.head().blocks),
+            _ => Ok(0),
+        }
     }
 
     /// Reads a log block from each object that has it, only to learn why it could not be followed.
@@ -237,18 +278,13 @@ impl ArchiveCheck {
             .epochs()
             .last()
             .map_or(Head::GENESIS, |epoch| epoch.end);
-        Chain::follow_through(&self.source, host, start, self.inherited_head()?, u64::MAX)
-    }
-
-    /// The end of the log that the incarnation took over from its parent.
-    fn inherited_head(&self) -> Result<Head, RestoreError> {
-        let mut head = Head::GENESIS;
-        for archive in self.source.archives() {
-            let fork = mendlog_archive::MetadataError::allow_lost(archive.origin())?
-                .and_then(|it| it.parent);
-            head = fork.map_or(head, |it| head.max(it.head));
-        }
-        Ok(head)
+        Chain::follow_through(
+            &self.source,
+            host,
+            start,
+            inherited_head(&self.source)?,
+            u64::MAX,
+        )
     }
 
     /// Whether every recorded fork is an earlier incarnation's, and `start` is on the side that was kept.
@@ -258,7 +294,7 @@ impl ArchiveCheck {
                 return Ok(false);
             }
         }
-        Ok(Chain::between(&self.source, host, start, self.inherited_head()?)?.is_some())
+        Ok(Chain::between(&self.source, host, start, inherited_head(&self.source)?)?.is_some())
     }
 
     fn read(
@@ -309,4 +345,15 @@ impl ArchiveCheck {
         }
         Ok(checked)
     }
+}
+
+/// The end of the log that the incarnation of `source` took over from its parent.
+fn inherited_head(source: &Source) -> Result<Head, RestoreError> {
+    let mut head = Head::GENESIS;
+    for archive in source.archives() {
+        let fork =
+            mendlog_archive::MetadataError::allow_lost(archive.origin())?.and_then(|it| it.parent);
+        head = fork.map_or(head, |it| head.max(it.head));
+    }
+    Ok(head)
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Position};
-use mendlog_state::Checkpoint;
-use mendlog_store::{Block, LogBlock};
+use mendlog_state::{Checkpoint, SegmentIndex};
+use mendlog_store::{Block, Damage, LogBlock};
 
 use super::chain::Chain;
 use super::extent::parts;
@@ -139,27 +139,63 @@ impl Walk<'_> {
             .map_or(Position(0), |it| it.last()))
     }
 
+    /// The longest prefix of the log of `base` that ends before the block `hole`, and whose head is
+    /// known. It is `None` if the index that leads across the hole is lost too.
+    pub fn indexed_before(
+        &self,
+        base: Checkpoint,
+        hole: u64,
+    ) -> Result<Option<Head>, RestoreError> {
+        if hole == 0 {
+            return Ok(Some(Head::GENESIS));
+        }
+        let Some(segment) = self.segment(base, hole)? else {
+            return Ok(None);
+        };
+        if segment.end.blocks == hole {
+            return Ok(Some(segment.end));
+        }
+        let names = segment.log_blocks(self.source.store(), segment.start.blocks..hole);
+        let Some(names) = self.unless_lost(names)? else {
+            return Ok(None);
+        };
+        for name in names.iter().rev() {
+            if let Some(last) = (self.source).last_block(name.address.index() + 1, name.hash)? {
+                return Ok(Some(last.head()));
+            }
+        }
+        Ok(Some(segment.start))
+    }
+
     /// The hash of the last of the first `length` blocks, from a checkpoint's tables.
     fn indexed_hash(&self, base: Checkpoint, length: u64) -> Result<Option<Hash>, RestoreError> {
-        let store = self.source.store();
+        let epochs = self.source.manifest(base)?.map(|it| it.epochs);
+        if let Some(epoch) = epochs.iter().flatten().find(|it| it.end.blocks == length) {
+            return Ok(Some(epoch.end.hash));
+        }
+        let Some(segment) = self.segment(base, length)? else {
+            return Ok(None);
+        };
+        let names = segment.log_blocks(self.source.store(), length - 1..length);
+        let last = self.unless_lost(names)?.and_then(|mut it| it.pop());
+        Ok(last.map(|it| it.hash))
+    }
+
+    /// The segment of `base` that has the last of the first `length` blocks, if its listing can be read.
+    fn segment(&self, base: Checkpoint, length: u64) -> Result<Option<SegmentIndex>, RestoreError> {
         let Some(manifest) = self.source.manifest(base)? else {
             return Ok(None);
         };
-        let read = || {
-            let segments = match manifest.epochs.iter().find(|it| length <= it.end.blocks) {
-                Some(epoch) if epoch.end.blocks == length => return Ok(Some(epoch.end.hash)),
-                Some(epoch) => epoch.segments(store)?,
-                None => manifest.segments,
-            };
-            let Some(segment) = segments.iter().find(|it| length <= it.end.blocks) else {
-                return Ok(None);
-            };
-            Ok(segment
-                .log_blocks(store, length - 1..length)?
-                .pop()
-                .map(|it| it.hash))
+        let segments = match manifest.epochs.iter().find(|it| length <= it.end.blocks) {
+            Some(epoch) => self.unless_lost(epoch.segments(self.source.store()))?,
+            None => Some(manifest.segments),
         };
-        Ok(unless_missing(read().map_err(|it| self.source.explain(it)))?.flatten())
+        let mut segments = segments.into_iter().flatten();
+        Ok(segments.find(|it| length <= it.end.blocks))
+    }
+
+    fn unless_lost<T>(&self, read: Result<T, Damage>) -> Result<Option<T>, RestoreError> {
+        unless_missing(read.map_err(|it| self.source.explain(it)))
     }
 }
 

@@ -47,6 +47,7 @@ mod recovery;
 mod relays;
 mod repair;
 mod restore;
+mod restore_holes;
 mod restore_losses;
 mod restore_slips;
 mod restored_files;

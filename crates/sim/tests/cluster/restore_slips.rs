@@ -524,8 +524,9 @@ fn a_plan_that_falls_back_on_another_clusters_log_at_a_hole_names_that_cluster()
 
     let next = Plan::new(&with_only_store(0, both), &Settings::default(), &Sequential).unwrap();
 
-    assert_eq!(next.kept, short.head());
-    assert_eq!(next.kept_incarnation(), short.founding.incarnation);
+    assert_eq!(next.kept, short.kept);
+    assert_eq!(next.kept_incarnation(), 0);
+    assert_lists_and_fences(&next, short.founding.incarnation);
     assert_lists_and_fences(&next, undo.founding.incarnation);
 }
 

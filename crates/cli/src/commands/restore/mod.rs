@@ -197,18 +197,9 @@ pub fn run(args: Args) -> Result {
         .print_one(&installed_json(&plan, &directories, &installed), || {
             describe_installed(&plan, &directories, &installed)
         })?;
-    if plan.leaves_history_behind(&sources) {
-        // Unlock the new directories, so that their replicas can start meanwhile.
-        drop(destinations);
-        eprintln!(
-            "\nChecking that the archive has the history that the salvaged disks hold. You may start the \
-             replicas now, but erase no old disk until this has finished."
-        );
-        plan.secure_history(&sources, &progress).map_err(explain)?;
-        progress.clear();
-        eprintln!("The check has finished.");
-    }
-    Ok(())
+    // Unlock the new directories, so that their replicas can start meanwhile.
+    drop(destinations);
+    planning.secure_history(&plan, &sources)
 }
 
 /// The plan of an interrupted restore in these directories, if any. Fails if a directory has files

@@ -17,7 +17,7 @@ use mendlog_store::Disk;
 
 use super::old_cluster::OldCluster;
 use super::report;
-use crate::archive::{ArchiveFlags, explain};
+use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::error::{Context, Error, Result};
 use crate::output::Format;
 
@@ -258,6 +258,22 @@ impl Planning {
         let kept = plan.kept_incarnation();
         plan.expect_stopped(sources, |it| Some(self.is_gone(it, kept)))
             .map_err(|error| explain_running(error, kept).during(failure))
+    }
+
+    /// Puts in the archive any history that it should have, and that only the salvaged disks do.
+    pub fn secure_history(&self, plan: &Plan, sources: &Sources) -> Result {
+        if plan.leaves_history_behind(sources) {
+            eprintln!(
+                "\nChecking that the archive has the history that the salvaged disks hold. You may start the \
+                 replicas now, but erase no old disk until this has finished."
+            );
+            let progress = Progress::default();
+            let secured = plan.secure_history(sources, &progress);
+            secured.map_err(|it| self.explain(it))?;
+            progress.clear();
+            eprintln!("The check has finished.");
+        }
+        Ok(())
     }
 
     fn is_gone(&self, replica: OldReplica, kept: u64) -> bool {

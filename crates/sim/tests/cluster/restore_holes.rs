@@ -1,0 +1,237 @@
+//! Tests that a plan takes nothing from a log that was given up, and leaves nothing behind, when one of
+//! its sources lacks some of the log.
+
+use mendlog_archive::{Bucket, PutMode};
+use mendlog_base::Position;
+use mendlog_offline::restore::{ArchiveCheck, History, Plan, Sequential, Settings, Target};
+use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
+use mendlog_store::{Address, LogBlock};
+
+use crate::fixtures::*;
+use crate::pruning::{archived, pass_epochs, prune};
+
+fn with_bucket() -> Cluster {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, seconds(100_000))
+    };
+    Cluster::led_by(A, setup)
+}
+
+fn to(position: Position) -> Settings {
+    Settings {
+        target: Target::Position(position),
+        ..Settings::default()
+    }
+}
+
+fn restore_and_open(cluster: &mut Cluster, settings: &Settings) -> Plan {
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(settings, &[]);
+    cluster.start(ALL).open(&plan);
+    plan
+}
+
+fn plan(cluster: &Cluster, settings: &Settings) -> Plan {
+    Plan::new(&cluster.restore_sources([]), settings, &Sequential).unwrap()
+}
+
+/// Makes one payment, which is archived in an object of its own.
+fn pay_into_own_object(cluster: &mut Cluster) -> Paid {
+    let paid = cluster.assert_archived().commit(transfer(1, 2, 1));
+    cluster.assert_archived();
+    paid
+}
+
+/// Removes every object of one incarnation that holds any of these log blocks.
+fn lose_blocks(cluster: &Cluster, incarnation: u64, indexes: std::ops::Range<u64>) {
+    let mut keys = (cluster.bucket(0)).keys(&format!("-{incarnation:016x}/log/"));
+    keys.retain(|key| {
+        let mut numbers = key.rsplit('/').next().unwrap().split('-');
+        let mut next = || numbers.next().unwrap().parse::<u64>().unwrap();
+        next() < indexes.end && next() > indexes.start
+    });
+    assert!(!keys.is_empty());
+    for key in keys {
+        cluster.bucket(0).remove(&key);
+    }
+}
+
+fn block_of(cluster: &Cluster, paid: Paid) -> LogBlock {
+    let mut log = cluster.world.truth.committed().iter();
+    log.find(|it| it.last() >= paid.position).unwrap().clone()
+}
+
+#[test]
+fn a_hole_beyond_the_target_does_not_lead_into_a_restore_that_was_undone() {
+    // With an epoch after the hole, a checkpoint's index leads across it. Without one, no hash does.
+    for epochs in [2, 0] {
+        let mut cluster = with_bucket();
+        let first = cluster.commit(transfer(1, 2, 1));
+        for amount in 2..8 {
+            cluster.commit(transfer(1, 2, amount));
+        }
+        let wanted = pay_into_own_object(&mut cluster);
+        let beyond = pay_into_own_object(&mut cluster);
+        let [wanted, beyond] = [wanted, beyond].map(|it| block_of(&cluster, it));
+        pass_epochs(&mut cluster, epochs).commit(transfer(1, 2, 9));
+
+        restore_and_open(&mut cluster, &to(first.position));
+        for amount in 100..110 {
+            cluster.commit(transfer(1, 2, amount));
+        }
+        let undo = Settings {
+            from: Some(0),
+            ..Settings::default()
+        };
+        cluster.assert_archived().destroy_all_disks();
+        let (undo, sources) = (plan(&cluster, &undo), cluster.restore_sources([]));
+        let published = cluster.carry_out_restore(&undo, &sources, [], History::Recent);
+        published.unwrap();
+        lose_blocks(&cluster, 0, beyond.index()..beyond.index() + 1);
+
+        assert_eq!(plan(&cluster, &to(wanted.last())).kept, wanted.head());
+    }
+}
+
+#[test]
+fn a_log_that_was_cut_off_does_not_hide_the_payments_before_a_hole() {
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            buckets: 1,
+            ..Setup::of(6)
+        },
+    );
+    let part = mendlog_archive::part_blocks(cluster.world.setup.geometry);
+    let fill_to = |cluster: &mut Cluster, blocks: u64| {
+        while (cluster.world.truth.committed().len() as u64) < blocks {
+            cluster.commit(transfer(1, 2, 1));
+        }
+        cluster.assert_archived();
+    };
+    let first = cluster.commit(transfer(1, 2, 1));
+    fill_to(&mut cluster, part + 5);
+    let restored = restore_and_open(&mut cluster, &to(first.position));
+    cluster.run_for(seconds(20));
+    for blocks in [part, part + 2, part + 4] {
+        fill_to(&mut cluster, blocks);
+    }
+    let intact = cluster.world.truth.committed()[part as usize - 1].head();
+    cluster.destroy_all_disks();
+    lose_blocks(&cluster, restored.founding.incarnation, part..part + 2);
+
+    assert_eq!(plan(&cluster, &Settings::default()).kept, intact);
+}
+
+#[test]
+fn pruned_disks_beside_a_store_with_no_history_are_restored_from_their_own_checkpoint() {
+    let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+    let first = cluster.commit(transfer(1, 2, 1));
+    prune(&mut cluster, ALL, first.position);
+    let last = cluster.commit(transfer(1, 2, 1));
+    let balance = cluster.balance(2);
+    let disks = cluster.assert_converges().destroy_all_disks();
+    for nth in 0..2 {
+        for pattern in ["/log/", "/tables/", "/epochs/"] {
+            cluster.bucket(nth).remove(pattern);
+        }
+    }
+
+    let plan = cluster.restore(&Settings::default(), &disks);
+
+    assert!(plan.kept.position >= last.position);
+    assert_eq!(cluster.start(ALL).balance(2), balance);
+}
+
+#[test]
+fn a_recovery_copies_the_history_that_only_a_salvaged_disk_has() {
+    let (mut cluster, paid) = six_with_history();
+    let block = block_of(&cluster, paid);
+    cluster.assert_converges().stop(ALL);
+    let salvaged = cluster.disk_image(F);
+    cluster.wipe([B, C, D, E, F]).damage([A], paid.position);
+    let mut sources = cluster.recovery_sources([A, B, C, D]).unwrap();
+    sources.disks = cluster.restore_sources([&salvaged]).disks;
+
+    let plan = cluster.recover_from(&sources, None);
+
+    assert!(plan.base.unwrap().head.blocks > block.index());
+    let log = cluster.start(ALL).read_log();
+    assert!(log.iter().any(|it| it.position == paid.position));
+}
+
+#[test]
+fn a_store_that_was_filled_again_after_the_target_counts_as_read() {
+    let mut cluster = Cluster::led_by(A, archived(6, seconds(100_000)));
+    cluster.run_for(seconds(20));
+    let wanted = cluster.commit(transfer(1, 2, 1));
+    cluster.assert_archived().bucket(0).remove("");
+    cluster.run_for(seconds(120)).commit(transfer(1, 2, 2));
+    cluster.assert_archived().destroy_all_disks();
+
+    let plan = plan(&cluster, &to(wanted.position));
+
+    assert_eq!(plan.report().census.unread_stores, [""; 0]);
+}
+
+#[test]
+fn a_store_that_has_lost_all_of_a_restored_log_is_damaged() {
+    let mut cluster = with_bucket();
+    let plan = restore_and_open(&mut cluster, &Settings::default());
+    cluster.assert_archived().stop(ALL);
+    assert_eq!(cluster.verify_archive(0), []);
+
+    let own_log = format!("-{:016x}/log/", plan.founding.incarnation);
+    cluster.bucket(0).remove(&own_log);
+
+    let first = cluster.verify_archive(0).pop().map(|it| it.first);
+    assert_eq!(first, Some(Address::Log(plan.kept.blocks)));
+}
+
+#[test]
+fn log_blocks_whose_index_is_lost_are_verified_by_their_own_hashes() {
+    for tables in ["/tables/segment", "/tables/epoch"] {
+        let mut cluster = with_bucket();
+        pass_epochs(&mut cluster, 2).assert_archived().stop(ALL);
+        assert!(!cluster.bucket(0).remove(tables).is_empty());
+        let blames_the_log = |cluster: &Cluster| {
+            let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+            let checked = check.check_epoch(&check.epochs()[0], &Sequential).unwrap();
+            assert!(!checked.is_intact());
+            (checked.missing.iter()).any(|it| matches!(it.first, Address::Log(_)))
+        };
+        assert!(!blames_the_log(&cluster));
+
+        lose_blocks(&cluster, 0, 0..1);
+        assert!(blames_the_log(&cluster));
+    }
+}
+
+#[test]
+fn verify_passes_over_the_checkpoint_of_a_branch_that_was_given_up() {
+    // With one seed, the two clusters log the same blocks until their payments differ.
+    let [real, copy] = [1, 2].map(|amount| {
+        let mut cluster = with_bucket();
+        cluster.assert_archived().commit(transfer(1, 2, amount));
+        pass_epochs(&mut cluster, 1).assert_archived().stop(ALL);
+        cluster
+    });
+    let end = real.world.truth.committed().last().unwrap().head();
+    real.bucket(0).remove("/epochs/");
+    for (key, bytes) in copy.bucket(0).remove("") {
+        _ = real.bucket(0).objects.put(&key, bytes, PutMode::Create);
+    }
+    let named = Settings {
+        branch: Some(end.hash),
+        ..Settings::default()
+    };
+    let (plan, sources) = (plan(&real, &named), real.restore_sources([]));
+    plan.publish(&sources, &Sequential).unwrap();
+
+    let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+
+    let (checked, head) = check.check_newest(&Sequential).unwrap();
+    assert!(checked.is_intact() && head == plan.head());
+    assert_eq!(check.review(&Sequential).unwrap().unrecorded, []);
+}
