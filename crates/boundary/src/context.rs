@@ -54,6 +54,8 @@ pub struct Context {
     pub key_seed: KeySeed,
     pub hash_seed: HashSeed,
     pub store: Store,
+    /// The notes that the disk had at the start. They are dropped once every owner has been opened.
+    pub found_notes: mendlog_datadir::note::Notes,
     /// When this process started.
     pub started: Instant,
     pub now: Instant,

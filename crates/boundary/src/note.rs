@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Instant;
-use mendlog_datadir::note::{self, Found, Owner};
-use mendlog_store::{Disk, NoteKind};
+use mendlog_datadir::note::{self, Found, Notes, Owner};
+use mendlog_store::NoteKind;
 
 use crate::Lane;
 use crate::context::Context;
@@ -42,11 +42,11 @@ impl Note {
 
     /// Reads the newest intact copy. If the other differs, the note is due to be written again.
     pub fn read<T: BorshDeserialize>(
-        disk: &dyn Disk,
+        notes: &Notes,
         owner: Owner,
         kind: NoteKind,
     ) -> (Self, Option<T>) {
-        let (found, contents) = note::read(disk, owner, kind);
+        let (found, contents) = note::read(notes, owner, kind);
         (Self::resume(kind, found), contents)
     }
 

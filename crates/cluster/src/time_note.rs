@@ -43,7 +43,7 @@ impl TimeNote {
     pub fn open(cx: &Context, uptime: Option<Uptime>) -> (Self, Recalled) {
         let (note, contents) = if cx.founding.is_some() {
             let owner = (cx.member, cx.store.ledger());
-            Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Time)
+            Note::read::<Contents>(&cx.found_notes, owner, NoteKind::Time)
         } else {
             (Note::absent(NoteKind::Time), None)
         };

@@ -1,8 +1,8 @@
 //! *Notes*: small files in which a replica keeps what helps to tell its own cluster's disks from a
 //! copy's (rule 17), and what it would otherwise forget when the whole cluster restarts.
 //!
-//! No acknowledged entry depends on a note. One that is missing or damaged is no evidence of
-//! anything, and one that cannot be written holds nothing up.
+//! A note that is missing or damaged is no evidence of anything, and one that cannot be written holds
+//! nothing up. One that cannot be read is not taken for missing: see [`Notes::load`].
 //! Each note has two copies, which are written one after the other, so a power cut leaves one.
 
 use std::io;
@@ -62,13 +62,64 @@ pub struct Found {
     pub needs_writing: bool,
 }
 
-/// Reads the newest intact copy. If the other differs, the note is due to be written again.
+/// The sequence number and the contents of one copy of a note.
+type NoteCopy = (u64, Vec<u8>);
+
+/// The intact copies of a disk's notes, read once and for all.
+#[derive(Default)]
+pub struct Notes {
+    owner: Option<Owner>,
+    copies: Vec<(NoteKind, [Option<NoteCopy>; 2])>,
+    /// The error from a sector that cannot be read, and may hold the only intact copy of a note.
+    pub bad_sector: Option<String>,
+}
+
+impl Notes {
+    /// Reads every note. It fails if a note's file cannot be opened. A note that was taken for absent
+    /// would be overwritten, and a wait for a log, or the evidence against a copy's disk, lost with it.
+    pub fn load(disk: &dyn Disk, owner: Owner) -> io::Result<Self> {
+        let files = disk.list()?;
+        let mut notes = Self {
+            owner: Some(owner),
+            ..Self::default()
+        };
+        for kind in NoteKind::ALL {
+            let mut copies = [None, None];
+            let mut failure = None;
+            for (copy, found) in (0..).zip(&mut copies) {
+                let file = FileName::Note(kind, copy);
+                if !files.contains(&file) {
+                    continue;
+                }
+                // A read can also return wrong bytes without failing, so read any bad copy twice.
+                let mut read = read_copy(disk, owner, kind, copy);
+                if !matches!(read, Ok(Some(_))) {
+                    disk.check_access(file)?;
+                    read = read_copy(disk, owner, kind, copy);
+                }
+                match read {
+                    Ok(intact) => *found = intact,
+                    Err(error) => failure = Some(format!("cannot read {file}: {error}")),
+                }
+            }
+            if copies == [None, None] {
+                notes.bad_sector = notes.bad_sector.or(failure);
+            }
+            notes.copies.push((kind, copies));
+        }
+        Ok(notes)
+    }
+}
+
+/// Decodes the newest intact copy. If the other differs, the note is due to be written again.
 pub fn read<T: BorshDeserialize>(
-    disk: &dyn Disk,
+    notes: &Notes,
     owner: Owner,
     kind: NoteKind,
 ) -> (Found, Option<T>) {
-    let copies = [0, 1].map(|copy| read_copy(disk, owner, kind, copy));
+    let mut own = notes.copies.iter().filter(|_| notes.owner == Some(owner));
+    let copies = own.find(|it| it.0 == kind).map(|it| it.1.clone());
+    let copies = copies.unwrap_or_default();
     let needs_writing = copies[0] != copies[1];
     let newest = copies.into_iter().flatten().max();
     let found = Found {
@@ -82,12 +133,12 @@ pub fn read<T: BorshDeserialize>(
 /// `last_move`. A missing note stays missing, since an operator may have deleted it.
 /// `place` is the replica that the owner acts as.
 pub fn read_environments(
-    disk: &dyn Disk,
+    notes: &Notes,
     owner: Owner,
     place: ReplicaId,
     last_move: Option<Move>,
 ) -> (Found, KnownEnvironments) {
-    let (mut found, mut known) = read::<KnownEnvironments>(disk, owner, NoteKind::Environment);
+    let (mut found, mut known) = read::<KnownEnvironments>(notes, owner, NoteKind::Environment);
     if let Some(last_move) = last_move.filter(|it| it.sequence > found.sequence) {
         found.sequence = last_move.sequence;
         if let Some(known) = &mut known {
@@ -101,13 +152,13 @@ pub fn read_environments(
 /// Reads the `lineage` note of a disk whose log is that of `log_view`, and whose ledger is at `level`.
 /// `incarnation` is `None` if the disk has no superblock.
 pub fn read_lineage(
-    disk: &dyn Disk,
+    notes: &Notes,
     owner: Owner,
     incarnation: Option<u64>,
     log_view: View,
     level: Level,
 ) -> (Found, Lineage) {
-    let (mut found, note) = read::<LineageNote>(disk, owner, NoteKind::Lineage);
+    let (mut found, note) = read::<LineageNote>(notes, owner, NoteKind::Lineage);
     let Some(mut note) = note.filter(|note| incarnation.is_none_or(|it| it == note.incarnation))
     else {
         found.needs_writing = true;
@@ -161,19 +212,26 @@ fn encode(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<B
 }
 
 /// The sequence number and the contents of one copy, if it is intact.
-fn read_copy(disk: &dyn Disk, owner: Owner, kind: NoteKind, copy: u8) -> Option<(u64, Vec<u8>)> {
+fn read_copy(
+    disk: &dyn Disk,
+    owner: Owner,
+    kind: NoteKind,
+    copy: u8,
+) -> io::Result<Option<NoteCopy>> {
     let file = FileName::Note(kind, copy);
-    let mut bytes = disk.read(file, 0, 1).ok()?;
+    let mut bytes = disk.read(file, 0, 1)?;
     let mut rest = &bytes[..];
-    let header = Header::deserialize(&mut rest).ok()?;
+    let Ok(header) = Header::deserialize(&mut rest) else {
+        return Ok(None);
+    };
     let start = bytes.len() - rest.len();
     let end = start + MAX_SIZE.min(header.length as usize);
     if end > BLOCK_SIZE {
-        bytes = disk.read(file, 0, end.div_ceil(BLOCK_SIZE)).ok()?;
+        bytes = disk.read(file, 0, end.div_ceil(BLOCK_SIZE))?;
     }
-    let contents = bytes.get(start..end)?;
-    (checksum(owner, kind, header.sequence, contents) == header.checksum)
-        .then(|| (header.sequence, contents.to_vec()))
+    let is_intact = |it: &&[u8]| checksum(owner, kind, header.sequence, it) == header.checksum;
+    let contents = bytes.get(start..end).filter(is_intact);
+    Ok(contents.map(|it| (header.sequence, it.to_vec())))
 }
 
 #[cfg(test)]
@@ -196,7 +254,10 @@ mod tests {
             );
             disk.write(FileName::Note(kind, copy), 0, &blocks).unwrap();
         }
-        let read = |me| read::<Vec<u8>>(&disk, (ReplicaId(me), LedgerId(9)), kind).1;
+        let read = |me| {
+            let owner = (ReplicaId(me), LedgerId(9));
+            read::<Vec<u8>>(&Notes::load(&disk, owner).unwrap(), owner, kind).1
+        };
 
         assert_eq!(read(1), Some(vec![8_u8; 5000]));
         assert_eq!(read(2), None);

@@ -109,8 +109,9 @@ impl Survey {
         let reading = read_own_superblock(&*disk, Some((&cluster, replica)))?;
         let superblock = Superblock::decode(&reading).ok();
         let last_move = superblock.and_then(|(it, _)| it.state.last_move);
+        let notes = note::Notes::load(&*disk, (replica, current.ledger))?;
         let (_, environments) = note::read_environments(
-            &*disk,
+            &notes,
             (replica, current.ledger),
             current.place_of(replica),
             last_move,
@@ -118,7 +119,7 @@ impl Survey {
         let incarnation = metadata.founding().map(|it| it.incarnation);
         let level = metadata.state.critical.levels.in_force;
         let (_, lineage) = note::read_lineage(
-            &*disk,
+            &notes,
             (replica, current.ledger),
             incarnation,
             metadata.log_view(),

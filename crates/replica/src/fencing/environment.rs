@@ -52,7 +52,7 @@ impl Environments {
     pub fn open(cx: &Context, current: u64, ledger: LedgerId, last_move: Option<Move>) -> Self {
         let (note, known) = if Note::are_kept(cx) && ledger != LedgerId::NONE {
             let (found, known) =
-                read_environments(cx.store.disk(), (cx.member, ledger), cx.me, last_move);
+                read_environments(&cx.found_notes, (cx.member, ledger), cx.me, last_move);
             (Note::resume(NoteKind::Environment, found), known)
         } else {
             (Note::absent(NoteKind::Environment), Default::default())

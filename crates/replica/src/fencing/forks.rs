@@ -74,6 +74,11 @@ impl Fencing {
         self.lineages.send(cx, to, message);
     }
 
+    /// See [`Lineages::flush_names`].
+    pub fn flush_lineage(&mut self, cx: &mut Context) {
+        self.lineages.flush_names(cx);
+    }
+
     /// Whether the disk says where it runs, and which cold starts its blocks come from. It must do
     /// so before it vouches for any of them.
     pub fn has_noted_origin(&self) -> bool {

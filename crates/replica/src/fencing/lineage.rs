@@ -58,7 +58,7 @@ impl Lineages {
     /// Reads the note of a disk whose log is that of `log_view`.
     pub fn open(cx: &Context, ledger: LedgerId, log_view: View) -> Self {
         let (found, own) = read_lineage(
-            cx.store.disk(),
+            &cx.found_notes,
             (cx.member, ledger),
             cx.founding.map(|it| it.incarnation),
             log_view,
@@ -138,6 +138,19 @@ impl Lineages {
             }
             self.replace(next);
         }
+        self.write(cx);
+    }
+
+    /// Writes the names that an earlier view has added. Call it while the present view's log is not
+    /// known to continue this disk's. Accepted blocks wait for those names, and until they are written
+    /// the log may have no room for the batch that would show it.
+    pub fn flush_names(&mut self, cx: &mut Context) {
+        if self.has_unflushed_names {
+            self.write(cx);
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context) {
         if self.note.is_dirty() {
             let contents = LineageNote {
                 incarnation: cx.founding.map_or(0, |it| it.incarnation),

@@ -221,7 +221,7 @@ fn read<T: BorshDeserialize + Default>(
         return (Note::absent(kind), T::default());
     }
     let owner = (cx.member, cx.store.ledger());
-    let (mut note, contents) = Note::read::<(Founding, T)>(cx.store.disk(), owner, kind);
+    let (mut note, contents) = Note::read::<(Founding, T)>(&cx.found_notes, owner, kind);
     let hard_state = found.critical.hard_state;
     let is_empty = hard_state.lost_state && hard_state.max_acked_blocks.is_none();
     match contents {

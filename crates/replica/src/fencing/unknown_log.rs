@@ -22,7 +22,7 @@ impl UnknownLogNote {
     /// Reads the note. If the replica has lost its state, whatever lies beyond its head is unknown too.
     pub fn open(cx: &Context, ledger: LedgerId, found: &State, used: UsedBlocks) -> Self {
         let (mut note, noted) =
-            Note::read(cx.store.disk(), (cx.member, ledger), NoteKind::UnknownLog);
+            Note::read(&cx.found_notes, (cx.member, ledger), NoteKind::UnknownLog);
         let (mut id, mut start, mut end): (u64, u64, u64) = noted.unwrap_or_default();
         if found.critical.hard_state.lost_state && used.debris_end > found.head.blocks {
             if start >= end {

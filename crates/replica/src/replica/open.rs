@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::Level;
-use mendlog_datadir::superblock::{Recovered, Superblock, recover};
+use mendlog_datadir::superblock::{Recovered, Superblock};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{BootId, Membership};
@@ -17,7 +17,7 @@ use super::moving::Reopener;
 use super::replication::Replication;
 use super::requests::Requests;
 use super::support::Support;
-use super::unreadable::Unreadable;
+use super::unreadable::{Found, Unreadable};
 use super::upkeep::Upkeep;
 use crate::archive::Archiver;
 use crate::cluster::founder::Founder;
@@ -47,19 +47,18 @@ impl Replica {
             .tuning
             .validate()
             .map_err(|it| OpenError::Tuning(it.to_string()))?;
-        let cause = match recover(&disk, &config.startup()) {
-            Ok(Recovered {
-                obstacle: Some(cause),
-                ..
-            }) => cause,
-            Ok(found) => return Ok(Self::boot(config, disk, found, None, seed, now)),
+        let cause = match Found::read(&disk, &config) {
+            Ok(found) => match found.obstacle() {
+                Some(cause) => cause,
+                None => return Ok(Self::boot(config, disk, found, None, seed, now)),
+            },
             Err(OpenError::Io(error)) => error.to_string(),
             Err(error) => return Err(error),
         };
         let mut replica = Self::boot(
             config.clone(),
             disk.clone(),
-            Recovered::unknown(),
+            Found::unknown(),
             None,
             seed,
             now,
@@ -75,7 +74,7 @@ impl Replica {
     pub(super) fn boot(
         config: Config,
         disk: Arc<dyn Disk>,
-        mut found: Recovered,
+        mut found: Found,
         earlier: Option<&Members>,
         seed: u64,
         now: Now,
@@ -95,7 +94,7 @@ impl Replica {
             offered,
         } = config;
         let archiver = Archiver::new(archive, cluster.clone());
-        found.doubt_pruning(|epoch| {
+        found.recovered.doubt_pruning(|epoch| {
             archiver.is_configured() && now.wall - epoch.end.time >= archiver.keep()
         });
         let Recovered {
@@ -107,7 +106,7 @@ impl Replica {
             remnants,
             absent,
             ..
-        } = found;
+        } = found.recovered;
         let membership = state.critical.membership;
         let store = Store::new(
             disk,
@@ -165,6 +164,7 @@ impl Replica {
             key_seed,
             hash_seed,
             store,
+            found_notes: found.notes,
             now: now.instant,
             wake: now.instant,
             started: now.instant,
@@ -215,11 +215,13 @@ impl Replica {
             upkeep.archiver().config(),
         );
         let apply = Apply::new(&cx, &superblock_writer.state().critical, &log, receipt_key);
+        let replication = Replication::open(&cx, superblock_writer, log, ledger, remnants);
+        cx.found_notes = Default::default();
         Self {
             stage: Stage::Joining,
             reopener,
             deferred: VecDeque::new(),
-            replication: Replication::open(&cx, superblock_writer, log, ledger, remnants),
+            replication,
             requests,
             support: Support {
                 cluster,

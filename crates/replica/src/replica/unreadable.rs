@@ -1,4 +1,4 @@
-//! What a replica does while it cannot read its own superblock at startup.
+//! What a replica does while it cannot read its own superblock or notes at startup.
 //!
 //! A failed read may be a bad sector, which only a write will fix. But it may also be wrong
 //! permissions, a lack of file descriptors or a disconnected disk, and then a write would destroy
@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, MemberId, ReplicaId, View};
+use mendlog_datadir::note::Notes;
 use mendlog_datadir::superblock::{Recovered, recover};
 use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
@@ -34,6 +35,37 @@ use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::Body;
 use crate::{Config, Event, Lane, Message, OpenError};
+
+/// What a start has read from the disk.
+pub(super) struct Found {
+    pub recovered: Recovered,
+    pub notes: Notes,
+}
+
+impl Found {
+    /// Reads the superblock, the end of the log and the notes.
+    pub fn read(disk: &Arc<dyn Disk>, config: &Config) -> Result<Self, OpenError> {
+        let recovered = recover(disk, &config.startup())?;
+        let founding = recovered.state.critical.membership.founding();
+        let ledger = founding.map_or(recovered.logged.ledger(), |it| it.ledger);
+        let notes = Notes::load(&**disk, (config.me, ledger))?;
+        Ok(Self { recovered, notes })
+    }
+
+    /// A placeholder for a disk that cannot be read yet.
+    pub fn unknown() -> Self {
+        Self {
+            recovered: Recovered::unknown(),
+            notes: Notes::default(),
+        }
+    }
+
+    /// The error from a failed read that could change what the replica starts with.
+    pub fn obstacle(&self) -> Option<String> {
+        let obstacle = self.recovered.obstacle.as_ref();
+        obstacle.or(self.notes.bad_sector.as_ref()).cloned()
+    }
+}
 
 /// The state of a replica that is waiting at startup for its disk to become readable.
 pub(super) struct Unreadable {
@@ -65,7 +97,7 @@ struct Peer {
 
 /// The result of one more attempt to read the disk.
 pub(crate) struct Attempt {
-    found: Result<Recovered, OpenError>,
+    found: Result<Found, OpenError>,
     /// Whether `UNREADABLE_TIMEOUT` had passed, and the disk accepted a write just before this
     /// attempt. If so, sectors that still fail are taken to be permanently bad.
     is_final: bool,
@@ -110,7 +142,7 @@ impl Unreadable {
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = has_timed_out && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Payload::new(Attempt {
-                found: recover(&disk, &config.startup()),
+                found: Found::read(&disk, &config),
                 is_final,
             }))
         });
@@ -189,12 +221,13 @@ impl Unreadable {
         &mut self,
         cx: &mut Context,
         attempt: Attempt,
-    ) -> Result<Option<Recovered>, OpenError> {
+    ) -> Result<Option<Found>, OpenError> {
         let cause = match attempt.found {
             Ok(found) => {
-                self.was_safe = self.is_safe_to_start(cx, found.state.critical.hard_state);
+                self.was_safe =
+                    self.is_safe_to_start(cx, found.recovered.state.critical.hard_state);
                 let may_give_up = attempt.is_final && self.was_safe;
-                let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
+                let Some(cause) = found.obstacle().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };
                 let took = cx.now - self.attempted_at;

@@ -44,7 +44,7 @@ impl DivisionNote {
     pub fn open(cx: &Context) -> Self {
         let (note, recalled) = if cx.founding.is_some() {
             let owner = (cx.member, cx.store.ledger());
-            Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Division)
+            Note::read::<Contents>(&cx.found_notes, owner, NoteKind::Division)
         } else {
             (Note::absent(NoteKind::Division), None)
         };

@@ -35,6 +35,8 @@ impl Replication {
         loop {
             if self.log.is_anchored() {
                 self.poll_lineages(cx, &mut support.fencing);
+            } else {
+                support.fencing.flush_lineage(cx);
             }
             self.poll_candidacy(cx, support);
             self.poll_commit_recorder(cx);

@@ -9,7 +9,7 @@ use mendlog_sim::{
     Cluster, Coverage, Image, Mark, Messages, Paid, Setup, Trace, millis, seconds,
     simulate_wrong_disks, transfer,
 };
-use mendlog_store::NoteKind;
+use mendlog_store::{FileName, NoteKind};
 
 use super::divergence::{change_views, forget};
 use crate::fixtures::*;
@@ -270,4 +270,79 @@ fn rule_8_as_many_wrong_disks_as_the_bounds_allow_lose_nothing_and_bring_in_noth
         coverage.add(&simulate_wrong_disks(seed, replicas, Trace::OnFailure));
     }
     assert!(coverage.reached(Mark::LogAccepted) > 0);
+}
+
+#[test]
+fn rule_19_a_backup_whose_note_is_late_for_two_cold_starts_still_catches_up() {
+    let mut setup = Setup::of(6);
+    setup.tuning.window_blocks = 4;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.run_for(seconds(1)).stall([F], Lane::Read);
+    for _ in 0..2 {
+        cluster.nominate(A).reboot([A, B, C, D, E]);
+        cluster.run_until_leading(A).heal().run_for(seconds(1));
+    }
+    // F accepts all the batches that it has room for, and cannot write them.
+    for _ in 0..30 {
+        cluster.assert_served_by([A]);
+    }
+    cluster.nominate(B).stop([A]).run_until_leading(B);
+    cluster.heal().run_for(seconds(1));
+
+    cluster
+        .unstall([F], Lane::Read)
+        .start([A])
+        .assert_converges();
+}
+
+/// Makes the replicas' notes unreadable for three seconds after their start.
+fn start_with_unreadable_notes(cluster: &mut Cluster, replicas: &[u8]) {
+    let mut notes = Vec::new();
+    for &replica in replicas {
+        for file in cluster.files(replica) {
+            if let FileName::Note(..) = file {
+                cluster.tamper([replica], |it| it.medium.make_unreadable((file, 0)));
+                notes.push((replica, file));
+            }
+        }
+    }
+    cluster.start(replicas.to_vec()).run_for(seconds(3));
+    for (replica, file) in notes {
+        cluster.tamper([replica], |it| it.medium.put_back((file, 0), 0..0));
+    }
+}
+
+#[test]
+fn rule_8_a_wait_does_not_end_because_its_notes_cannot_be_read_for_a_moment() {
+    let (mut cluster, x) = waiting_without_the_holder();
+
+    start_with_unreadable_notes(cluster.crash(ALL), &[A, B, C, D, F]);
+    assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+    cluster.start([E]).run_for(seconds(20));
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+#[test]
+fn rule_19_a_copy_stays_out_although_the_notes_cannot_be_read_for_a_moment() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1)).crash(ALL);
+    cluster.mount_foreign([E], &staging(six()));
+
+    start_with_unreadable_notes(&mut cluster, &ALL);
+    cluster.assert_waits(WaitKind::Log);
+}
+
+#[test]
+fn a_cluster_starts_in_the_end_although_its_notes_have_bad_sectors() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.run_for(seconds(1)).crash(ALL).tamper(ALL, |drive| {
+        for copy in [0, 1] {
+            (drive.medium).make_unreadable((FileName::Note(NoteKind::Lineage, copy), 0));
+        }
+    });
+
+    let trouble = cluster.start(ALL).run_for(seconds(5)).status(A).trouble;
+    assert!(trouble.contains("cannot read lineage-"), "{trouble}");
+    cluster.run_for(seconds(30)).assert_serves().assert_holds(x);
 }

@@ -30,7 +30,7 @@ impl WaitNote {
     /// Reads the note.
     pub fn open(cx: &Context, ledger: LedgerId) -> Self {
         let (note, found) =
-            Note::read::<Contents>(cx.store.disk(), (cx.member, ledger), NoteKind::Wait);
+            Note::read::<Contents>(&cx.found_notes, (cx.member, ledger), NoteKind::Wait);
         let is_current =
             |found: &Contents| (cx.founding).is_none_or(|it| it.incarnation == found.incarnation);
         let contents = found.filter(is_current).unwrap_or_default();
