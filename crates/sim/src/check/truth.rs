@@ -40,8 +40,8 @@ pub struct GroundTruth {
     /// For each replica, the log state in its last flushed superblock, until `observe_caught_up`
     /// takes it and counts it toward quorums. That happens only while the replica is caught up.
     flushed_superblocks: Vec<Option<RecordedLog>>,
-    /// The same, for its last flushed side record.
-    flushed_side_records: Vec<Option<Bytes>>,
+    /// The same, for the side records that its last flush of them covered.
+    flushed_side_records: Vec<Vec<Bytes>>,
     /// For each replica, the superblock that was last counted.
     counted_superblocks: Vec<Option<RecordedLog>>,
     /// For each view, the highest head that each caught-up replica has flushed in a superblock of
@@ -79,7 +79,7 @@ impl GroundTruth {
             blocks: BTreeMap::new(),
             flushed_while_suspect: vec![Vec::new(); setup.everyone().len()],
             flushed_superblocks: vec![None; setup.everyone().len()],
-            flushed_side_records: vec![None; setup.everyone().len()],
+            flushed_side_records: vec![Vec::new(); setup.everyone().len()],
             counted_superblocks: vec![None; setup.everyone().len()],
             recorded: BTreeMap::new(),
             records: vec![Head::GENESIS; usize::from(setup.replicas)],
@@ -97,9 +97,9 @@ impl GroundTruth {
 
     /// The committed blocks that no replica has pruned. Only these must survive on the disks.
     pub fn unpruned(&self) -> &[LogBlock] {
-        let first = self
-            .committed
-            .partition_point(|block| block.last() <= self.pruned);
+        // A block that holds only the start of a long entry ends at the position before that entry.
+        let reach = |block: &LogBlock| block.last() + u64::from(block.last_piece().is_some());
+        let first = (self.committed).partition_point(|block| reach(block) <= self.pruned);
         &self.committed[first..]
     }
 
@@ -140,6 +140,14 @@ impl GroundTruth {
             .collect()
     }
 
+    /// Whether the block with this hash was written before `view`, and is not in the committed log.
+    pub(crate) fn was_given_up(&self, hash: Hash, view: View) -> bool {
+        self.blocks.get(&hash).is_some_and(|(block, _)| {
+            let committed = self.committed.get(block.index() as usize);
+            block.stamp().view < view && committed.is_none_or(|it| it.head() != block.head())
+        })
+    }
+
     /// Where a log block is stored, which is the same on every replica.
     pub fn location(&self, block: &LogBlock) -> BlockLocation {
         self.geometry.place(Address::Log(block.index()))
@@ -167,8 +175,8 @@ impl GroundTruth {
         self.flushed_superblocks[replica.index()] = RecordedLog::decode(block);
     }
 
-    pub(crate) fn observe_flushed_side_record(&mut self, replica: ReplicaId, block: Bytes) {
-        self.flushed_side_records[replica.index()] = Some(block);
+    pub(crate) fn observe_flushed_side_records(&mut self, replica: ReplicaId, blocks: Vec<Bytes>) {
+        self.flushed_side_records[replica.index()] = blocks;
     }
 
     /// Counts a member's flushed blocks and superblock toward quorums, now that it has caught up in
@@ -204,10 +212,10 @@ impl GroundTruth {
             self.observe_record(replica, superblock.commit, superblock.view);
             self.counted_superblocks[member.index()] = flushed;
         }
-        if let Some(block) = self.flushed_side_records[member.index()].take()
-            && let Some(superblock) = self.counted_superblocks[member.index()]
-        {
-            self.observe_record(replica, superblock.commit_with(&block), superblock.view);
+        for block in std::mem::take(&mut self.flushed_side_records[member.index()]) {
+            if let Some(superblock) = self.counted_superblocks[member.index()] {
+                self.observe_record(replica, superblock.commit_with(&block), superblock.view);
+            }
         }
     }
 
@@ -223,14 +231,30 @@ impl GroundTruth {
         }
     }
 
-    /// Counts the superblock that a replica has started with, which records `commit` and so covers it.
-    /// A crash may have left it on the disk without its flush having been seen. It is an ack in the last
-    /// view in which the replica acked.
-    pub(crate) fn observe_found_record(&mut self, replica: ReplicaId, commit: Head) {
-        let mut views = self.recorded.values_mut().rev();
-        if let Some(head) = views.find_map(|heads| heads.get_mut(&replica)) {
+    /// Counts the record of `commit` that a replica has started with, and returns the view whose
+    /// acks it rests on.
+    ///
+    /// That may be later than the superblock's `view`, if a side record has outlasted a newer
+    /// superblock. Or a crash may have left the superblock on the disk without its flush having been
+    /// seen. It is then an ack in its own view, or else in the last in which the replica acked.
+    pub(crate) fn observe_found_record(
+        &mut self,
+        replica: ReplicaId,
+        commit: Head,
+        view: View,
+    ) -> View {
+        let mut views = self.recorded.keys().copied();
+        if let Some(view) = views.find(|&it| self.covered_by(commit, it).len() >= self.quorum) {
+            return view;
+        }
+        let mut views = self.recorded.range_mut(..=view).rev();
+        if let Some((_, heads)) =
+            views.find(|(it, heads)| **it == view || heads.contains_key(&replica))
+        {
+            let head = heads.entry(replica).or_default();
             *head = commit.max(*head);
         }
+        view
     }
 
     /// The highest commit point that a replica has flushed in a superblock while it was caught up.

@@ -141,7 +141,7 @@ pub struct Medium {
     /// yet.
     pub(crate) flushed_superblock: Option<Bytes>,
     /// The same, for the side records.
-    pub(crate) flushed_side_record: Option<Bytes>,
+    pub(crate) flushed_side_records: Vec<Bytes>,
     /// The files that the replica has removed since the simulator last passed them to the pruning
     /// checker.
     pub(crate) unchecked_removals: Vec<FileName>,
@@ -215,8 +215,10 @@ impl Medium {
         if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
             self.flushed_superblock = Some(file.slots[index].intended.clone());
         }
-        if let (FileName::SideRecords, Some(index)) = (name, in_flight.first()) {
-            self.flushed_side_record = Some(file.slots[index].intended.clone());
+        if name == FileName::SideRecords {
+            // A killed process may have left an earlier record unflushed, in the other pair of slots.
+            let records = in_flight.iter().map(|it| file.slots[it].intended.clone());
+            self.flushed_side_records = records.collect();
         }
         file.durable_length = file.length;
         if !std::mem::replace(&mut file.name_is_durable, true) {
@@ -634,6 +636,15 @@ mod tests {
 
     fn filled(byte: u8) -> Bytes {
         vec![byte; BLOCK_SIZE].into()
+    }
+
+    #[test]
+    fn the_checker_is_told_of_every_side_record_that_a_flush_covers() {
+        let mut medium = Medium::default();
+        medium.write((FileName::SideRecords, 0), &filled(1), true);
+        medium.write((FileName::SideRecords, 1), &filled(2), true);
+        medium.flush(FileName::SideRecords);
+        assert_eq!(medium.flushed_side_records, [filled(1), filled(2)]);
     }
 
     #[test]

@@ -377,11 +377,18 @@ impl Nemesis {
                 world.put_back_recorded_blocks(replica, core);
             }
         }
-        for loss in losses {
+        for mut loss in losses {
             let holder = self
                 .rng
                 .pick(loss.holders.iter())
                 .expect("the core holds every block");
+            // No superblock names an uncommitted block that only empty disks hold, so its header is
+            // all that shows which log it continues.
+            let is_unnamed = loss.position > world.truth.commit_position()
+                && loss.holders.minus(sound) == loss.holders;
+            if is_unnamed {
+                loss.span = 0..mendlog_store::BLOCK_SIZE;
+            }
             world.put_back(holder, &loss);
         }
     }

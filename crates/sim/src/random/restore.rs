@@ -4,13 +4,13 @@
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_offline::restore::{
-    History, Plan, RestoreError, Sequential, Settings, Sources, Target,
+    Branch, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
 
 use super::archive::heal_buckets;
 use super::nemesis::Nemesis;
 use crate::check::Guarantee;
-use crate::{Cluster, CrashKind, Image, Mark, World, millis, numbers, seconds};
+use crate::{Cluster, CrashKind, Fault, Image, Mark, World, millis, numbers, seconds};
 
 /// How many times the operator tries a step of the restore before the simulator heals the buckets.
 const TRIES: usize = 3;
@@ -89,6 +89,8 @@ impl Nemesis {
                 result.as_ref().err()
             ));
             match result {
+                // The only bucket is another ledger's, which the operator sees from the plan.
+                Ok(plan) if !is_own_ledger(&cluster.world, &plan) => break,
                 // Only the first machine has the disks, so the others need the archive.
                 Ok(plan) => return plan.has_archive.then_some(plan),
                 Err(_) if tries < TRIES => {}
@@ -99,7 +101,8 @@ impl Nemesis {
                 ) if !salvaged.is_empty() => salvaged.clear(),
                 // A log that was given up now ends at a block that no list names.
                 Err(RestoreError::TwoLogs(branches))
-                    if has_new_tip && settings.branch.is_none() =>
+                    if settings.branch.is_none()
+                        && (has_new_tip || are_pieces_of_a_lost_log(&cluster.world, &branches)) =>
                 {
                     settings.branch = Some(branches[0].hash);
                 }
@@ -161,6 +164,25 @@ impl Nemesis {
         }
         unreachable!()
     }
+}
+
+/// Whether a plan is for the ledger that this run has been checking.
+fn is_own_ledger(world: &World, plan: &Plan) -> bool {
+    let first = world.truth.committed().first();
+    first.is_none_or(|it| it.block().ledger() == plan.founding.ledger)
+}
+
+/// Whether the first branch is this cluster's log, and the rest can only be what a damaged or
+/// missing object has cut from a log that an earlier restore gave up.
+fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
+    let (Some(founding), [own, others @ ..]) = (world.recovered, branches) else {
+        return false;
+    };
+    let is_given_up = |it: &Branch| world.truth.was_given_up(it.hash, founding.first_view());
+    let is_cut = |fault| world.coverage.injected(fault) > 0;
+    (is_cut(Fault::LostObject) || is_cut(Fault::CorruptObject))
+        && !is_given_up(own)
+        && others.iter().all(is_given_up)
 }
 
 /// How many log objects the buckets have of the incarnations before the present one.

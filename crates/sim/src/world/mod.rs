@@ -410,17 +410,19 @@ impl World {
         } else {
             process.replica.committed()
         };
+        let mut found_in = None;
         if committed.position > self.truth.commit_position()
             && !process.caught_up
             && process.replica.status().counters.views == 0
         {
-            self.truth.observe_found_record(place, committed);
+            let view = process.replica.status().view;
+            found_in = Some(self.truth.observe_found_record(place, committed, view));
         }
         let mut is_counted_by_backup = false;
         self.truth.observe_commit(me, committed, || {
             let status = process.replica.status();
             is_counted_by_backup = status.role == Role::Backup;
-            status.view
+            found_in.unwrap_or(status.view)
         });
         if is_counted_by_backup {
             self.coverage.reach(Mark::AcksCountedByBackup);
@@ -772,8 +774,9 @@ impl World {
             self.truth.observe_flushed_superblock(me, block);
             self.pruning_checker.observe_flushed_superblock(me, block);
         }
-        if let Some(block) = drive.medium.flushed_side_record.take() {
-            self.truth.observe_flushed_side_record(me, block);
+        let side_records = std::mem::take(&mut drive.medium.flushed_side_records);
+        if !side_records.is_empty() {
+            self.truth.observe_flushed_side_records(me, side_records);
         }
         let struck = std::mem::take(&mut drive.medium.struck);
         let removed = std::mem::take(&mut drive.medium.unchecked_removals);

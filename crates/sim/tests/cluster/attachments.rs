@@ -263,3 +263,18 @@ fn a_time_is_found_among_blocks_that_have_no_entry() {
         );
     }
 }
+
+#[test]
+fn a_first_entry_that_spans_two_blocks_is_repaired_once_it_is_put_back() {
+    let mut cluster = Cluster::formatted(Setup::of(6));
+    assert_eq!(pay(cluster.start(ALL), &[4096]), Position(1));
+    cluster.assert_converges().run_for(seconds(1)).crash(ALL);
+    let log = mendlog_store::FileName::LogFile(0);
+    cluster.tamper(ALL, |drive| drive.medium.lose_file(log));
+    cluster.damage_block(ALL, (log, 0), mendlog_sim::Corruption::Zero);
+
+    for loss in (cluster.world).committed_losses(cluster.world.setup.everyone()) {
+        cluster.world.put_back(ReplicaId(A), &loss);
+    }
+    cluster.start(ALL).assert_serves().assert_repairs();
+}
