@@ -105,10 +105,14 @@ impl ArchiveFlags {
             let text = self.archive.join("\n");
             let mut options = File::options();
             options.write(true).create(true).truncate(true).mode(0o600);
-            let mut file = options.open(data.join(ARCHIVE_URLS_FILE))?;
+            // A list that a power cut had cut short would hide a store from a later recovery.
+            let path = data.join(ARCHIVE_URLS_FILE);
+            let draft = path.with_added_extension("new");
+            let mut file = options.open(&draft)?;
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
-            File::open(&data)?.sync_all()
+            std::fs::rename(draft, &path)?;
+            output::flush_name(&path)
         };
         if let Ok(Err(error)) = spawn_blocking(write).await {
             tracing::warn!(%error, "cannot write {ARCHIVE_URLS_FILE} in the data directory");

@@ -3,9 +3,9 @@
 //! Results go to standard output. Progress, advice and errors go to standard error.
 
 use std::fmt::Display;
-use std::fs::{File, Permissions};
+use std::fs::{DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -249,6 +249,25 @@ pub fn printable(text: &str) -> String {
     text.chars().map(printable).collect()
 }
 
+/// Creates a directory and any missing parents, so that they survive a power cut. `mode` gives
+/// their permissions, before the umask is applied.
+pub fn create_directory(path: &Path, mode: u32) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let absent = path.ancestors().take_while(|it| !it.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    if absent == 0 {
+        // An earlier run may have died before its flush. But we may not be allowed to read the parent.
+        flush_name(&path).ok();
+    }
+    path.ancestors().take(absent).try_for_each(flush_name)
+}
+
+/// Makes the name of a new file or directory survive a power cut.
+pub fn flush_name(path: &Path) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
 /// Replaces a file atomically and durably, so that neither a concurrent reader nor a crash finds
 /// part of it. `mode` gives the new file's permissions, before the umask is applied.
 pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result {
@@ -261,7 +280,7 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result {
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
-        Ok(File::open(directory)?.sync_all()?)
+        Ok(flush_name(&path)?)
     };
     write().context(format!("cannot write {}", path.display()))
 }

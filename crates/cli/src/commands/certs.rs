@@ -207,7 +207,8 @@ impl Args {
                 "to issue or renew a certificate with it, use --issue; for a new CA, give --dir another",
             ));
         }
-        fs::create_dir_all(&self.dir).context(format!("cannot make {}", self.dir.display()))?;
+        crate::output::create_directory(&self.dir, 0o777)
+            .context(format!("cannot make {}", self.dir.display()))?;
         // Give each CA a unique name. During a rotation two are trusted, and some TLS libraries
         // distinguish them only by name.
         let name = format!("mendlog CA {:08x}", rand::random::<u32>());

@@ -151,6 +151,39 @@ fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
     });
 }
 
+#[test]
+fn the_overflow_area_is_read_from_the_device() {
+    VolatileStorage::run(|storage| {
+        let (_root, path) = new_path();
+        let disk = FileDisk::open(&path).unwrap();
+        disk.write_overflow(&[(0, block(1))]).unwrap();
+        assert_eq!(disk.read_overflow(0), Some(block(1)));
+
+        storage.corrupt_medium(&path.join("overflow"), 0);
+
+        assert_eq!(disk.read_overflow(0).unwrap()[0], !1);
+    });
+}
+
+#[test]
+fn what_a_command_has_saved_survives_a_power_cut() {
+    with_replicas(Io::Fallback, async |storage| {
+        let mut cluster = Cluster::of(1).await;
+        cluster.run("cycle close 1").assert_ok();
+        cluster.run("export --to new/books").assert_ok();
+        cluster
+            .run("certs --dir pki/ca --cluster test --replicas 1 --hosts localhost")
+            .assert_ok();
+        std::fs::create_dir(cluster.root().join("surveys")).unwrap();
+        let save = "recover --data 0 --save surveys/0.survey";
+        cluster.kill([0]).run(save).assert_ok();
+
+        for path in ["new", "new/books", "pki/ca", "surveys/0.survey"] {
+            assert!(storage.has_name(&cluster.root().join(path)), "{path}");
+        }
+    });
+}
+
 /// How a test's replicas write their logs and superblocks.
 #[derive(Clone, Copy, PartialEq)]
 enum Io {

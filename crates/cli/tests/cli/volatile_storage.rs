@@ -89,6 +89,14 @@ impl VolatileStorage {
         self.0.lock().cut_power(directory).unwrap();
     }
 
+    /// Whether the entry for this path in its directory would survive a power cut.
+    pub fn has_name(&self, path: &Path) -> bool {
+        let parent = Inode::of(&fs::metadata(path.parent().unwrap()).unwrap());
+        let model = self.0.lock();
+        let entries = model.directories.get(&parent);
+        entries.is_some_and(|it| it.contains_key(path.file_name().unwrap()))
+    }
+
     /// Makes the next flush of any file fail, and then every `period`th flush. With a period of 0,
     /// only the next flush fails. A synchronous write counts as a flush.
     pub fn fail_flushes(&self, period: u32) {

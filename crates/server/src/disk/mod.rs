@@ -99,7 +99,7 @@ impl FileDisk {
             && let Some(unrelated) = self.directory.names()?.into_iter().find(|name| {
                 RecycledFiles::table(name).is_none()
                     && name != RECEIPT_KEY_FILE
-                    && name != ARCHIVE_URLS_FILE
+                    && !name.starts_with(ARCHIVE_URLS_FILE)
                     && name != ballast::FILE
                     && name != overflow::FILE
                     && !LAST_DENY_LIST_FILES.contains(&name.as_str())

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use mendlog_store::{BLOCK_SIZE, OVERFLOW_BLOCKS};
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, OFlags, fadvise};
 
 use super::directory::Directory;
 use super::space::preallocate;
@@ -56,6 +56,10 @@ pub fn read(directory: &Directory, index: u64) -> io::Result<Option<Bytes>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
+    // Read from the device. After a failed flush the page cache may hold a block that the device
+    // lacks, and a restarted replica would vouch for it without writing it again.
+    fadvise(&file, 0, None, Advice::DontNeed).ok();
+    fadvise(&file, 0, None, Advice::Random).ok();
     let mut bytes = Vec::with_capacity(BLOCK_SIZE);
     file.seek(SeekFrom::Start(index * BLOCK))?;
     if file.take(BLOCK).read_to_end(&mut bytes)? == 0 {

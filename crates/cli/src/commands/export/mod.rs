@@ -10,14 +10,12 @@ mod source;
 mod table;
 mod totals;
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::connect::Cluster;
 use crate::error::{Context, Result};
-use crate::output::Format;
+use crate::output::{self, Format};
 use source::Source;
 use table::FileFormat;
 
@@ -66,10 +64,7 @@ pub fn run(args: Args) -> Result {
         .build()?;
     let result = runtime.block_on(async {
         let source = Source::connect(&args.cluster).await?;
-        let made = DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&args.to);
+        let made = output::create_directory(&args.to, 0o700);
         made.context(format!("cannot make {}", args.to.display()))?;
         match args.follow {
             true => follow::run(&args, &source).await,

@@ -68,8 +68,8 @@ fn pair(text: &str) -> Result<Replacement, &'static str> {
 
 /// Runs `mendlog member replace`.
 pub async fn run(args: Args) -> Result {
-    let writable =
-        std::fs::create_dir_all(&args.proofs).and_then(|()| tempfile::tempfile_in(&args.proofs));
+    let writable = crate::output::create_directory(&args.proofs, 0o777)
+        .and_then(|()| tempfile::tempfile_in(&args.proofs));
     writable.context(format!(
         "cannot write in --proofs {}",
         args.proofs.display()
