@@ -259,7 +259,8 @@ pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<
     if tail.head.blocks - state.head.blocks > UNRECORDED_BLOCKS {
         state.commit = checkpoint_within(store, state.head, tail.head)?.unwrap_or(state.commit);
     }
-    state.commit = recorded_commit(store, &reading, state, tail.head)?;
+    let (commit, unread_record) = recorded_commit(store, &reading, state, tail.head)?;
+    state.commit = commit;
     state.head = tail.head;
     state.critical.hard_state.log_view = tail.log_view;
     state.critical.hard_state.view = hard_state.view.max(tail.log_view);
@@ -282,6 +283,10 @@ pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<
             .filter(|&index| index >= tail.head.blocks);
         let log_error = unreadable.map(|index| format!("cannot read {}", Address::Log(index)));
         obstacle = first_error(&reading).or(log_error);
+    }
+    // A replica that has lost its state already says that its report may be too low.
+    if !state.critical.hard_state.lost_state {
+        obstacle = unread_record;
     }
     Ok(Recovered {
         has_superblock: true,

@@ -50,16 +50,18 @@ impl SideRecord {
 ///
 /// The log has been found to go on to `head`. So the superblock that a record was made for may have
 /// been lost, and the record still counts if the log has that superblock's head.
+///
+/// Also returns the error from a sector that cannot be read, and may hold a later record.
 pub(super) fn recorded_commit(
     store: &Store,
     reading: &Reading,
     mut state: State,
     head: Head,
-) -> io::Result<Head> {
+) -> io::Result<(Head, Option<String>)> {
     let Some(newest) = &reading.newest else {
-        return Ok(state.commit);
+        return Ok((state.commit, None));
     };
-    let stored = read_side_records(store.disk(), newest.directory)?;
+    let (stored, bad_sector) = read_side_records(store.disk(), newest.directory)?;
     for record in stored.iter().filter_map(|it| SideRecord::decode(it)) {
         record.add_to(&mut state);
         let [base, _] = record.heads;
@@ -70,5 +72,6 @@ pub(super) fn recorded_commit(
             state.commit = state.commit.max(record.commit);
         }
     }
-    Ok(state.commit)
+    let is_behind = state.commit.blocks < head.blocks;
+    Ok((state.commit, bad_sector.filter(|_| is_behind)))
 }

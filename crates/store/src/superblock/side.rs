@@ -44,28 +44,42 @@ impl SideWriter {
 }
 
 /// Returns the contents of this directory's side records. It fails if their file cannot be opened.
-/// A slot that cannot be read is left out, since a power cut can do that to every disk at once.
-pub fn read_side_records(disk: &dyn Disk, directory: DirectoryId) -> io::Result<Vec<Vec<u8>>> {
+/// It also returns the error from a slot that cannot be read, if its pair has no intact record.
+pub fn read_side_records(
+    disk: &dyn Disk,
+    directory: DirectoryId,
+) -> io::Result<(Vec<Vec<u8>>, Option<String>)> {
     let mut found = Vec::new();
+    let mut bad_sector = None;
     if !disk.list()?.contains(&FILE) {
-        return Ok(found);
+        return Ok((found, None));
     }
-    for &(_, block) in &SLOTS[..2 * SPARES] {
-        for _attempt in 0..2 {
-            let Ok(bytes) = disk.read(FILE, block, 1) else {
+    for pair in SLOTS[..2 * SPARES].chunks(2) {
+        let in_earlier_pairs = found.len();
+        let mut failure = None;
+        for &(_, block) in pair {
+            let mut read = read_slot(disk, directory, block);
+            if !read.as_ref().is_ok_and(|it| !it.is_empty()) {
                 disk.check_access(FILE)?;
-                continue;
-            };
-            let before = found.len();
-            let own = decode_side_records(&bytes).filter(|it| it.0 == directory);
-            found.extend(own.map(|it| it.1));
-            if found.len() > before {
-                break;
+                read = read_slot(disk, directory, block);
             }
+            match read {
+                Ok(records) => found.extend(records),
+                Err(error) => failure = Some(format!("cannot read {FILE}: {error}")),
+            }
+        }
+        if found.len() == in_earlier_pairs {
+            bad_sector = bad_sector.or(failure);
         }
     }
     found.dedup();
-    Ok(found)
+    Ok((found, bad_sector))
+}
+
+fn read_slot(disk: &dyn Disk, directory: DirectoryId, block: u64) -> io::Result<Vec<Vec<u8>>> {
+    let bytes = disk.read(FILE, block, 1)?;
+    let own = decode_side_records(&bytes).filter(|it| it.0 == directory);
+    Ok(own.map(|it| it.1).collect())
 }
 
 /// Decodes the intact sectors of a block of side records, each with its directory's ID.

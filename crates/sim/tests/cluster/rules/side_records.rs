@@ -107,6 +107,43 @@ fn side_records_that_are_destroyed_on_every_disk_stop_nothing() {
 }
 
 #[test]
+fn rule_17_side_records_that_cannot_be_read_for_a_moment_do_not_lower_the_commit_point() {
+    let (mut cluster, x) = with_a_side_record();
+    let outage = Some(Outage::Reads {
+        files: Files::SideRecords,
+        failures: u32::MAX,
+        succeeds_one_in: u64::MAX,
+    });
+    cluster.tamper([B], |drive| drive.outage = outage);
+    cluster.start([B]).run_for(seconds(5));
+    cluster.tamper([B], |drive| drive.outage = None);
+    assert_eq!(cluster.run_for(seconds(1)).status(B).commit, x.position);
+}
+
+#[test]
+fn rule_17_a_side_record_counts_beside_a_superblock_of_an_earlier_view() {
+    let mut cluster = six();
+    let acks = || Messages::of("prepare-ok");
+    cluster.run_for(seconds(1)).lose(acks());
+    cluster.submit(A, transfer(1, 2, 100));
+    let old = cluster.run_for(millis(20)).disk_image(C).medium;
+    let position = cluster.status(C).durable;
+    // The next view has the payment recorded, but never learns that.
+    for kind in ["commit-recorded", "record-with-ack"] {
+        cluster.lose(Messages::of(kind));
+    }
+    cluster.nominate(B).crash([A]).run_until_leading(B);
+    cluster.run_for(millis(20)).clear_rules_for("prepare-ok");
+    cluster.run_for(millis(100)).crash(ALL);
+    assert!(cluster.world.truth.commit_position() < position);
+
+    cluster.tamper([C], |it| {
+        it.medium.roll_back(&old, mendlog_sim::is_superblock)
+    });
+    assert_eq!(found_by(&mut cluster, C), position);
+}
+
+#[test]
 fn a_start_waits_for_side_records_that_cannot_be_opened() {
     let (mut cluster, x) = with_a_side_record();
     let outage = Some(Outage::Open(Files::SideRecords));
