@@ -42,6 +42,25 @@ pub fn last_block(head: Head) -> BlockRef {
     }
 }
 
+/// Like [`walk_back`], but if `from` is damaged, starts at its parent. That needs the damaged block's
+/// header, which must have the expected hash and name an intact block as the parent.
+pub fn walk_past_damage(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
+    let walked = walk_back(store, from, count, |block| block.hash());
+    if !walked.found.is_empty() || walked.from == 0 {
+        return walked;
+    }
+    let copies = store.raw_blocks_through(walked.from, 0, 1);
+    let headers = copies.filter_map(|(_, bytes)| Block::claimed(&bytes));
+    let parents = headers
+        .filter(|it| it.hash == from.hash)
+        .map(|it| BlockRef {
+            address: Address::Log(walked.from - 1),
+            hash: it.parent,
+        });
+    let mut walks = parents.map(|it| walk_back(store, it, count - 1, |block| block.hash()));
+    walks.find(|it| !it.found.is_empty()).unwrap_or(walked)
+}
+
 /// Verifies `count` blocks from `from` backward, and stops at the first that is not intact.
 pub fn walk_back<T>(
     store: &Store,

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Instant};
-use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back};
+use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back, walk_past_damage};
 use mendlog_store::BlockRef;
 
 use super::{CheckpointSet, StateMachineFinished};
@@ -34,6 +34,8 @@ pub(crate) struct Check {
     /// When the job that is running began, or `None` if no job is running.
     running_since: Option<Instant>,
     read_ahead: ReadAhead,
+    /// Where the walk goes on while `next` is lost, so that the log before that block can be applied.
+    past_loss: Option<BlockRef>,
 }
 
 impl Check {
@@ -55,6 +57,7 @@ impl Check {
             checked: 0,
             running_since: None,
             read_ahead: ReadAhead::default(),
+            past_loss: None,
         }
     }
 
@@ -67,6 +70,7 @@ impl Check {
         self.next = last_block(to);
         self.left = to.blocks - self.floor;
         self.checked = 0;
+        self.past_loss = None;
     }
 
     /// The indexes of the blocks that have yet to be verified.
@@ -101,7 +105,13 @@ impl Check {
         if self.running_since.is_none() && cx.store.floor().covers(self.next.address) {
             self.left = 0;
         }
-        if self.left == 0 || self.running_since.is_some() || repairer.wants(&self.next) {
+        if self.left == 0 || self.running_since.is_some() {
+            return;
+        }
+        if repairer.is_lost(&self.next) {
+            return self.poll_past_loss(cx, generation);
+        }
+        if repairer.wants(&self.next) {
             return;
         }
         self.running_since = Some(cx.now);
@@ -112,6 +122,22 @@ impl Check {
             .min(STARTUP_CHECK_STEP_BLOCKS);
         cx.run(Lane::Background, "check log", move |store| {
             StateMachineFinished::LogChecked(walk_back(store, next, count, |block| block.hash()))
+                .into_finished(generation)
+        });
+    }
+
+    /// Learns the hashes of the blocks before a lost one. Without them no request since the
+    /// checkpoint could be applied, and its retry would not get the first answer.
+    fn poll_past_loss(&mut self, cx: &mut Context, generation: Generation) {
+        let unchecked = self.unchecked();
+        let Some(from) = (self.past_loss).filter(|it| unchecked.contains(&it.address.index()))
+        else {
+            return;
+        };
+        self.running_since = Some(cx.now);
+        let count = (from.address.index() + 1 - self.floor).min(STARTUP_CHECK_STEP_BLOCKS);
+        cx.run(Lane::Background, "check log", move |store| {
+            StateMachineFinished::LogChecked(walk_past_damage(store, from, count))
                 .into_finished(generation)
         });
     }
@@ -128,11 +154,16 @@ impl Check {
     ) {
         tail.learn_walk(walked);
         self.running_since = None;
+        if repairer.is_lost(&self.next) {
+            self.past_loss = (!walked.found.is_empty()).then_some(walked.next);
+            return;
+        }
         if walked.from != self.next.address.index() {
-            // The check has been extended since this job began.
+            // The check has been extended since this job began, or the lost block has been found.
             return;
         }
         self.next = walked.next;
+        self.past_loss = Some(walked.next);
         self.left -= walked.found.len() as u64;
         self.checked += walked.found.len() as u64;
         if let Some(damage) = walked

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_state::{Published, RequestResult, Resolved, StateMachine, Writer};
-use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
+use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::config::{
@@ -187,6 +187,12 @@ impl ApplyPipeline {
         }
         if self.blocked.is_none() {
             self.feed(cx, log, need);
+        }
+        // Damage further on in the log must not hold up the batches that were loaded before it.
+        let fed = self.fed().blocks;
+        let is_further_on =
+            |it: BlockRef| matches!(it.address, Address::Log(index) if index >= fed);
+        if self.blocked.is_none_or(is_further_on) {
             self.resolve(cx);
         }
     }

@@ -3,10 +3,11 @@
 
 use mendlog_ledger::{Operation, Request};
 use mendlog_replica::{Call, Rejection, Reply};
-use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_state::Receipt;
 
 use crate::fixtures::*;
+use crate::pruning::cut_off_from_archive;
 
 #[track_caller]
 fn assert_ran_once(cluster: &mut Cluster, frontend: u8, request: &Request, receipt: Receipt) {
@@ -177,4 +178,43 @@ fn a_paid_request_is_not_refused_by_a_full_replica_that_missed_it() {
     cluster.lose(Messages::of("forward"));
     cluster.lose(Messages::of("answer"));
     assert_retries_get_the_first_answer_or_none(&mut cluster, &[F], &request, &receipt);
+}
+
+/// Six stopped replicas, on which an entry after the returned request has no intact copy.
+fn with_a_later_entry_lost(setup: Setup) -> (Cluster, Request, Receipt) {
+    let mut cluster = Cluster::led_by(A, setup);
+    let request = cluster.run_for(seconds(2)).request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+    cut_off_from_archive(&mut cluster, ALL);
+    let lost = cluster.commit_blocks(3).commit(transfer(1, 2, 1));
+    cluster.commit_blocks(3).run_for(seconds(1)).crash(ALL);
+    cut_off_from_archive(&mut cluster, []).damage(ALL, lost.position);
+    (cluster, request, receipt)
+}
+
+#[test]
+fn a_request_before_a_lost_entry_gets_its_first_answer_after_a_restart() {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    let (mut cluster, request, receipt) = with_a_later_entry_lost(setup);
+    cluster
+        .start(ALL)
+        .run_for(seconds(10))
+        .assert_refuses_writes();
+    let retry = cluster.ask(C, Call::Write(request));
+    assert_eq!(retry, Ok(Reply::Written(receipt)));
+}
+
+#[test]
+#[should_panic(expected = "the retry did not get its first answer")]
+fn known_bug_t3_the_same_holds_with_no_archive() {
+    let (mut cluster, request, receipt) = with_a_later_entry_lost(Setup::of(6));
+    let retry = (cluster.start(ALL).run_for(seconds(10))).ask(C, Call::Write(request));
+    assert_eq!(
+        retry,
+        Ok(Reply::Written(receipt)),
+        "the retry did not get its first answer"
+    );
 }
