@@ -165,7 +165,8 @@ fn save(directory: &Directory, path: &Path, format: Format) -> Result {
             .mode(0o600)
             .open(path)?;
         file.write_all(&bytes)?;
-        file.sync_all()
+        file.sync_all()?;
+        crate::output::flush_name(path)
     };
     write()
         .context(format!("cannot write {}", path.display()))

@@ -124,15 +124,15 @@ fn rule_17_side_records_that_cannot_be_read_for_a_moment_do_not_lower_the_commit
 fn rule_17_a_side_record_counts_beside_a_superblock_of_an_earlier_view() {
     let mut cluster = six();
     let acks = || Messages::of("prepare-ok");
-    cluster.run_for(seconds(1)).lose(acks());
-    cluster.submit(A, transfer(1, 2, 100));
+    (cluster.run_for(seconds(1))).write_uncommitted(A, [B, C], transfer(1, 2, 100));
     let old = cluster.run_for(millis(20)).disk_image(C).medium;
     let position = cluster.status(C).durable;
+    cluster.crash([A]).heal().lose(acks());
     // The next view has the payment recorded, but never learns that.
     for kind in ["commit-recorded", "record-with-ack"] {
         cluster.lose(Messages::of(kind));
     }
-    cluster.nominate(B).crash([A]).run_until_leading(B);
+    cluster.nominate(B).run_until_leading(B);
     cluster.run_for(millis(20)).clear_rules_for("prepare-ok");
     cluster.run_for(millis(100)).crash(ALL);
     assert!(cluster.world.truth.commit_position() < position);
