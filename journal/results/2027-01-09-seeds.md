@@ -23,4 +23,10 @@ The first guess for the four unrepaired blocks was that splicing needs a header.
 
 ## Earlier failures that had no diagnosis
 
-EARLIER
+| ID | What was done | Finding |
+|---|---|---|
+| K69: a disk that a recovery left out was written to | Started a real replica of b6526551 that heard no peer | After 2.2 s it stopped waiting for peers, and rewrote its two superblock files. No other file changed. A starved machine can take that long to connect, which would explain the failure. Its output was not kept |
+| K70: a denial was reported as unknown | Read the client. Not reproduced | After an attempt that timed out, a denial is rightly reported as unknown. Load can cause such a timeout. The test's name was not kept |
+| K71: a restore asks which log to keep | Replayed 101317000000068 and 101332000000071 at fb932584 | The same as 286000386. Both pass with that change. The other two seeds were not replayed |
+| K72: a cold start waits for an empty store | Replayed 101322000000039 at fb932584 | Two replicas cannot apply the log, and so never ask the store, while four find it empty. It looks like 246000283, but no fix was tried on it |
+| K73: the test of 200 seeds failed | Nothing | Commit 45004b2f is not in the repository, and the output was not kept |
