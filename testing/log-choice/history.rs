@@ -76,7 +76,7 @@ impl History {
         }
         let victim = self.dice.below(up.len());
         let destroyed = self.maybe_damage(&mut up[victim]);
-        if destroyed.is_some() && up.iter().all(|it| it.origin != Origin::Copy) {
+        if destroyed.is_some() || self.dice.one_in(4) {
             up.iter_mut().for_each(|it| self.maybe_lose_records(it));
         }
         let election = Election {
