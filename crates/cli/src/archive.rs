@@ -287,6 +287,7 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
         RestoreError::StalePlan(_) | RestoreError::UnlistedCluster(_) => failure
             .help("nothing was changed; the old cluster has probably run since, so stop it")
             .help("to make a new plan, leave out --confirm, and give `restore` empty directories"),
+        RestoreError::Unparsable(_) => failure.help("keep every disk and store, and use a release that reads this checkpoint"),
         RestoreError::UnknownEntry(_) | RestoreError::NewerLevel(_) => failure.help("run the version of mendlog that the replicas run"),
         RestoreError::Diverged(_) => {
             failure.help("if this is the version that the replicas ran, that is a bug in mendlog: please report it")

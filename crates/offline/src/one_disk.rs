@@ -161,6 +161,12 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
                 .for_each(|table| {
                     found.check(&store, &ScanRange::Table(table), checkpoint_missing)
                 });
+            // Any other flaw has been listed above, or is in a table that is yet to be fetched.
+            if let Err(damage) = manifest.parse_state(&store)
+                && damage.flaw == Flaw::Unparsable
+            {
+                found.add(&store, damage.block.address, damage.flaw);
+            }
             for segment in manifest.segments {
                 let missing = critical.gap.is_some_and(|gap| gap.has_segment(&segment));
                 found.check(&store, &ScanRange::Table(segment.table), missing);

@@ -62,6 +62,7 @@ pub use query::{
 };
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
+pub use snapshot::Unparsed;
 pub use state_machine::{
     Handles, HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, Maintainer, MaintenanceKind,
     MaintenanceTask, Published, Receipt, RequestResult, Resolved, RetryLookup, SearchProgress,

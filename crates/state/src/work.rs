@@ -151,3 +151,11 @@ pub(crate) fn malformed(table: Table) -> Damage {
         flaw: Flaw::Garbled,
     }
 }
+
+/// Like [`malformed`], for a table that holds a checkpoint's state.
+pub(crate) fn unparsable(table: Table) -> Damage {
+    Damage {
+        flaw: Flaw::Unparsable,
+        ..malformed(table)
+    }
+}

@@ -354,6 +354,12 @@ pub enum Flaw {
     /// checkpoint.
     #[error("it is at level {0}, which needs a newer mendlog")]
     NewerLevel(Level),
+    /// The block's table has the right hashes, and is not a snapshot that this build can read. Every
+    /// copy has the same bytes, so no repair helps.
+    #[error(
+        "its table matches its hashes but cannot be parsed, which is a fault of mendlog and not of the disk"
+    )]
+    Unparsable,
 }
 
 /// The error from reading a block that is not intact on this disk. The caller should have the block

@@ -200,5 +200,7 @@ fn check_tables(
         Extent::blocks,
         |extent| extent.read(source).map(drop),
     )?;
-    Ok(())
+    manifest
+        .parse_state(source.store())
+        .map_err(|it| source.explain(it))
 }

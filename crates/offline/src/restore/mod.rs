@@ -271,6 +271,11 @@ pub enum RestoreError {
     /// The ledger is at a level that this build does not implement.
     #[error("the ledger is at level {0}, and this mendlog offers only level {newest}", newest = Level::NEWEST)]
     NewerLevel(Level),
+    /// A checkpoint's table, of which this is the last block, is intact and cannot be parsed.
+    #[error(
+        "the checkpoint with {0} matches its hashes but cannot be parsed, which is a fault of mendlog"
+    )]
+    Unparsable(Address),
     /// Replaying the log gave outcomes or a checkpoint that differ from the archived ones, at or
     /// before this position.
     #[error("replaying the log to position {0} does not give what the archive holds")]

@@ -307,6 +307,9 @@ impl Source {
         if let Flaw::NewerLevel(level) = damage.flaw {
             return RestoreError::NewerLevel(level);
         }
+        if damage.flaw == Flaw::Unparsable {
+            return RestoreError::Unparsable(damage.block.address);
+        }
         if let Err(error) = self.expect_all_opened() {
             return error;
         }

@@ -198,6 +198,14 @@ impl ArchiveCheck {
             let manifest = checked.note(manifest)?;
             let extents = Extent::of_tables(source, manifest.iter().flat_map(Manifest::tables));
             self.read(&extents, host, &mut checked)?;
+            // A missing block has been listed already, and must not be listed twice.
+            if let Some(manifest) = manifest.filter(|_| checked.is_intact()) {
+                checked.note(
+                    manifest
+                        .parse_state(source.store())
+                        .map_err(|it| source.explain(it)),
+                )?;
+            }
         }
         let (chain, listed_end) = self.follow_tail(host)?;
         if source.forked_from()?.is_some() && !self.are_forks_settled(chain.start(), host)? {

@@ -4,7 +4,7 @@
 
 use mendlog_base::Instant;
 use mendlog_state::BoxedWork;
-use mendlog_store::{BlockRef, Fault};
+use mendlog_store::{BlockRef, Fault, Flaw};
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::context::Context;
@@ -98,6 +98,10 @@ impl<T: 'static> Stepper<T> {
             Some(Fault::Damage(damage)) => {
                 checkpoints.report(cx, repairer, damage);
                 self.blocked = Some(damage.block);
+                // No repair begins, so nothing else would delay the next attempt.
+                if damage.flaw == Flaw::Unparsable {
+                    self.not_before = cx.now + cx.tuning.timeout;
+                }
             }
             Some(Fault::Write(error)) => {
                 self.not_before = cx.write_failed(&error) + cx.tuning.timeout

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use mendlog_archive::{Archive, BucketId, EpochMarker, Miss, Outage, OutageCause, Reader, Stock};
 use mendlog_base::ReplicaId;
 use mendlog_datadir::walk::last_block;
-use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, Unparsed};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
 
 use super::ReplicaContext;
@@ -57,6 +57,9 @@ pub(super) enum Work {
         base: Checkpoint,
         earlier: Option<Checkpoint>,
     },
+    /// Parses some of a base checkpoint's state. A read-back lets replicas prune the history behind
+    /// that checkpoint, which is safe only if they can read it.
+    Parse(Unparsed),
     /// Lists an epoch's tables and log.
     ListEpoch(Epoch),
     /// Checks that the bucket has the twin object of a peer's download, and lists objects for all of
@@ -197,6 +200,7 @@ impl Task {
         match &self.work {
             Work::Table(_, blocks) | Work::Log(_, blocks) => blocks.end - blocks.start,
             Work::Tail(names) => names.len() as u64,
+            Work::Parse(_) => Unparsed::STEP_BLOCKS,
             Work::Chain { first, last } => {
                 (last.address.index() + 1 - first).min(CHAIN_STEP_BLOCKS)
             }
@@ -207,7 +211,11 @@ impl Task {
     /// Whether this step handles a base checkpoint's own tables. If those tables are lost, the pass
     /// may be abandoned and a later checkpoint uploaded instead.
     pub fn is_for_base(&self) -> bool {
-        self.epoch.is_none() && matches!(self.work, Work::ListBase { .. } | Work::Table(..))
+        self.epoch.is_none()
+            && matches!(
+                self.work,
+                Work::ListBase { .. } | Work::Parse(_) | Work::Table(..)
+            )
     }
 
     /// Whether this step handles the block at `address`, or may produce a step that does.
@@ -280,7 +288,14 @@ impl Task {
     fn perform(&self, goal: Goal, tools: &Tools, progress: &mut Progress) -> Result<(), Failure> {
         let Tools { store, archive, .. } = tools;
         match &self.work {
-            &Work::ListBase { base, earlier } => progress.tasks = list_base(tools, base, earlier)?,
+            &Work::ListBase { base, earlier } => {
+                let mut tasks = list_base(tools, base, earlier)?;
+                if goal == Goal::ReadBack {
+                    tasks.extend(begin_parsing(store, base, earlier)?);
+                }
+                progress.tasks = tasks;
+            }
+            Work::Parse(pieces) => progress.tasks.extend(parse(store, pieces)?),
             Work::ListEpoch(epoch) => progress.tasks = list_epoch(tools, epoch)?,
             &Work::ListObjects { epoch, twin } => {
                 let contents = EpochContents {
@@ -375,6 +390,27 @@ fn list_base(
     Ok(new_tables(tools, base, earlier)?
         .flat_map(|(table, epoch)| table_tasks(tools, table, epoch))
         .collect())
+}
+
+/// Takes the first step of parsing `base`, and returns the next. Account tables never change, so
+/// those of the `earlier` read-back are not parsed again.
+fn begin_parsing(
+    store: &Store,
+    base: Checkpoint,
+    earlier: Option<Checkpoint>,
+) -> Result<Option<Task>, Damage> {
+    let earlier = earlier.and_then(|it| Manifest::read_listing(store, it).ok());
+    let parsed = earlier.map(|it| it.account_tables).unwrap_or_default();
+    let pieces = Manifest::read_listing(store, base)?.pieces(store, |it| parsed.contains(it))?;
+    pieces.map_or(Ok(None), |it| parse(store, &it))
+}
+
+/// Parses a step's worth of `pieces`, and returns the step for the rest.
+fn parse(store: &Store, pieces: &Unparsed) -> Result<Option<Task>, Damage> {
+    Ok(pieces.step(store)?.map(|left| Task {
+        epoch: None,
+        work: Work::Parse(left),
+    }))
 }
 
 /// The [`tables`] of `base` that `earlier` does not have.

@@ -19,6 +19,8 @@ const GONE_FOR_GOOD: &str =
     "if those that are down are gone for good, see \"A lost site\" in docs/operations.md";
 const SUPERBLOCK_LOST: &str =
     "this replica has lost its superblock but still has its log, so do not empty its directory";
+const KEEP_EVERYTHING: &str = "a replica may not start from it, so restart none, keep every disk and \
+    store, and upgrade to a release that reads it";
 const CLOSED: &str =
     "the ledger has been restored, and is closed; check it, and then run `mendlog open`";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
@@ -115,7 +117,9 @@ impl Replica {
         let leap = self
             .time_wait()
             .filter(|_| self.support.fencing.is_cleared());
+        let unparsable = self.support.upkeep.repairer().summary().unparsable;
         let warnings = [
+            unparsable.map(|damage| format!("{damage}; {KEEP_EVERYTHING}")),
             self.support.cluster.clocks().step_warning(),
             leap.map(|wait| wait.to_string()),
             self.support.upkeep.archiver().warning(),

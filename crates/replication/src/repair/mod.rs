@@ -97,6 +97,8 @@ pub struct Summary {
     /// A lost block of a table, and when it was declared lost. Unlike a log block, it can be
     /// recomputed from the log.
     pub lost_derived: Option<(BlockRef, Instant)>,
+    /// The last table of a checkpoint that was found intact and could not be parsed.
+    pub unparsable: Option<Damage>,
     /// The last block that this replica could not fetch when it was the candidate in a view change,
     /// and the position of the block's first lost entry.
     pub unobtainable: Option<(BlockRef, Option<Position>)>,
@@ -124,6 +126,13 @@ impl Repairer {
     /// Starts looking for a block, unless a search is already under way. For a log block,
     /// `ancestors` is how many of the preceding blocks to request with it.
     pub fn repair(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
+        // A peer would send the same bytes.
+        if damage.flaw == Flaw::Unparsable {
+            if self.summary.unparsable.replace(damage) != Some(damage) {
+                cx.event(Event::Damaged(damage));
+            }
+            return;
+        }
         // Update an existing search for the block, unless that search is only on behalf of a peer.
         // Such a search is replaced below, since it would not write the block to this disk.
         if let Some(repair) = self
@@ -584,6 +593,7 @@ impl Repairer {
     fn summarize(&mut self) {
         let mut summary = Summary {
             unobtainable: self.summary.unobtainable,
+            unparsable: self.summary.unparsable,
             ..Summary::default()
         };
         for (&block, repair) in self

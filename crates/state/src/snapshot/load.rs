@@ -11,7 +11,7 @@ use mendlog_store::{Block, Damage, Geometry, Store, Table};
 
 use super::Snapshot;
 use crate::Manifest;
-use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
+use crate::work::{self, BoxedWork, STEP_BLOCKS, unparsable};
 
 /// How many workers load accounts. More would gain little, since the kernel's clearing of new pages
 /// is then the limit.
@@ -75,7 +75,7 @@ pub(crate) fn load(
         begun: OnceLock::new(),
         next_part: AtomicU32::new(0),
     });
-    let garbled = malformed(manifest.snapshot);
+    let garbled = unparsable(manifest.snapshot);
     let worker = |loading| {
         let mut stage = Stage::Accounts(loading, None);
         let mut bytes = Vec::new();
@@ -196,7 +196,7 @@ impl Loading {
     }
 }
 
-fn read_leaves(store: &Store, table: Table) -> Result<Vec<Block>, Damage> {
+pub(super) fn read_leaves(store: &Store, table: Table) -> Result<Vec<Block>, Damage> {
     let mut leaves = Vec::new();
     for first in (0..u64::from(table.leaves)).step_by(STEP_BLOCKS) {
         leaves.extend(table.read_leaves(store, first..first + STEP_BLOCKS as u64)?);

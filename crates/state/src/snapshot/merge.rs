@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::plan::Planned;
 use super::{Part, Snapshot};
-use crate::work::{self, BoxedWork, malformed};
+use crate::work::{self, BoxedWork, unparsable};
 
 /// One task's handle on the parts.
 pub(super) struct Merger {
@@ -80,7 +80,7 @@ impl Merger {
             0 => self.balances.merge(&self.patches, size),
             _ => merge_holds(&self.patches),
         };
-        *patch = merged.map_err(|_| malformed(self.previous.table()))?;
+        *patch = merged.map_err(|_| unparsable(self.previous.table()))?;
         part.extents.clear();
         *must_merge = false;
         Ok(())

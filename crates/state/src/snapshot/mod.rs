@@ -6,6 +6,7 @@
 
 mod load;
 mod merge;
+mod parse;
 mod plan;
 mod write;
 
@@ -14,8 +15,9 @@ use mendlog_base::Hash;
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
 use crate::Manifest;
-use crate::work::{STEP_BLOCKS, malformed};
+use crate::work::{STEP_BLOCKS, unparsable};
 pub(crate) use load::{Loaded, load};
+pub use parse::Unparsed;
 pub(crate) use write::{Contents, write};
 
 /// Some consecutive bytes of a snapshot's table.
@@ -62,7 +64,7 @@ pub(crate) struct Directory {
 }
 
 /// A directory, and the tables that it refers to.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Snapshot {
     pub directory: Directory,
     /// Where the directory begins in the last table.
@@ -82,7 +84,7 @@ impl Snapshot {
         let directory = borsh::from_slice::<Directory>(&bytes).ok();
         let directory = directory.filter(|it| it.fits(manifest, size));
         Ok(Self {
-            directory: directory.ok_or(malformed(table))?,
+            directory: directory.ok_or(unparsable(table))?,
             directory_offset: manifest.directory_offset,
             tables: [&manifest.earlier_snapshots[..], &[table]].concat(),
         })
@@ -103,12 +105,12 @@ impl Snapshot {
         out.clear();
         for extent in extents {
             let table = self.tables.iter().find(|it| it.name.end == extent.segments);
-            let table = *table.ok_or(malformed(self.table()))?;
+            let table = *table.ok_or(unparsable(self.table()))?;
             let length = out.len() + extent.length as usize;
             let end = extent.offset.saturating_add(extent.length.into());
             read_range(store, table, extent.offset, end, out)?;
             if out.len() != length {
-                return Err(malformed(self.table()));
+                return Err(unparsable(self.table()));
             }
         }
         Ok(())

@@ -20,13 +20,15 @@ use mendlog_ledger::parts::{Delta, FirstDelta};
 use mendlog_ledger::{
     BadSnapshot, ClientLimits, Clients, ClientsLoader, ClientsScan, Ledger, ScanId, SnapshotLoader,
 };
-use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Geometry, Store, Table, TableKind, TableName};
+use mendlog_store::{
+    BLOCK_SIZE, BODY_SIZE, Block, Damage, Fault, Geometry, Store, Table, TableKind, TableName,
+};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::{Shared, State};
 use crate::Manifest;
 use crate::snapshot::{self, Loaded, Snapshot};
-use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
+use crate::work::{self, BoxedWork, STEP_BLOCKS, unparsable};
 
 /// The values of a snapshot leaf's first byte, which says whether the leaf holds part of the ledger
 /// or part of the client table.
@@ -236,6 +238,34 @@ pub(crate) fn load(
     }
 }
 
+impl Manifest {
+    /// Begins to parse the checkpoint's state, without the account tables that `is_parsed`. Returns
+    /// `None` below level 4, where a snapshot has no pieces and can only be loaded whole.
+    pub fn pieces(
+        &self,
+        store: &Store,
+        is_parsed: impl Fn(&Table) -> bool,
+    ) -> Result<Option<snapshot::Unparsed>, Damage> {
+        let begin = || snapshot::Unparsed::of_parts(store, self, client_limits(store), is_parsed);
+        (self.level >= Level::FINALITY).then(begin).transpose()
+    }
+
+    /// Checks that all of the checkpoint's state can be parsed. Below level 4 that loads the ledger.
+    pub fn parse_state(&self, store: &Store) -> Result<(), Damage> {
+        let Some(mut pieces) = self.pieces(store, |_| false)? else {
+            return match load_whole(store, self, 0).finish() {
+                Ok(_) => Ok(()),
+                Err(Fault::Damage(damage)) => Err(damage),
+                Err(Fault::Write(_)) => unreachable!("loading writes nothing"),
+            };
+        };
+        while let Some(left) = pieces.step(store)? {
+            pieces = left;
+        }
+        Ok(())
+    }
+}
+
 /// Below level 4, reads a checkpoint's account tables, and then its snapshot.
 fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded> {
     let account_tables = manifest.account_tables.clone();
@@ -256,7 +286,7 @@ fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded
         let table = account_table.unwrap_or(snapshot);
         let leaves = table.read_leaves(&store, next..next + STEP_BLOCKS as u64)?;
         next += leaves.len() as u64;
-        let mut streams = loader.take().ok_or(malformed(table))?;
+        let mut streams = loader.take().ok_or(unparsable(table))?;
         let read = |leaf: &Block| match account_table {
             Some(_) => streams.0.load_account_page(leaf.body()),
             None => feed(&mut streams, leaf),
@@ -264,7 +294,7 @@ fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded
         leaves
             .iter()
             .try_for_each(read)
-            .map_err(|_| malformed(table))?;
+            .map_err(|_| unparsable(table))?;
         if next >= u64::from(table.leaves) {
             (done, next) = (done + 1, 0);
         }
@@ -273,12 +303,12 @@ fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded
             return Ok(None);
         }
         let loaded = Loaded {
-            ledger: streams.0.finish().map_err(|_| malformed(table))?,
-            clients: streams.1.finish().map_err(|_| malformed(table))?,
+            ledger: streams.0.finish().map_err(|_| unparsable(table))?,
+            clients: streams.1.finish().map_err(|_| unparsable(table))?,
             snapshot: Snapshot::default(),
         };
         let fits = loaded.fits(&manifest, geometry);
-        Ok(Some(fits.then_some(loaded).ok_or(malformed(table))?))
+        Ok(Some(fits.then_some(loaded).ok_or(unparsable(table))?))
     })
 }
 

@@ -254,3 +254,24 @@ fn maintenance_on_other_threads_makes_the_same_checkpoints() {
         }
     });
 }
+
+#[test]
+fn an_intact_checkpoint_that_cannot_be_parsed_is_reported_as_that() {
+    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+        let rig = wide_ledger(level, 80);
+        let manifests = manifests(&rig);
+        for manifest in &manifests {
+            assert_eq!(manifest.parse_state(&rig.store), Ok(()));
+        }
+        // Each table is intact, and holds something else than its place calls for.
+        let sound = manifests.iter().rfind(|it| it.level == level).unwrap();
+        let mut wrong_accounts = sound.clone();
+        wrong_accounts.account_tables[0] = sound.checkpoint.manifest;
+        let mut wrong_snapshot = sound.clone();
+        wrong_snapshot.snapshot = sound.checkpoint.manifest;
+        for manifest in [wrong_accounts, wrong_snapshot] {
+            let damage = manifest.parse_state(&rig.store).unwrap_err();
+            assert_eq!(damage.flaw, mendlog_store::Flaw::Unparsable);
+        }
+    }
+}

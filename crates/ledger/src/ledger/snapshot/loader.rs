@@ -49,6 +49,14 @@ impl SnapshotLoader {
         Self::with(ledger, tally, Some(none))
     }
 
+    /// Like [`Self::after_holds`], for a ledger whose accounts and holds are not loaded. The result
+    /// shows only whether the bytes can be read.
+    pub(super) fn without_accounts(count: u32) -> Self {
+        let mut loader = Self::after_holds(Ledger::new(0), Tally::default());
+        loader.reader.scheme.unloaded_accounts = count;
+        loader
+    }
+
     fn with(ledger: Ledger, tally: Tally, left: Option<Counts>) -> Self {
         let reader = Reader {
             ledger,

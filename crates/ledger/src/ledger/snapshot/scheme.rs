@@ -206,6 +206,8 @@ struct Left {
 /// and holds.
 #[derive(Default)]
 pub(super) struct SchemeReader {
+    /// How many accounts there are, if the ledger was given none. Their amendments are not kept.
+    pub unloaded_accounts: u32,
     /// How many records of each kind are still to be read. `None` until the header has been read.
     left: Option<Left>,
     /// The reader of the senders' use of transfer IDs, while some of that is still to be read.
@@ -423,14 +425,19 @@ impl SchemeReader {
     }
 
     fn read_amendment(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
-        let slot = take_u32(bytes).filter(|&slot| slot < ledger.accounts.records.len())?;
+        let loaded = ledger.accounts.records.len();
+        let slot = take_u32(bytes).filter(|&slot| slot < loaded + self.unloaded_accounts)?;
         advance(&mut self.last_amendment, slot)?;
-        let amendment = Amendment {
-            status: AccountStatus::from_bits(*bytes.split_off_first()?)?,
-            overdraft_limit: varint::take(bytes).filter(|&limit| limit <= MAX_AMOUNT)?,
-            ..ledger.accounts.amendment(slot)
-        };
-        ledger.accounts.amend(slot, amendment);
+        let status = AccountStatus::from_bits(*bytes.split_off_first()?)?;
+        let overdraft_limit = varint::take(bytes).filter(|&limit| limit <= MAX_AMOUNT)?;
+        if slot < loaded {
+            let amendment = Amendment {
+                status,
+                overdraft_limit,
+                ..ledger.accounts.amendment(slot)
+            };
+            ledger.accounts.amend(slot, amendment);
+        }
         Some(())
     }
 

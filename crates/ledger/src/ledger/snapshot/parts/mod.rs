@@ -12,12 +12,14 @@
 //! | `first` | The patches of a ledger that has no parts yet |
 //! | `rest` | Everything that is in no part |
 //! | `load` | Building a ledger from parts, on many threads |
+//! | `parse` | Checking that a part can be read, without a ledger |
 
 mod balances;
 mod changes;
 mod first;
 mod holds;
 mod load;
+pub mod parse;
 mod rest;
 
 pub use balances::BalanceMerger;

@@ -105,6 +105,9 @@ fn every_combination_of_a_snapshots_optional_parts_loads_unchanged() {
         let loaded = fed.and_then(|()| loader.finish());
         let mut loaded = loaded.unwrap_or_else(|error| panic!("parts {parts:#b}: {error}"));
         assert_eq!(snapshot(&mut loaded), written, "parts {parts:#b}");
+        let rest = loaded.rest().pieces().concat();
+        assert_eq!(crate::parts::parse::rest(&rest, 1), Ok(()));
+        assert!(crate::parts::parse::rest(&rest[..rest.len() - 1], 1).is_err());
         assert!(distinct.insert(written), "parts {parts:#b} add nothing");
     }
 }

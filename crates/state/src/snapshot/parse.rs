@@ -1,0 +1,116 @@
+//! Parses a snapshot one piece at a time, without building its ledger. Hashes show only that the
+//! bytes are those that were written, and not that anyone can read them.
+
+use std::sync::Arc;
+
+use mendlog_ledger::parts::parse;
+use mendlog_ledger::{ClientLimits, ClientsLoader};
+use mendlog_store::{BODY_SIZE, Damage, Store, Table};
+
+use super::load::read_leaves;
+use super::{Extent, Snapshot};
+use crate::Manifest;
+use crate::work::{STEP_BLOCKS, unparsable};
+
+/// The pieces of a checkpoint that have yet to be parsed.
+#[derive(Clone, Debug)]
+pub struct Unparsed {
+    snapshot: Arc<Snapshot>,
+    limits: ClientLimits,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Piece {
+    AccountTable(Table),
+    NewAccounts,
+    Balances(usize),
+    Holds(usize),
+    Rest,
+    Clients,
+}
+
+impl Unparsed {
+    /// About how many blocks a step reads.
+    pub const STEP_BLOCKS: u64 = STEP_BLOCKS as u64;
+
+    /// All the pieces of a checkpoint from level 4, but for the account tables that `is_parsed`.
+    pub(crate) fn of_parts(
+        store: &Store,
+        manifest: &Manifest,
+        limits: ClientLimits,
+        is_parsed: impl Fn(&Table) -> bool,
+    ) -> Result<Self, Damage> {
+        let snapshot = Snapshot::open(store, manifest)?;
+        let tables = manifest.account_tables.iter().filter(|it| !is_parsed(it));
+        let mut pieces = Vec::from_iter(tables.copied().map(Piece::AccountTable));
+        pieces.extend((0..snapshot.directory.balances.len()).map(Piece::Balances));
+        pieces.extend((0..snapshot.directory.holds.len()).map(Piece::Holds));
+        pieces.extend([Piece::NewAccounts, Piece::Clients, Piece::Rest]);
+        Ok(Self {
+            snapshot: Arc::new(snapshot),
+            limits,
+            pieces,
+        })
+    }
+
+    /// Parses a step's worth of pieces, and returns those that are left, if any.
+    pub fn step(&self, store: &Store) -> Result<Option<Self>, Damage> {
+        let mut left = self.clone();
+        let mut bytes = 0;
+        while bytes < STEP_BLOCKS * BODY_SIZE
+            && let Some(piece) = left.pieces.pop()
+        {
+            bytes += self.parse(store, piece)?;
+        }
+        Ok((!left.pieces.is_empty()).then_some(left))
+    }
+
+    /// Returns the piece's size.
+    fn parse(&self, store: &Store, piece: Piece) -> Result<usize, Damage> {
+        let directory = &self.snapshot.directory;
+        let streams = &directory.streams;
+        let mut bytes = Vec::new();
+        let mut read = |extents: &[Extent]| self.snapshot.read(store, extents, &mut bytes);
+        let extents = |stream: &[(_, Extent)]| Vec::from_iter(stream.iter().map(|it| it.1));
+        let parsed = match piece {
+            Piece::AccountTable(table) => {
+                let leaves = read_leaves(store, table)?;
+                for leaf in &leaves {
+                    parse::attributes(leaf.body()).map_err(|_| unparsable(table))?;
+                }
+                return Ok(leaves.len() * BODY_SIZE);
+            }
+            Piece::NewAccounts => {
+                read(&extents(&streams.new_accounts))?;
+                parse::attributes(&bytes)
+            }
+            Piece::Balances(nth) => {
+                let part = &directory.balances[nth];
+                let size = store.geometry().account_table_accounts;
+                read(&part.extents)?;
+                parse::balances(
+                    &bytes,
+                    size.min(directory.accounts - part.key as u32 * size),
+                )
+            }
+            Piece::Holds(nth) => {
+                read(&directory.holds[nth].extents)?;
+                parse::holds(&bytes, directory.holds[nth].holds)
+            }
+            Piece::Rest => {
+                read(&extents(&streams.ledger))?;
+                parse::rest(&bytes, directory.accounts)
+            }
+            Piece::Clients => {
+                read(&extents(&streams.clients))?;
+                let mut clients = ClientsLoader::new(directory.digest, self.limits);
+                clients
+                    .feed(&bytes)
+                    .and_then(|()| clients.finish().map(drop))
+            }
+        };
+        parsed.map_err(|_| unparsable(self.snapshot.table()))?;
+        Ok(bytes.len())
+    }
+}
