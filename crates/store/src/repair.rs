@@ -6,6 +6,7 @@
 //! new blocks in a repair file. After a crash, the next start finishes the repair from that file.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -14,8 +15,8 @@ use crate::{Address, BLOCK_SIZE, Block, EndMark, FileName, Store};
 
 /// The contents of a file in which a repair saved its blocks.
 struct RepairFile {
-    /// The intact blocks in the repair file.
-    saved: Vec<Block>,
+    /// The saved blocks that read back from the log, which does not show that they are durable.
+    copied: Vec<Block>,
     /// The saved blocks whose addresses in the log hold no valid block yet.
     unfinished: Vec<Block>,
     /// Whether every read of the file succeeded.
@@ -57,11 +58,18 @@ impl Store {
         Ok(())
     }
 
+    /// Makes the intact log blocks at `indexes` durable by writing them again. A flush would not
+    /// do: if an earlier one failed, even in another process, they may exist only in a cache.
+    pub fn rewrite_log(&self, indexes: Range<u64>) -> io::Result<()> {
+        let found = self.survey(Address::Log(indexes.start), indexes.count());
+        self.repair(&Vec::from_iter(found.into_iter().flatten()), true)
+    }
+
     /// Finishes the repairs that a crash interrupted. Nothing else may be using the store.
     pub fn finish_repairs(&self) -> io::Result<()> {
         for file in self.disk().list()? {
             let Some(RepairFile {
-                saved,
+                copied,
                 unfinished,
                 is_readable,
             }) = self.read_repair_file(file)
@@ -71,9 +79,10 @@ impl Store {
             // Flush the repair file before relying on it. The process that wrote it may have been
             // killed before flushing either the file or the blocks that it had copied into the log.
             self.disk().flush(file)?;
+            let blocks = [unfinished, copied].concat();
             match self
-                .write_unflushed(&unfinished)
-                .and_then(|()| self.flush_blocks(&saved))
+                .write_unflushed(&blocks)
+                .and_then(|()| self.flush_blocks(&blocks))
             {
                 // A file that cannot be removed does no harm, and must not keep the replica from
                 // starting.
@@ -112,16 +121,17 @@ impl Store {
         let saved = reads
             .into_iter()
             .filter_map(|bytes| Block::verify(bytes.ok()?).ok());
-        let saved: Vec<Block> = saved
-            .filter(|block| block.ledger() == self.ledger())
-            .collect();
-        // Restore a saved block only if its place in the log holds no valid block. A valid block
-        // there is either the saved one, or a different one that the replica will later compare
-        // with its log.
-        let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
-        let unfinished = saved.iter().filter(is_unsound).cloned().collect();
+        let (mut copied, mut unfinished) = (Vec::new(), Vec::new());
+        for block in saved.filter(|block| block.ledger() == self.ledger()) {
+            match &self.survey(block.address(), 1)[0] {
+                Err(_) => unfinished.push(block),
+                Ok(found) if found.hash() == block.hash() => copied.push(block),
+                // The replica will later compare this other block with its log.
+                Ok(_) => {}
+            }
+        }
         Some(RepairFile {
-            saved,
+            copied,
             unfinished,
             is_readable,
         })

@@ -3,8 +3,8 @@
 //! which is in `mendlog_vsr`, nor the operator's `mendlog recover`, which is in
 //! `mendlog_offline::recovery`.
 //!
-//! Recovery reads the superblock, and then the log beyond the superblock's head. Its only writes
-//! finish interrupted repairs. A read that fails is never mistaken for a blank block or an absent
+//! Recovery reads the superblock, and then the log beyond the superblock's head. It writes only to
+//! make what it finds durable. A read that fails is never mistaken for a blank block or an absent
 //! file. If the outcome could depend on a failed read, [`Recovered::obstacle`] is set, and the
 //! replica waits (see `replica/unreadable.rs`).
 //!
@@ -325,9 +325,10 @@ fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Op
     Ok(heads.find(|it| is_within(it) && store.read(last_block(*it)).is_ok()))
 }
 
-/// Calls [`resolve`], and then flushes the superblock and the log beyond the superblock's head.
+/// Calls [`resolve`], flushes the superblock and the log beyond the superblock's head, and writes
+/// again the batches that the last write to the log may have added.
 ///
-/// Without the flush, the replica could rely on blocks that are not durable, and a power cut could
+/// Otherwise the replica could rely on blocks that are not durable, and a power cut could
 /// destroy those blocks together with the next superblock. A failed flush may have dropped the
 /// blocks, so after an error the caller must read the disk again.
 fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
@@ -338,5 +339,10 @@ fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Resu
     let files = log_files(store, recorded.head.blocks..end)?;
     store.flush_log(files.into_iter().map(|blocks| blocks.start))?;
     superblock::flush(store.disk())?;
+    let head = found.state.head.blocks;
+    let last_write = head.saturating_sub(UNRECORDED_BLOCKS);
+    for blocks in log_files(store, recorded.head.blocks.max(last_write)..head)? {
+        store.rewrite_log(blocks)?;
+    }
     Ok(found)
 }

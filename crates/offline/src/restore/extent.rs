@@ -148,7 +148,7 @@ pub(super) fn newest_usable(
 ) -> Result<Option<Checkpoint>, RestoreError> {
     for &checkpoint in checkpoints.iter().rev() {
         match check_tables(source, host, checkpoint) {
-            Err(RestoreError::Missing(_)) => {}
+            Err(RestoreError::Missing(_) | RestoreError::Unparsable(_)) => {}
             result => return result.map(|()| Some(checkpoint)),
         }
     }

@@ -82,6 +82,8 @@ struct File {
     slots: BTreeMap<u64, Slot>,
     /// The earlier versions of each unflushed block, starting with the durable one.
     earlier: BTreeMap<u64, Vec<Slot>>,
+    /// The durable version of each block whose write a failed flush has left in the cache alone.
+    stranded: BTreeMap<u64, Slot>,
     /// The indexes of the blocks that have been written since the last attempt to flush this file,
     /// whether or not that attempt succeeded.
     in_flight: BTreeSet<u64>,
@@ -130,6 +132,9 @@ pub struct Medium {
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,
+    /// Whether the writes that a failed flush covered still read back until the next power cut, as
+    /// they do from Linux's page cache. No later flush saves them.
+    pub caches_failed_writes: bool,
     /// Whether a fault has ever damaged this disk, even if the damage has since been repaired.
     /// Losing or tearing unflushed writes in a power cut does not count.
     pub(crate) tampered: bool,
@@ -183,7 +188,9 @@ impl Medium {
         assert_eq!(bytes.len(), BLOCK_SIZE, "disks are written in whole blocks");
         let file = self.files.entry(name).or_default();
         let slot = file.slots.entry(index).or_default();
-        file.earlier.entry(index).or_default().push(slot.clone());
+        let earlier = file.earlier.entry(index).or_default();
+        earlier.extend(file.stranded.remove(&index));
+        earlier.push(slot.clone());
         file.in_flight.insert(index);
         slot.intended = bytes.clone();
         if lands {
@@ -317,6 +324,21 @@ impl Medium {
             }
             self.abandon_writes(name, rng);
             self.flush(name);
+        }
+        for file in self.files.values_mut() {
+            file.slots.append(&mut file.stranded);
+        }
+    }
+
+    /// Applies a failed flush to a file's unflushed writes.
+    pub(crate) fn fail_flush(&mut self, name: FileName, rng: &mut Rng) {
+        if !self.caches_failed_writes {
+            self.abandon_writes(name, rng);
+        } else if let Some(file) = self.files.get_mut(&name) {
+            file.in_flight.clear();
+            for (index, mut earlier) in std::mem::take(&mut file.earlier) {
+                file.stranded.insert(index, earlier.swap_remove(0));
+            }
         }
     }
 

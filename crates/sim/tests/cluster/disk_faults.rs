@@ -2,7 +2,7 @@
 //! fault cases 1 to 9 of `docs/design/protocol.md`.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::Event;
+use mendlog_replica::{Call, Event};
 use mendlog_sim::{
     Cluster, Corruption, Fault, Files, Medium, Messages, Rng, Setup, is_superblock, millis,
     transfer,
@@ -166,6 +166,54 @@ fn case_6_nothing_that_a_failed_flush_covered_is_acknowledged_until_it_is_writte
             assert!(cluster.status(D).durable >= x.position);
         }
     }
+}
+
+#[test]
+fn case_6_a_new_process_writes_again_what_its_predecessor_failed_to_flush() {
+    for size in [1, 3, 6] {
+        let mut cluster = Cluster::led_by(A, Setup::of(size));
+        cluster.assert_converges().run_for(millis(100));
+        let request = cluster.request(transfer(1, 2, 100));
+        cluster
+            .tamper(0..size, |drive| drive.medium.caches_failed_writes = true)
+            .arm_fault(0..size, Fault::FailedFlush, Files::Log)
+            .call(A, Call::Write(request.clone()));
+        cluster.run_until("every flush has failed", |it| {
+            it.world.coverage.injected(Fault::FailedFlush) == u64::from(size)
+        });
+
+        cluster.stop(0..size).start(0..size).assert_converges();
+        assert!(cluster.ask(A, Call::Write(request)).is_ok());
+        cluster.crash(0..size);
+        for replica in 0..size {
+            cluster.assert_verifies(replica);
+        }
+        cluster.start(0..size).assert_converges();
+        assert_eq!(cluster.balance(2), 100);
+    }
+}
+
+#[test]
+fn case_6_a_new_process_writes_again_a_repair_that_its_predecessor_failed_to_flush() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .assert_converges()
+        .run_for(millis(100))
+        .stop([D])
+        .damage_with([D], x.position, Corruption::FlipBit)
+        .hold(Messages::of("blocks"))
+        .start([D])
+        .run_for(millis(100))
+        .tamper([D], |drive| drive.medium.caches_failed_writes = true)
+        .arm_fault([D], Fault::FailedFlush, Files::Log)
+        .release(Messages::all())
+        .run_until("the repair's flush has failed", |it| {
+            it.world.coverage.injected(Fault::FailedFlush) == 1
+        });
+
+    cluster.stop([D]).start([D]).assert_converges();
+    cluster.crash([D]).assert_verifies(D);
 }
 
 #[test]
