@@ -1,7 +1,5 @@
 # Parsing a checkpoint before relying on it
 
-**A draft, and not in the product.** The code is in [parsing-checkpoints.patch](parsing-checkpoints.patch). Delete the patch when it is applied.
-
 **The problem.** [L1](bugs/L1.md) made checkpoints with the right hashes that nobody could load. Every check passed them, and history could be pruned behind them.
 
 | Option | Verdict, by reading. None was measured |
@@ -10,8 +8,13 @@
 | Parse as the snapshot is written | It needs no reads, but a failure would stop checkpoints on every replica at once |
 | Parse a piece at a time, in the archive's read-back | Chosen. Pruning already waits for the read-back, which is paced and off the payment's path |
 
-The draft calls the loader's own readers on each piece, and keeps nothing. `verify`, `archive verify` and a plan do the same. A table that is intact and
-does not parse gets a flaw of its own and a warning in the status, and no repair.
+The read-back calls the loader's own readers on each piece, and keeps nothing. `verify`, `archive verify` and a plan do the same, and a plan falls back to
+an earlier checkpoint. A table that is intact and does not parse gets a flaw of its own and a warning in the status, and no repair.
+
+**A wrong guess.** The change made `one_download_before_pruning_serves_every_replica_and_still_finds_damage` fail, with 733 blocks against a limit of 720.
+We first thought that parsing was counted as a download. Counting by pass showed an older waste, which new timing had pushed over the limit. Just after it
+pruned an epoch, a replica still believed that it "would prune", began to recheck the next epoch, and threw that work away: up to 144 blocks for an epoch of 72.
+The pruner now remembers which epoch it wanted. The test is unchanged.
 
 **Its gaps.** Rules between pieces, such as an account's held amount against its holds, are not checked. Below level 4 a snapshot has no pieces, so only the
-offline tools parse it. No test yet shows that pruning stops, or that the repair does not begin.
+offline tools parse it.

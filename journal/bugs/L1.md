@@ -15,4 +15,4 @@ its own, and no test had both. The offline tools checked hashes, and never parse
 **Test.** `every_combination_of_a_snapshots_optional_parts_loads_unchanged` writes and loads all 32,768 combinations of fifteen optional parts.
 `a_ledger_with_a_standby_and_an_open_proposal_starts_from_its_checkpoint` restarts a whole cluster.
 
-**What is left.** Nothing yet parses a checkpoint before relying on it: see [the draft](../parsing-checkpoints.md).
+**The kind.** A checkpoint is now [parsed before anything relies on it](../parsing-checkpoints.md).

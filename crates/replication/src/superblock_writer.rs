@@ -312,7 +312,12 @@ impl SuperblockWriter {
         self.has_flushed = true;
         self.hints_at = cx.now + cx.tuning.hint_write_period();
         self.forced_writes = self.forced_writes.saturating_sub(1);
-        self.conclude_check(cx);
+        // A copy counts as repaired only once it reads back.
+        if self.damaged_blocks() > 0 {
+            self.check_soon();
+        } else {
+            self.conclude_check(cx);
+        }
     }
 
     /// Handles the result of reading the superblock's copies back from the disk. If any copy is
@@ -321,6 +326,9 @@ impl SuperblockWriter {
         self.busy = false;
         self.writer = writer;
         self.checking = false;
+        if self.damaged_blocks() > 0 && !reading.damaged.is_empty() {
+            self.not_before = cx.now + cx.tuning.timeout;
+        }
         self.note_damage(cx, reading);
         let stale = reading
             .newest
@@ -342,7 +350,7 @@ impl SuperblockWriter {
             .iter()
             .for_each(|&(file, block)| cx.event(Event::SuperblockDamaged(file, block)));
         cx.counters.found_damaged_blocks += reading.damaged.len() as u64;
-        self.found_damaged = Some(reading.damaged.len() as u64);
+        self.found_damaged = Some(self.damaged_blocks().max(reading.damaged.len() as u64));
     }
 
     /// How many of the superblock's slots (the blocks that hold its copies) are known to be
@@ -352,7 +360,7 @@ impl SuperblockWriter {
     }
 
     /// Adds a read-back of the superblock to the scrub totals, once any copies that it found
-    /// damaged have been rewritten.
+    /// damaged have been rewritten and found intact.
     fn conclude_check(&mut self, cx: &mut Context) {
         if let Some(damaged) = self.found_damaged.take_if(|_| self.forced_writes == 0) {
             cx.counters.repaired_blocks += damaged;

@@ -25,6 +25,7 @@ struct RepairFile {
 
 impl Store {
     /// Makes `blocks` durable at their addresses, skipping those that are already intact there.
+    /// It fails unless what it has written reads back.
     ///
     /// `after_failure` means that an earlier write failed. Data that a failed flush has lost may
     /// still read back correctly from a cache, so every block is then written.
@@ -50,6 +51,10 @@ impl Store {
         let saved = self.save(&to_save)?;
         self.write_unflushed(&to_write)?;
         self.flush_blocks(blocks)?;
+        let mut read_back = to_write.iter().zip(self.read_places(&to_write));
+        if !read_back.all(|(block, found)| found.as_ref() == Some(block.bytes())) {
+            return Err(io::Error::other("a repaired block does not read back"));
+        }
         if let Some(file) = saved {
             // A failure to remove the file is harmless. After the next restart the repair is found
             // to be finished, and the file is removed then.

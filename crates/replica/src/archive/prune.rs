@@ -61,7 +61,8 @@ pub(crate) struct Pruner {
     /// The last time at which pruned files were still waiting to be deleted. Free space measured
     /// before this time does not include those files' space, so it must not trigger more pruning.
     removing_at: Instant,
-    would_prune: bool,
+    /// The last epoch that is old enough to be pruned, or whose room is needed.
+    wanted: Option<Epoch>,
 }
 
 impl Pruner {
@@ -70,13 +71,14 @@ impl Pruner {
         Self {
             keep,
             removing_at: Instant(0),
-            would_prune: false,
+            wanted: None,
         }
     }
 
     /// Whether the next epoch is old enough, or its room is needed, so that it should be rechecked.
-    pub fn would_prune(&self) -> bool {
-        self.would_prune
+    pub fn would_prune(&self, checkpoints: &CheckpointSet) -> bool {
+        self.wanted
+            .is_some_and(|epoch| epoch.floor_after() > checkpoints.floor)
     }
 
     /// Returns the last epoch to prune and the reason, if the prune floor should rise.
@@ -93,8 +95,8 @@ impl Pruner {
         }
         let for_age = self.for_age(checkpoints, conditions);
         let for_room = self.for_room(cx, checkpoints, conditions);
-        let mut wanted = for_age.iter().chain(&for_room);
-        self.would_prune = wanted.any(|epoch| epoch.floor_after() > checkpoints.floor);
+        let wanted = for_age.into_iter().chain(for_room);
+        self.wanted = wanted.max_by_key(|epoch| epoch.number).copied();
         let rechecked = |epoch: &Epoch| {
             let last = conditions.rechecked_epochs.checked_sub(1)?;
             checkpoints.epochs().get(epoch.number.min(last) as usize)

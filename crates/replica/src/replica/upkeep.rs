@@ -302,7 +302,7 @@ impl Upkeep {
             applied: apply.applied(),
             uncleared_start: standing.start_to_check,
             can_judge_start: standing.can_judge_start,
-            would_prune: self.pruner.would_prune(),
+            would_prune: self.pruner.would_prune(apply.checkpoints()),
             can_be_spared: standing.can_be_spared,
             wall: standing.wall,
             rate: self.budget.archive_rate,

@@ -217,6 +217,22 @@ fn case_6_a_new_process_writes_again_a_repair_that_its_predecessor_failed_to_flu
 }
 
 #[test]
+fn a_scrub_does_not_end_on_a_repair_that_the_disk_has_dropped() {
+    for (files, block) in [
+        (Files::Log, (LOG, 1)),
+        (Files::Superblock, (FileName::SpareSuperblock, 0)),
+    ] {
+        let (mut cluster, _) = six_with_history();
+        cluster
+            .run_for(mendlog_sim::seconds(5))
+            .damage_block([D], block, Corruption::GarbleSector);
+        cluster.arm_fault([D], Fault::LostWrite, files).scrub(D);
+        assert_eq!(cluster.world.coverage.injected(Fault::LostWrite), 1);
+        cluster.assert_verifies(D);
+    }
+}
+
+#[test]
 fn case_7_any_file_may_be_missing_cut_short_or_too_long() {
     let faults: [fn(&mut Medium, FileName); 3] = [
         |medium, file| medium.lose_file(file),

@@ -1,0 +1,22 @@
+# T1: a failed flush, a restart and a power cut lose a payment
+
+**Status:** fixed
+
+**Found by** an independent test of lying disks, by a model.
+
+**How it showed.** A flush of the log failed, and the replicas were restarted before they had tried again. They acknowledged the payment, and a later
+power cut lost it. It showed in five runs of five, with one, three and six replicas.
+
+**Cause.** After a failed flush, Linux may keep the pages in its cache and mark them clean. A running replica knew that, and wrote them again. A new process
+read the batch beyond its recorded head, flushed, which now succeeded, and adopted it. An interrupted repair was finished in the same way. The simulator's
+failed flush never left a write that could be read and not saved.
+
+**Fix.** A start writes again what it adopts from the last write to the log, through a repair file so that a power cut cannot destroy it. It also writes
+again every block of an interrupted repair. The superblock was already written anew before a replica acted.
+
+**Not changed.** Blocks that were being fetched into blank places are still only flushed. Losing those is a lost write on one disk, of blocks that a peer has.
+
+**Test.** `case_6_a_new_process_writes_again_what_its_predecessor_failed_to_flush` and
+`case_6_a_new_process_writes_again_a_repair_that_its_predecessor_failed_to_flush`
+
+**Cost.** Two more writes and flushes at a start that finds an unrecorded batch. Nothing on the payment's path.
