@@ -271,7 +271,7 @@ impl Image {
     }
 }
 
-/// A read-only disk: the bytes at each [`Place`], or `None` where they are unreadable.
+/// A disk that never changes: the bytes at each [`Place`], or `None` where they are unreadable.
 pub struct Blocks(pub Vec<Option<Bytes>>);
 
 impl Disk for Blocks {
@@ -287,16 +287,25 @@ impl Disk for Blocks {
         })
     }
 
-    fn write(&self, _: FileName, _: u64, _: &[Bytes]) -> io::Result<()> {
-        unreachable!("startup writes only to finish a repair")
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let found = self.read(file, first_block, blocks.len());
+        assert!(
+            matches!(file, FileName::Repair { .. }) || found.is_ok_and(|it| it == blocks.concat()),
+            "startup changes bytes only to finish a repair"
+        );
+        Ok(())
     }
 
     fn flush(&self, _: FileName) -> io::Result<()> {
         Ok(())
     }
 
-    fn remove(&self, _: FileName) -> io::Result<()> {
-        unreachable!("startup removes only repair files")
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        assert!(
+            matches!(file, FileName::Repair { .. }),
+            "startup removes only repair files"
+        );
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<FileName>> {
