@@ -32,18 +32,25 @@ pub enum NotText {
 
 /// Decodes a whole file, and drops its byte order mark. Line endings are left as they are.
 pub fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, NotText> {
+    let (text, result) = decode_leniently(bytes);
+    result.map(|()| text)
+}
+
+/// Like [`decode`], but returns what it could decode beside any error. The rest becomes U+FFFD.
+pub fn decode_leniently(bytes: &[u8]) -> (Cow<'_, str>, Result<(), NotText>) {
     let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-    if text.contains('\0') {
-        return Err(NotText::Binary);
-    }
-    if is_malformed {
+    let result = if text.contains('\0') {
+        Err(NotText::Binary)
+    } else if is_malformed {
         let sound = lines(&text).take_while(|it| !it.contains(char::REPLACEMENT_CHARACTER));
-        return Err(NotText::Malformed {
+        Err(NotText::Malformed {
             line: sound.count() + 1,
             encoding: encoding.name(),
-        });
-    }
-    Ok(text)
+        })
+    } else {
+        Ok(())
+    };
+    (text, result)
 }
 
 /// Reads the file at `path`, and [decodes](decode) it.

@@ -1,15 +1,21 @@
 //! `mendlog scrub`: has running replicas verify their disks now, instead of waiting for the
 //! background scrubber.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use mendlog_client::Replica;
 use mendlog_client::api::Role;
 use serde::Serialize;
+use tokio::time::{Instant, sleep};
 
 use super::status;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
+
+/// How long a replica may take to get what was committed before the scrub began.
+const LAG_WAIT: Duration = Duration::from_secs(5);
 
 /// Have running replicas read back all that they store, and repair what is damaged
 #[derive(clap::Args)]
@@ -38,6 +44,12 @@ struct Scrubbed<'a> {
 /// Runs `mendlog scrub`.
 pub async fn run(args: Args) -> Result {
     let replicas = args.cluster.replicas()?;
+    let before = status::ask(&replicas).await;
+    let commits = before
+        .iter()
+        .flat_map(|it| &it.status)
+        .map(|it| it.commit_position);
+    let committed = commits.max().unwrap_or(0);
     let mut scrubbed = Vec::new();
     let mut failures = Vec::new();
     for (replica, result) in replicas
@@ -76,7 +88,7 @@ pub async fn run(args: Args) -> Result {
     }
     // A scrub checks each disk only against its own hashes, so also check that all replicas hold
     // the same ledger.
-    let reports = status::ask(&replicas).await;
+    let reports = reports_at(&replicas, committed).await;
     let mismatches = status::mismatches(&reports);
     if !mismatches.is_empty() {
         last_failure.inspect(|error| eprintln!("error: {error}"));
@@ -90,7 +102,9 @@ pub async fn run(args: Args) -> Result {
     let rebuilding = statuses.filter(|status| {
         // An empty replica learns what it lacks only from a view.
         let lacks_blocks = status.missing_blocks > 0 || status.durable_position == 0;
-        status.catch_up.is_set() || status.role == Role::ROLE_RECOVERING && lacks_blocks
+        status.durable_position < committed
+            || status.catch_up.is_set()
+            || status.role == Role::ROLE_RECOVERING && lacks_blocks
     });
     let rebuilding: Vec<u32> = rebuilding.map(|status| status.replica).collect();
     if !rebuilding.is_empty() {
@@ -100,7 +114,29 @@ pub async fn run(args: Args) -> Result {
         ))
         .help("`mendlog status` says what they wait for; scrub again once they have caught up"));
     }
-    last_failure.map_or(Ok(()), |error| Err(error.into()))
+    if let Some(error) = last_failure {
+        return Err(error.into());
+    }
+    match reports.iter().find_map(|it| it.error.as_deref()) {
+        Some(why) => Err(
+            Error::new(format!("a replica did not say how much it holds: {why}"))
+                .exit(Exit::NoAnswer),
+        ),
+        None => Ok(()),
+    }
+}
+
+/// The replicas' reports, once they all hold `position` or have had [`LAG_WAIT`] to get it.
+async fn reports_at(replicas: &[Replica], position: u64) -> Vec<status::Report> {
+    let deadline = Instant::now() + LAG_WAIT;
+    loop {
+        let reports = status::ask(replicas).await;
+        let mut statuses = reports.iter().flat_map(|it| &it.status);
+        if statuses.all(|it| it.durable_position >= position) || Instant::now() >= deadline {
+            return reports;
+        }
+        sleep(LAG_WAIT / 50).await;
+    }
 }
 
 fn table(scrubbed: &[Scrubbed]) -> String {

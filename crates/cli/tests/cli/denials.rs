@@ -123,7 +123,7 @@ async fn a_file_in_an_unmarked_encoding_is_named_in_the_status_and_lets_no_denie
         cluster.set_deny_list("bank-1\n");
         wait_for_list(&["bank-1"]).await;
 
-        let text = "# Soci\u{e9}t\u{e9}\r\nbank-1\r\nbank-2\r\n";
+        let text = "# Soci\u{e9}t\u{e9}\r\nbank-2\r\n";
         let utf16 = |order: fn(u16) -> [u8; 2]| text.encode_utf16().flat_map(order).collect();
         let latin: Vec<u8> = text.chars().map(|it| it as u8).collect();
         for (bytes, cause) in [
@@ -143,13 +143,13 @@ async fn a_file_in_an_unmarked_encoding_is_named_in_the_status_and_lets_no_denie
                 is_named.then_some(()).ok_or(warnings)
             })
             .await;
-            assert_eq!(status().await.denied, ["bank-1"]);
+            assert_eq!(status().await.denied, ["bank-1", "bank-2"]);
         }
         let answers = gets_through(&cluster, 0, "certs/bank-1", 1).await;
         assert_eq!(answers, [false; 2]);
 
-        cluster.set_deny_list(text);
-        wait_for_list(&["bank-1", "bank-2"]).await;
+        cluster.set_deny_list(&format!("{text}bank-1\r\nbank-3\r\n"));
+        wait_for_list(&["bank-1", "bank-2", "bank-3"]).await;
     }
 }
 

@@ -293,6 +293,33 @@ async fn a_scrub_does_not_pass_a_replica_whose_rebuild_cannot_go_on() {
 }
 
 #[tokio::test]
+async fn a_scrub_does_not_pass_a_backup_that_has_had_no_room_for_a_payment() {
+    let mut cluster = Cluster::of(3).await;
+    open_accounts(&cluster.client()).await;
+    cluster.assert_converges().await;
+    cluster
+        .stop([2])
+        .add_flags(["--reserve=1000TiB".into()])
+        .start([2]);
+    let payment = |_| Transfer::new(AccountId(1), AccountId(2), 1);
+    for _ in 0..4 {
+        crate::load::pay_all(&cluster.client(), (0..10_000).map(payment).collect()).await;
+    }
+    eventually(async || {
+        cluster
+            .replica(2)
+            .status()
+            .await
+            .map_err(|it| it.to_string())
+    })
+    .await;
+
+    cluster
+        .run("scrub")
+        .assert_fails(1, "replicas [2] have yet to fetch");
+}
+
+#[tokio::test]
 async fn a_scrub_does_not_pass_an_empty_replica_that_has_no_view_to_rebuild_from() {
     let mut cluster = Cluster::of(6).await;
     open_accounts(&cluster.client()).await;

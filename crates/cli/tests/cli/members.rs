@@ -284,6 +284,40 @@ async fn a_standby_serves_clients_and_is_shown_apart_from_the_voters() {
 }
 
 #[tokio::test]
+async fn a_seated_successor_is_neither_added_again_nor_said_to_replace_a_standby() {
+    let mut cluster = after_a_lost_site(10).await;
+    add(&mut cluster, 8..9);
+    operate(&cluster, "member replace 8=6").assert_fails(3, "member 6 has a seat");
+
+    cluster.kill([6]);
+    eventually(async || {
+        let listing = operate(&cluster, "member list").stdout;
+        let is_silent = |it: &str| it.contains("seat") && it.contains("silent");
+        listing.lines().any(is_silent).then_some(()).ok_or(listing)
+    })
+    .await;
+    for address in [6, 9].map(|it| cluster.peer_address(it)) {
+        operate(&cluster, &format!("member add 6 {address}")).assert_fails(3, "number is 9");
+    }
+}
+
+#[tokio::test]
+async fn a_retired_founder_is_reached_by_a_member_whose_settings_leave_it_out() {
+    let mut cluster = after_a_lost_site(8).await;
+    let listing: Value =
+        serde_json::from_str(&operate(&cluster, "member list --json").assert_ok()).unwrap();
+    cluster.peers = listing["peers"].as_str().map(String::from);
+    let seated = [0, 1, 2, 3, 6, 7];
+    cluster.stop(seated).start(seated).settle().await;
+
+    cluster.peers = None;
+    cluster.start([4, 5]);
+    expect(&cluster, "retired", &[4, 5], &["whole"]).await;
+    operate(&cluster, "member remove 4").assert_ok();
+    assert_eq!(cluster.wait_for_exit(4).await.code(), Some(2));
+}
+
+#[tokio::test]
 async fn impossible_or_risky_changes_are_refused() {
     let mut cluster = founded(8).await;
     let (six, seven) = (cluster.peer_address(6), cluster.peer_address(7));

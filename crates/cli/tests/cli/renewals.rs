@@ -43,9 +43,17 @@ impl Authority {
 
     /// Replaces replica 0's certificate and key.
     fn install(&self, cluster: &Cluster, params: &CertificateParams, key: &KeyPair) {
+        self.issue(cluster, "replica-0", params, key);
+    }
+
+    fn issue(&self, cluster: &Cluster, holder: &str, params: &CertificateParams, key: &KeyPair) {
         let chain = params.signed_by(key, &self.issuer).unwrap().pem() + &self.chain;
-        write(cluster, "certs/replica-0.key", &key.serialize_pem());
-        write(cluster, "certs/replica-0.pem", &chain);
+        write(
+            cluster,
+            &format!("certs/{holder}.key"),
+            &key.serialize_pem(),
+        );
+        write(cluster, &format!("certs/{holder}.pem"), &chain);
     }
 }
 
@@ -232,4 +240,19 @@ async fn the_expiry_is_the_earliest_in_the_chain() {
     assert_metric(&cluster, EXPIRY, day(4)).await;
     other.install(&cluster, &sound(), &p256());
     assert_metric(&cluster, EXPIRY, day(3)).await;
+}
+
+#[tokio::test]
+async fn a_connection_does_not_outlive_its_intermediate_certificate() {
+    let cluster = Cluster::secure(1).await;
+    let expiry = SystemTime::now() + Duration::from_secs(10);
+    let authority = Authority::root(&cluster).intermediate(|it| it.not_after = expiry.into());
+    let name = format!("urn:mendlog:{NAME}:bank-1").try_into().unwrap();
+    let params = sound_but(|it| it.subject_alt_names = vec![SanType::URI(name)]);
+    authority.issue(&cluster, "bank-1", &params, &p256());
+    let bank = cluster.client_as("certs/bank-1");
+    let mut feed = bank.read_log(0).follow();
+    feed.next().await.unwrap();
+
+    assert_logs(&cluster, "whose certificate has expired", 1).await;
 }

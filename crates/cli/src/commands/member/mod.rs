@@ -12,7 +12,7 @@ use super::start::peers;
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::Format;
-use session::{Session, find, refused};
+use session::{Session, find, has_vacant_seat, refused};
 
 /// Add standbys, and replace members while the cluster serves
 #[derive(clap::Args)]
@@ -90,7 +90,9 @@ async fn add(args: Add) -> Result {
     }
     let known = find(&status, member);
     let is_taken = match known {
-        Some(it) => it.peer_address != address && (it.in_touch || member < status.replicas),
+        Some(it) if it.retired || it.replica < status.replicas => true,
+        // While a seat is vacant, any standby may be about to take it.
+        Some(it) => it.peer_address != address && (it.in_touch || has_vacant_seat(&status)),
         None => member != status.next_member,
     };
     if is_taken {

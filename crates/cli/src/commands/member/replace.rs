@@ -11,7 +11,7 @@ use mendlog_receipt::KeyName;
 use tokio::time::{Instant, sleep};
 
 use super::list;
-use super::session::{Session, find, is_seated, is_serving, refused, unfinished};
+use super::session::{Session, find, has_vacant_seat, is_seated, is_serving, refused, unfinished};
 use crate::commands::receipt::ReplicaKey;
 use crate::commands::start::peers;
 use crate::connect::Cluster;
@@ -75,13 +75,17 @@ pub async fn run(args: Args) -> Result {
         args.proofs.display()
     ))?;
     let session = Session::open(&args.cluster).await?;
-    check(&session.primary().await?.1, &args.pairs)?;
+    let (_, before) = session.primary().await?;
+    check(&before, &args.pairs)?;
     let mut left = args.pairs;
     while !left.is_empty() {
         let step = next_step(&session.primary().await?.1, &mut left);
         let successors: Vec<_> = step.iter().map(|it| it.successor).collect();
         for &successor in &successors {
             await_whole(&session, successor, args.wait).await?;
+        }
+        for pair in &step {
+            log_founders_address(&session, pair.leaver).await?;
         }
         let request = ChangeMembersRequest {
             replace: step,
@@ -90,7 +94,10 @@ pub async fn run(args: Args) -> Result {
         };
         session
             .change(&request, |status| {
-                successors.iter().all(|&it| is_seated(status, it))
+                request
+                    .replace
+                    .iter()
+                    .all(|it| is_done(&before, status, it))
             })
             .await?;
         for Replacement {
@@ -107,7 +114,10 @@ pub async fn run(args: Args) -> Result {
                     "member {successor} has its seat, but has not caught up in it"
                 )));
             }
-            eprintln!("Member {successor} now votes in place of member {leaver}.");
+            match seat_of(&before, leaver) {
+                Some(_) => eprintln!("Member {successor} now votes in place of member {leaver}."),
+                None => eprintln!("Member {successor} votes. Member {leaver} had already left."),
+            }
         }
         for &successor in &successors {
             let saved = save_proof(&session, successor, &args.proofs).await;
@@ -121,13 +131,40 @@ pub async fn run(args: Args) -> Result {
     list::print(&session.primary().await?.1, &[], args.format)
 }
 
+/// The seat that a member has, or that a founder had. A status does not say which seat any other
+/// member once had.
+fn seat_of(status: &Status, member: u32) -> Option<u32> {
+    let places = find(status, member).map(|it| it.replica).into_iter();
+    places.chain([member]).find(|&it| it < status.replicas)
+}
+
+/// Whether the leaver has retired, and the successor has the seat that the leaver had `before`.
+fn is_done(before: &Status, now: &Status, pair: &Replacement) -> bool {
+    let has_followed = |seat| seat_of(now, pair.successor) == Some(seat);
+    find(now, pair.leaver).is_none_or(|it| it.retired)
+        && pair.successor >= now.replicas
+        && is_seated(now, pair.successor)
+        && seat_of(before, pair.leaver).is_none_or(has_followed)
+}
+
+/// Logs where a founder listens. Otherwise only `--peers` says so, and that lists no retired member.
+async fn log_founders_address(session: &Session, member: u32) -> Result {
+    let (_, status) = session.primary().await?;
+    let founder = find(&status, member).filter(|_| member < status.replicas);
+    if let Some(founder) = founder.filter(|it| !it.peer_address.is_empty()) {
+        let address = founder.peer_address.clone();
+        session
+            .control(Control::MemberAddress { member, address })
+            .await?;
+    }
+    Ok(())
+}
+
 /// Refuses a list of which any part is impossible, before the rest is begun.
 fn check(status: &Status, pairs: &[Replacement]) -> Result {
     let mut named = BTreeSet::new();
-    for &Replacement {
-        leaver, successor, ..
-    } in pairs
-    {
+    for pair in pairs {
+        let (leaver, successor) = (pair.leaver, pair.successor);
         if let Some(twice) = [leaver, successor]
             .into_iter()
             .find(|&it| !named.insert(it))
@@ -135,27 +172,17 @@ fn check(status: &Status, pairs: &[Replacement]) -> Result {
             return Err(refused(format!("member {twice} is named twice")).exit(Exit::Usage));
         }
         let has_left = !is_seated(status, leaver);
-        let is_under_way = status
-            .members
-            .iter()
-            .filter(|it| it.replica < status.replicas)
-            .count()
-            < status.replicas as usize;
         let flaw = match find(status, successor) {
             _ if leaver >= status.next_member => format!("there is no member {leaver}"),
             None => format!("there is no member {successor}"),
             Some(it) if it.retired => {
                 format!("member {successor} is retired, and can never have a seat again")
             }
-            Some(it) if it.replica < status.replicas => {
-                let may_have_followed = successor >= status.replicas
-                    && (leaver >= status.replicas || leaver == it.replica);
-                if has_left && may_have_followed {
-                    continue;
-                }
-                format!("member {successor} has a seat")
+            Some(_) if is_done(status, status, pair) => continue,
+            Some(it) if it.replica < status.replicas => format!("member {successor} has a seat"),
+            Some(_) if has_left && !has_vacant_seat(status) => {
+                format!("member {leaver} has no seat")
             }
-            Some(_) if has_left && !is_under_way => format!("member {leaver} has no seat"),
             Some(_) => continue,
         };
         return Err(refused(flaw).help("see `mendlog member list`"));

@@ -159,6 +159,11 @@ pub fn is_seated(status: &Status, member: u32) -> bool {
     find(status, member).is_some_and(|it| it.replica < status.replicas)
 }
 
+/// Whether a status shows that a replacement is under way.
+pub fn has_vacant_seat(status: &Status) -> bool {
+    (0..status.replicas).any(|seat| status.members.iter().all(|it| it.replica != seat))
+}
+
 /// Whether a status shows a member to be in touch and caught up in a seat.
 pub fn is_serving(status: &Status, member: u32) -> bool {
     find(status, member).is_some_and(|it| {

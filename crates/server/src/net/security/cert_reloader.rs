@@ -12,7 +12,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
@@ -54,6 +54,8 @@ struct GrantEntry {
     cert_identity: CertIdentity,
     chain: Vec<CertificateDer<'static>>,
     verified_by: Arc<Keys>,
+    /// When the chain's certificates expire. Not every one need matter, so it is then verified again.
+    expiries: Vec<SystemTime>,
     grant: oneshot::Sender<()>,
 }
 
@@ -204,6 +206,7 @@ impl CertReloader {
             .ok_or(io::ErrorKind::InvalidData)?;
         let (identity, (grant, held)) = (cert_identity.identity, oneshot::channel());
         let certificate = Some(cert_identity.serial);
+        let expiries = client_view::expiries(&chain);
         let mut grants = self.grants.lock();
         // The list may have grown during the handshake.
         if self.trust().deny_list.covers(&cert_identity) {
@@ -213,6 +216,7 @@ impl CertReloader {
             cert_identity,
             chain,
             verified_by: trust.keys.clone(),
+            expiries,
             grant,
         });
         Ok((
@@ -333,12 +337,21 @@ impl CertReloader {
 
 impl GrantEntry {
     /// Checks the certificate against `trust`, and returns why the connection must be closed, if it
-    /// must. The chain is verified again only when the keys have changed.
+    /// must. The chain is verified again only when the keys have changed, or a part of it has expired.
     fn withdrawal_reason(&mut self, trust: &Trust) -> Option<&'static str> {
         let verified_by = mem::replace(&mut self.verified_by, trust.keys.clone());
+        let now = SystemTime::now();
+        // A certificate is valid through its last second.
+        let has_aged = self
+            .expiries
+            .extract_if(.., |it| *it + Duration::from_secs(1) <= now)
+            .count()
+            > 0;
         if trust.deny_list.covers(&self.cert_identity) {
             Some("is on the deny list")
-        } else if self.cert_identity.expires < SystemTime::now() {
+        } else if self.cert_identity.expires < now
+            || has_aged && trust.keys.verify(&self.chain).is_err()
+        {
             Some("has expired")
         } else if !Arc::ptr_eq(&verified_by, &trust.keys) && trust.keys.verify(&self.chain).is_err()
         {
@@ -413,8 +426,7 @@ impl Reader {
         let Some((path, bytes)) = self.files.deny_list.as_ref().zip(read.first()) else {
             return Ok(());
         };
-        let text = mendlog_text::decode(bytes).map_err(TlsError::about(path))?;
-        list.update(&text).map_err(TlsError::about(path))
+        list.update(bytes).map_err(TlsError::about(path))
     }
 }
 

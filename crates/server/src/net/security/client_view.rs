@@ -127,11 +127,20 @@ fn is_valid_for(leaf: &CertificateDer, host: &str) -> bool {
     }
 }
 
+fn expiry(certificate: &X509Certificate) -> SystemTime {
+    let seconds = certificate.validity().not_after.timestamp().max(0) as u64;
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+}
+
+/// When each certificate of a chain expires.
+pub fn expiries(chain: &[CertificateDer]) -> Vec<SystemTime> {
+    parse_all(chain).iter().map(expiry).collect()
+}
+
 fn earliest_expiry(chain: &[CertificateDer], ca: &[CertificateDer]) -> SystemTime {
-    let expiry = |it: &X509Certificate| it.validity().not_after.timestamp().max(0) as u64;
     let chain = parse_all(chain);
     // A CA that was renewed with the same key may be listed twice, and either copy will do.
     let of_ca = issuers(parse_all(ca), &chain).iter().map(expiry).max();
     let earliest = chain.iter().map(expiry).chain(of_ca).min();
-    SystemTime::UNIX_EPOCH + Duration::from_secs(earliest.unwrap_or_default())
+    earliest.unwrap_or(SystemTime::UNIX_EPOCH)
 }

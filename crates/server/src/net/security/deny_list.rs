@@ -29,13 +29,15 @@ pub struct DenyList {
 }
 
 impl DenyList {
-    /// Replaces the file's entries with those in `text`. If a line is invalid, the valid lines are
-    /// added and nothing is removed, because the invalid line may be a mistyped entry that should
-    /// still apply.
-    pub fn update(&mut self, text: &str) -> Result<(), String> {
+    /// Replaces the file's entries with those in `file`. If a line or the encoding is invalid, the
+    /// valid lines are added and nothing is removed, because what could not be read may be an entry
+    /// that should still apply.
+    pub fn update(&mut self, file: impl AsRef<[u8]>) -> Result<(), String> {
         let mut lines = BTreeSet::new();
-        let mut result = Ok(());
-        for (line, number) in mendlog_text::lines(text).zip(1..) {
+        let (text, flaw) = mendlog_text::decode_leniently(file.as_ref());
+        let mut result = flaw.map_err(|it| it.to_string());
+        // Entries are ASCII, which in UTF-16 differs only by its NULs.
+        for (line, number) in mendlog_text::lines(&text.replace('\0', "")).zip(1..) {
             // An editor may show these as line breaks, and a comment would hide what follows them.
             if line.contains(['\x0b', '\x0c', '\u{85}', '\u{2028}', '\u{2029}']) {
                 let why = format!("line {number}: it has a line break other than LF, CRLF or CR");
@@ -164,7 +166,7 @@ mod tests {
     fn no_kind_of_line_break_lets_a_comment_hide_an_entry() {
         for ending in ["\n", "\r\n", "\r", "\x0c", "\u{85}", "\u{2028}"] {
             let mut list = DenyList::default();
-            let result = list.update(&format!("# Shut out{ending}bank-1{ending}"));
+            let result = list.update(format!("# Shut out{ending}bank-1{ending}"));
             assert_eq!(result.is_ok(), covers(&list, "bank-1", "05"), "{ending:?}");
         }
     }
