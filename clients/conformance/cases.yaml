@@ -163,7 +163,6 @@ cases:
           - chain_failed
           - insufficient_funds
           - accepted
-      - {pay: *hold, expect: {error: refused, outcome: hold_id_in_use}}
       - {create_accounts: [{id: 1, bank: 1, currency: GBP}], expect: [duplicate_id]}
       - as: bank-1
         pay: {id: $id-future, created_at: 4102444800000000000, debit: 1, credit: 2, amount: 1}
@@ -224,7 +223,8 @@ cases:
   - name: each sender has its own transfer IDs
     steps:
       - {as: bank-1, pay: {id: $id-a, debit: 1, credit: 2, amount: 5}}
-      - {pay: {id: $id-a, debit: 1, credit: 2, amount: 6}}
+      - {pay: {debit: 1, credit: 3, amount: 6}}
+      - {pay: {id: $id-a, debit: 3, credit: 2, amount: 6}}
       - as: bank-2
         transfers: {ids: [$id-a]}
         expect: {entries: [{sender_bank: 1}, {sender_bank: null}]}
@@ -416,7 +416,7 @@ cases:
       - *resolved
       - {accounts: [2], expect: [{balance: 5}]}
 
-  - name: at its limit of undated IDs a bank can send the same ID with a date
+  - name: at its limit of undated IDs a bank can send the same ID with a date, if the operator has so chosen
     short_window: true
     steps:
       - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}
@@ -426,7 +426,9 @@ cases:
         submit: [&unkept {id: $id-b, debit: 1, credit: 3, amount: 7}]
         expect: [too_many_undated_ids]
       - {as: bank-1, pay: *unkept, expect: {error: precondition}}
-      - {as: bank-1, pay: {id: $id-b, created_at: $soon, debit: 1, credit: 3, amount: 7}}
+      - {as: bank-1, pay: &with_date {id: $id-b, created_at: $soon, debit: 1, credit: 3, amount: 7}, expect: {error: precondition}}
+      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
+      - {as: bank-1, pay: *with_date}
       - {accounts: [3], expect: [{balance: 7}]}
 
   - name: a TLS session that breaks after a control is sent leaves its outcome unknown
@@ -616,7 +618,7 @@ cases:
         expect: [accepted]
       - {submit: [*funds], expect: [{outcome: accepted, earlier: true}]}
       - {submit: [{id: $id-a, debit: 1, credit: 2, amount: 60}], expect: [duplicate_id]}
-      - {as: bank-1, submit: [*funds], expect: [not_permitted]}
+      - {as: bank-1, submit: [{debit: 1, credit: 2, amount: 60, funding: true}], expect: [not_permitted]}
       - {positions: {bank: 1}, expect: {banks: [{positions: [{sent: 0, net: 0}]}]}}
 
   - name: totals can exceed 64 bits
@@ -860,3 +862,29 @@ cases:
       - {as: bank-2, submit: [{void: *lasting}, {void: *lasting}], expect: [accepted, hold_not_open], save: twice}
       - {as: bank-2, why_not_open: {closing: {void: *lasting}, position: $twice.1.position}, expect: {why: voided}}
       - {as: bank-2, why_not_open: {closing: {void: *lasting}, position: $chain.1.position}, expect: {why: none}}
+
+  - name: a bank's payment that the operator repeats, or the reverse, gets its first outcome
+    steps:
+      - {as: bank-1, pay: &banks {id: $id-a, debit: 1, credit: 2, amount: 5}, save: first}
+      - {submit: [*banks], expect: [{outcome: accepted, position: $first.position, earlier: true}]}
+      - {pay: &operators {id: $id-b, debit: 1, credit: 2, amount: 70}, save: second}
+      - {as: bank-1, submit: [*operators], expect: [{outcome: accepted, position: $second.position, earlier: true}]}
+      - {pay: {id: $id-a, debit: 1, credit: 2, amount: 6}, expect: {error: id_conflict}}
+      - {accounts: [2], expect: [{balance: 75}]}
+
+  - name: at level 4, the operator cannot place a bank's open hold again
+    level: 4
+    steps:
+      - {as: bank-1, pay: &shared_hold {id: $id-a, debit: 1, credit: 2, amount: 5, hold_seconds: 600}}
+      - {pay: *shared_hold, expect: {error: refused, outcome: hold_id_in_use}}
+
+  - name: a chain that is sent again after the window is too old as a whole
+    short_window: true
+    steps:
+      - as: bank-1
+        submit: &old_chain
+          - {id: 018f0000-0000-7000-8000-000000000001, debit: 1, credit: 2, amount: 5, linked: true}
+          - {id: $id-b, debit: 1, credit: 2, amount: 70}
+      - {as: bank-1, forget: 018f0000-0000-7000-8000-000000000001}
+      - {as: bank-1, submit: *old_chain, expect: [too_old, too_old]}
+      - {as: bank-1, submit: *old_chain, expect: [too_old, too_old]}

@@ -105,9 +105,9 @@ fn unknown_field_checks(compiler: &protox::Compiler) -> String {
     code
 }
 
-/// Makes the generated code decode `uint64` fields with `src/json.rs`.
+/// Makes the generated code decode unsigned and repeated integer fields with `src/json.rs`.
 fn use_strict_integers(mut code: String) -> Result<String, String> {
-    for module in ["uint64", "opt_uint64"] {
+    for module in ["uint64", "opt_uint64", "uint32", "opt_uint32", "proto_seq"] {
         let lenient = format!("::buffa::json_helpers::{module}");
         if !code.contains(&lenient) {
             return Err(format!("the generated code no longer uses {lenient}"));

@@ -17,6 +17,9 @@ const safeguardsLevel = 3
 
 const finalityLevel = 4
 
+// keptIDsLevel is the level from which every random ID is kept, and the operator shares the IDs of the bank that it debits.
+const keptIDsLevel = 5
+
 // foundingLevel returns the level at which the ledger was founded. The first byte of its ID is one less.
 func (h *History) foundingLevel() uint32 {
 	for _, s := range h.statuses {

@@ -19,6 +19,7 @@ var builtInLimits = map[api.Limit]uint64{
 	api.Limit_LIMIT_UNDATED_IDS:                 1_000_000,
 	api.Limit_LIMIT_RETURN_DAYS:                 30,
 	api.Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND: 10_000_000,
+	api.Limit_LIMIT_ID_WITH_DATE:                0,
 }
 
 // A LimitName identifies one limit of one bank.

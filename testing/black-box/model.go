@@ -129,9 +129,11 @@ type Model struct {
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
+	carried [2]uint64 // the horizon at the raise to level 5, and the position of that raise
+
 	latePosts   int
-	kept        map[SentID]bool // the IDs that are owned for good
-	ownsNothing map[uint64]bool // the positions of transfers that were refused at the limit of undated IDs
+	keptAt      map[uint64]bool // the positions of transfers that own their IDs for good
+	ownsNothing map[uint64]bool // the positions of transfers that were refused at the limit of undated IDs, or for the operator's ID
 }
 
 func NewModel(entries uint64, level uint32) *Model {
@@ -140,7 +142,7 @@ func NewModel(entries uint64, level uint32) *Model {
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
-		kept: map[SentID]bool{}, ownsNothing: map[uint64]bool{},
+		keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
 	}
 }
 
@@ -197,24 +199,56 @@ func (m *Model) claim(item Item, refusesUndated bool) api.Outcome {
 	if isExpiry(item.Entry) {
 		return accepted
 	}
-	if item.reusesID() && (m.kept[item.id] || m.Owner(item.id) > m.window.horizon.Position) {
+	if (item.reusesID() || len(m.later[item.id]) > 0) && m.isInUse(item.id, item.Position) {
+		if !item.reusesID() {
+			m.ownsNothing[item.Position] = true
+		}
 		return duplicate
 	}
 	outcome := accepted
 	if m.window.IsTooOld(item.Entry, m.level) {
 		outcome = tooOld
-	} else if m.level >= finalityLevel && m.window.IsUndated(item.Entry) {
-		if refusesUndated {
-			m.ownsNothing[item.Position] = true
-			return tooManyUndated
-		}
-		m.kept[item.id] = true
-		m.limits.undatedIDs[item.SenderBank]++
+	}
+	isUndated := m.level >= finalityLevel && outcome != tooOld && m.window.IsUndated(item.Entry)
+	if m.level >= keptIDsLevel {
+		_, hasDate := dateInID(item.Entry)
+		isUndated = !hasDate || m.window.IsUndated(item.Entry)
+	}
+	if date := item.TransferOrNote().GetCreatedAt(); isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) {
+		m.ownsNothing[item.Position] = true
+		return tooManyUndated
 	}
 	if item.reusesID() {
 		m.later[item.id] = append(m.later[item.id], item.Position)
 	}
+	if bank := m.Parties(item.TransferOrNote())[0]; m.level >= keptIDsLevel && item.CertificateSerial != "" && bank != 0 &&
+		item.TransferOrNote().GetHoldId() == "" {
+		shared := SentID{bank, item.id.id}
+		if m.isInUse(shared, item.Position) || m.ownHolds[shared] != nil {
+			return duplicate
+		}
+		m.later[shared] = append(m.later[shared], item.Position)
+	}
+	if isUndated && !refusesUndated {
+		m.keptAt[item.Position] = true
+		m.limits.undatedIDs[item.SenderBank]++
+	}
 	return outcome
+}
+
+// isInUse reports whether an entry before a position still owns an ID.
+func (m *Model) isInUse(id SentID, position uint64) bool {
+	return slices.ContainsFunc(m.Owners(id), func(owner uint64) bool {
+		return owner < position && (owner > m.window.horizon.Position || m.keeps(id.id, owner))
+	})
+}
+
+// IsKept reports whether an ID's last owner has it even after the window.
+func (m *Model) IsKept(id SentID) bool { return m.keeps(id.id, m.Owner(id)) }
+
+func (m *Model) keeps(id ID, owner uint64) bool {
+	date, hasDate := dateIn(id)
+	return m.keptAt[owner] || owner > m.carried[0] && owner < m.carried[1] && (!hasDate || date > m.window.horizon.Time)
 }
 
 func isExpiry(entry *api.Entry) bool {

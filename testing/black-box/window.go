@@ -173,7 +173,10 @@ func (w *Window) latestDate(entry *api.Entry) uint64 { return max(w.allowed, ent
 
 // dateInID returns the date in a transfer's ID, if that is a version 7 UUID.
 func dateInID(entry *api.Entry) (uint64, bool) {
-	id := idOf(entry.TransferOrNote().GetId())
+	return dateIn(idOf(entry.TransferOrNote().GetId()))
+}
+
+func dateIn(id ID) (uint64, bool) {
 	milliseconds := min(binary.BigEndian.Uint64(id[:])>>16, math.MaxUint64/uint64(time.Millisecond))
 	return milliseconds * uint64(time.Millisecond), id[6]>>4 == 7 && id[8]>>6 == 2
 }

@@ -49,6 +49,11 @@ class UnknownOutcomesTest(unittest.TestCase):
             self.assertRaises(mendlog.Precondition, client.returnable, 5)
         misread.assert_not_called()
 
+    def test_a_grpc_error_from_a_feeds_callback_reaches_the_caller(self) -> None:
+        page = api.ReadLogResponse(through_position=5).SerializeToString()
+        with Client([self.replica(ReadLog=lambda *_: page)], deadline=60) as client, self.assertRaises(grpc.RpcError):
+            list(client.read_log(on_progress=mock.Mock(side_effect=grpc.RpcError)))
+
     def test_a_payment_in_flight_when_the_client_is_closed_has_an_unknown_outcome(self) -> None:
         ended = threading.Event()
         self.addCleanup(ended.set)

@@ -230,8 +230,8 @@ pub enum Unavailability {
     /// This replica has not joined its cluster yet, has stopped, or has no room to keep up.
     #[error("this replica is not taking part in the cluster, and its status says why")]
     Joining,
-    /// This replica is loading or rebuilding its state machine.
-    #[error("this replica is reloading its state")]
+    /// This replica is loading or rebuilding its state machine, or may not answer from it yet.
+    #[error("this replica is loading its state, or has yet to confirm that it is up to date")]
     Reloading,
     /// The request places or posts a hold, and the replicas' clocks disagree too much to compute
     /// its deadline, or to tell whether that has passed.

@@ -109,13 +109,14 @@ impl Item for Account {
     }
 }
 
-/// For each account, returns a result of "accepted earlier" if the account exists with the same
+/// For each account, returns a result of "accepted earlier" if the account is open with the same
 /// attributes, and otherwise `None`.
 async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Option<WriteResult>>> {
     let ids: Vec<AccountId> = accounts.iter().map(|account| account.id).collect();
     let states = client.accounts(&ids).await?;
     let open: HashMap<_, _> = states
         .iter()
+        .filter(|state| !state.closed)
         .map(|state| (state.account.id, &state.account))
         .collect();
     let result = WriteResult {

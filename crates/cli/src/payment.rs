@@ -170,8 +170,7 @@ pub struct Sending {
     /// a new version 7 UUID]
     #[arg(long, value_name = "UUID", value_parser = parse_id)]
     id: Option<Uuid>,
-    /// When the transfer with this --id was first made, in UTC. A random ID needs this once its
-    /// sender has reached the limit of undated IDs
+    /// When the transfer with this --id was first made, in UTC. Give the same time on every run
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "id")]
     created_at: Option<SystemTime>,
     /// A text for statements, of at most 35 characters
@@ -209,7 +208,13 @@ impl Sending {
             Err(error) => error,
         };
         let closes_it = |earlier: &Transfer| earlier.kind.hold_id() == Some(id);
-        let (entry, closing) = self.sent_earlier(client, error, closes_it).await?;
+        let (entry, closing) = match self.sent_earlier(client, error, closes_it).await {
+            Err(error) if matches!(error.code(), Exit::NotFound) => {
+                check_no_old_hold(client, id, sender).await?;
+                return Err(error);
+            }
+            earlier => earlier?,
+        };
         if entry.outcome != Some(Outcome::Accepted) {
             // There may never have been such a hold. This stand-in repeats the refused transfer.
             return Ok(Transfer { id, ..closing });
@@ -279,7 +284,7 @@ impl Sending {
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
         transfer = match (self.id, self.created_at) {
             (Some(id), Some(date)) => transfer.with_id_and_date(id, date),
-            // Leave the transfer undated, so that the ledger keeps a random ID for good.
+            // Leave the transfer undated, so that every level from 4 keeps a random ID for good.
             (Some(id), None) => transfer.with_id(id),
             (None, _) => transfer,
         };
@@ -381,6 +386,40 @@ async fn check_closes_no_other(client: &Client, entry: &Entry, hold: &Transfer) 
             "that hold {id} has been closed, and another has since been placed with its ID and accounts"
         );
         return Err(Error::new(error).help(see).exit(Exit::NotFound));
+    }
+    Ok(())
+}
+
+/// Fails with the true reason if a hold that was not found is older than the ID window.
+async fn check_no_old_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result {
+    let found = client.find_transfers(sender.sender, &[id]).await?;
+    for entry in found
+        .entries
+        .iter()
+        .rev()
+        .filter(|it| it.time <= found.window_start)
+    {
+        let Some(hold) = client.hold(entry.position).await? else {
+            continue;
+        };
+        let fate = match hold.state {
+            HoldState::Open => {
+                let error =
+                    format!("the hold {id} is older than the ID window, so name its sender");
+                return Err(Error::new(error)
+                    .help(choose_among(&[entry]))
+                    .exit(Exit::Usage));
+            }
+            HoldState::Posted => "been posted",
+            HoldState::Voided => "been voided",
+            HoldState::Expired => "expired",
+        };
+        return Err(Error::new(format!(
+            "the hold {id} at position {} has {fate}",
+            entry.position
+        ))
+        .help(format!("nothing was sent: see `mendlog lookup {id}`"))
+        .exit(Exit::Refused));
     }
     Ok(())
 }
@@ -506,7 +545,8 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
     if result.outcome == Outcome::TooManyUndatedIds {
         let now = humantime::format_rfc3339_seconds(SystemTime::now());
         return Error::new(result.outcome)
-            .help(format!("nothing has moved, and the ID is still unused: run this again with --created-at {now}"))
+            .help("nothing has moved, and the ID is still unused: ask the operator for a higher limit, and run this again")
+            .help(format!("at level 4, or if the operator has set --id-with-date for you, add --created-at {now} instead"))
             .help("for new payments, use version 7 IDs from a correct clock, such as `mendlog new-id` prints")
             .exit(Exit::Usage);
     }

@@ -50,7 +50,8 @@ pub enum Outcome {
     AccountNotEmpty,
     ReleaseInProgress,
     /// The transfer has no date, and the sender has reached its limit of undated IDs. This is not
-    /// final: the ID is still unused, so send the transfer again with the same ID and a date.
+    /// final: the ID is still unused, so send the transfer again once there is room. At level 4, or with
+    /// [`Limit::IdWithDate`](crate::Limit::IdWithDate), one with a date needs none.
     TooManyUndatedIds,
     /// The item is part of a proposal. It has not run, and has not used its transfer ID.
     Proposed,
@@ -94,9 +95,7 @@ impl fmt::Display for Outcome {
             Self::TooManyAccounts => "the bank has reached its limit of accounts",
             Self::AccountNotEmpty => "the account has a balance or an open hold",
             Self::ReleaseInProgress => "the bank's holds are still being released",
-            Self::TooManyUndatedIds => {
-                "the sender has reached its limit of undated IDs, so the transfer needs a date"
-            }
+            Self::TooManyUndatedIds => "the sender has reached its limit of undated IDs",
             Self::DeadlinePassed => "the firm hold's deadline has passed",
             Self::PayeeSignedOff => "the payee's bank has signed off",
             Self::Proposed => "proposed",

@@ -135,7 +135,34 @@ impl Receipt {
             Outcome::DuplicateId => Err(Error::IdConflict(self)),
             Outcome::TooOld => Err(Error::TooOld(self)),
             Outcome::TooManyUndatedIds => Err(Error::Precondition(self.outcome.to_string())),
-            _ => Err(Error::Refused(self)),
+            Outcome::AccountNotFound
+            | Outcome::NotPermitted
+            | Outcome::CurrencyMismatch
+            | Outcome::HoldNotOpen
+            | Outcome::HoldMismatch
+            | Outcome::InsufficientFunds
+            | Outcome::Overflow
+            | Outcome::ChainFailed
+            | Outcome::TooManyHolds
+            | Outcome::HoldIdInUse
+            | Outcome::AccountClosed
+            | Outcome::AccountFrozen
+            | Outcome::BankSuspended
+            | Outcome::CounterpartyUnavailable
+            | Outcome::ReturnTooLate
+            | Outcome::OriginalNotFound
+            | Outcome::ReturnExceedsOriginal
+            | Outcome::NetDebitCapExceeded
+            | Outcome::TooManyReturns
+            | Outcome::TooManyAccounts
+            | Outcome::AccountNotEmpty
+            | Outcome::ReleaseInProgress
+            | Outcome::Proposed
+            | Outcome::NeedsApproval
+            | Outcome::ProposalNotOpen
+            | Outcome::DeadlinePassed
+            | Outcome::PayeeSignedOff
+            | Outcome::Unknown => Err(Error::Refused(self)),
         }
     }
 }

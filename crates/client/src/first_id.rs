@@ -76,8 +76,7 @@ impl Client {
     /// Like [`returnable`](Self::returnable), for the payment of any age that `sender` made under
     /// `id`. For a payment in two steps, give the hold's ID and sender.
     pub async fn returnable_by_id(&self, sender: Sender, id: Uuid) -> Result<Returnable> {
-        let mut entries = self.find_transfers(Some(sender), &[id]).await?.entries;
-        entries.retain(|it| it.outcome == Some(Outcome::Accepted));
+        let entries = self.accepted_uses(sender, id).await?;
         match &entries[..] {
             [entry] => self.returnable(entry.position).await,
             [] => Err(Error::NotFound(format!(

@@ -132,7 +132,23 @@ impl Owners {
     /// transfers are identical.
     pub(crate) fn restore_first_outcomes(&self, transfers: &[Transfer], receipts: &mut Receipts) {
         for chain in chains(transfers) {
-            for (index, first) in chain.clone().zip(self.first_receipts(&transfers[chain])) {
+            // A member that is too old leaves the whole chain's first outcome in doubt.
+            let firsts = self.first_receipts(&transfers[chain.clone()]);
+            let was_too_old = firsts
+                .iter()
+                .flatten()
+                .any(|it| it.outcome == Outcome::TooOld);
+            if was_too_old || receipts.outcomes[chain.clone()].contains(&Outcome::TooOld) {
+                for index in chain.clone() {
+                    let first = self.first_receipts(&transfers[index..=index])[0];
+                    if receipts.outcomes[index] == Outcome::DuplicateId
+                        && first.is_some_and(|it| it.outcome == Outcome::Accepted)
+                    {
+                        receipts.outcomes[index] = Outcome::TooOld;
+                    }
+                }
+            }
+            for (index, first) in chain.zip(firsts) {
                 // Replace only `DuplicateId` receipts. If an ID occurs twice in this request, the
                 // look-up finds the first occurrence. That one ran just now, and must not be marked
                 // as sent earlier.

@@ -315,7 +315,12 @@ impl Transfer {
         };
         let original = match self.kind {
             TransferKind::Return { original } => original.to_wire().into(),
-            _ => Default::default(),
+            TransferKind::Immediate
+            | TransferKind::Hold { .. }
+            | TransferKind::Post { .. }
+            | TransferKind::Void { .. }
+            | TransferKind::Expire { .. }
+            | TransferKind::Note => Default::default(),
         };
         api::Transfer {
             id: id_to_wire(self.id),

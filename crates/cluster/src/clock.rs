@@ -56,6 +56,8 @@ pub struct Recalled {
     pub noted: Timestamp,
     /// That bound, advanced to the present as far as the machine's uptime allows.
     pub memory: Option<Now>,
+    /// The most that the uptime can have advanced that bound, if the machine has not rebooted.
+    pub at_most: Option<Timestamp>,
 }
 
 /// This replica's own clocks, and its readings of each peer's.
@@ -107,12 +109,17 @@ struct PeerClock {
 }
 
 impl Clocks {
-    /// Starts with no readings of any peer.
+    /// Starts with no readings of any peer. A wall clock that has outrun the uptime since the last
+    /// note is doubted, just as if this process had seen it step.
     pub fn new(own: Now, recalled: Recalled) -> Self {
+        let has_stepped = recalled
+            .at_most
+            .is_some_and(|it| own.wall - it > MAX_CLOCK_STEP);
+        let before_step = recalled.memory.filter(|_| has_stepped);
         Self {
             own,
             steady_since: own.instant,
-            stepped: 0,
+            stepped: before_step.map_or(0, |it| (own.wall - it.wall).as_nanos() as i128),
             proven: None,
             memory: recalled.memory,
             accepted: recalled.noted,
@@ -142,8 +149,16 @@ impl Clocks {
         let confirming = self
             .recent_peer_clocks(cx, reachable)
             .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
-        if confirming.count() >= wrong {
+        // An accepted time confirms a step only if it is nearer to the time after it.
+        let is_accepted = self
+            .doubted_step()
+            .is_some_and(|step| self.own.wall - self.accepted <= MAX_CLOCK_STEP.min(step / 2));
+        if confirming.count() >= wrong || is_accepted {
             self.stepped = self.stepped.min(0);
+        }
+        if self.doubted_step().is_some() {
+            // A peer at which the operator has accepted the step replies.
+            cx.broadcast(cx.peers(), self.accepted_time());
         }
         if let Some(time) = self.combine(cx, reachable, Timestamp(0)) {
             let remembered = self.memory(cx);
@@ -230,7 +245,7 @@ impl Clocks {
     pub fn step_warning(&self) -> Option<String> {
         Some(format!(
             "its clock has jumped forward by {} s, which no other clocks confirm; set it right, or \
-             if it is right, restart this replica",
+             if it is right, run `mendlog accept-time`",
             self.doubted_step()?.as_secs()
         ))
     }

@@ -6,8 +6,8 @@
 //! much to add. A note that is old, missing or damaged only leaves the bound lower. The result is
 //! only this replica's [memory](Clocks::memory), which its peers' clocks must confirm.
 //!
-//! The note also shows when the cluster last ran, so that a leap of the clocks is still one after a
-//! restart.
+//! The note also shows when the cluster last ran, so that a leap or a step of the clocks is still one
+//! after a restart.
 
 use std::io;
 
@@ -49,19 +49,20 @@ impl TimeNote {
         };
         // A lone replica has no peers to confirm a memory.
         let recalled = contents.as_ref().filter(|_| !cx.peers().is_empty());
-        let memory = recalled.map(|noted| {
-            // Readings of different clocks say nothing about the time between them.
-            let passed = match (noted.uptime, uptime) {
-                (Some((clock, then)), Some(own)) if clock == own.clock => {
-                    own.at(cx.now).saturating_sub(then)
-                }
-                _ => 0,
-            };
-            Now {
-                instant: cx.now,
-                wall: advance(cx, noted.earliest, passed, u64::saturating_sub),
+        // Readings of different clocks say nothing about the time between them.
+        let passed = match (recalled.and_then(|it| it.uptime), uptime) {
+            (Some((clock, then)), Some(own)) if clock == own.clock => {
+                own.at(cx.now).checked_sub(then)
             }
+            _ => None,
+        };
+        let memory = recalled.map(|noted| Now {
+            instant: cx.now,
+            wall: advance(cx, noted.earliest, passed.unwrap_or(0), u64::saturating_sub),
         });
+        let at_most = recalled
+            .zip(passed)
+            .map(|(noted, passed)| advance(cx, noted.earliest, passed, u64::saturating_add));
         let time_note = Self {
             note,
             contents: contents.unwrap_or_default(),
@@ -69,7 +70,14 @@ impl TimeNote {
             noted_at: None,
         };
         let noted = time_note.contents.earliest;
-        (time_note, Recalled { noted, memory })
+        (
+            time_note,
+            Recalled {
+                noted,
+                memory,
+                at_most,
+            },
+        )
     }
 
     /// Notes the present bound, if that is due. Call it in every gossip period, but only once the

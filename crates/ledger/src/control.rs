@@ -174,11 +174,25 @@ impl Control {
             Self::GaveUp(_) => Level::FINALITY,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
+            Self::SetLimit(it) if it.limit >= Limit::IdWithDate => Level::EVIDENCE,
             Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::FINALITY,
             Self::SetAccess { .. } | Self::SetReceiving { .. } => Level::FINALITY,
             Self::RequireApproval { .. } | Self::WithdrawProposal(_) => Level::FINALITY,
             Self::AcceptDisks { .. } => Level::FINALITY,
-            _ => Level::FIRST,
+            Self::SetLimit(_)
+            | Self::Restored(_)
+            | Self::Open { .. }
+            | Self::Archived { .. }
+            | Self::AcceptArchiveLoss { .. }
+            | Self::SetIdWindow(_)
+            | Self::MoveHorizon(_)
+            | Self::FreezeAccount { .. }
+            | Self::CloseAccount(_)
+            | Self::SetOverdraftLimit { .. }
+            | Self::SetBankStatus { .. }
+            | Self::SetNetDebitCap { .. }
+            | Self::CloseCycle { .. }
+            | Self::RaiseLevel(_) => Level::FIRST,
         }
     }
 
@@ -194,7 +208,30 @@ impl Control {
             Self::FreezeAccount { account, .. }
             | Self::CloseAccount(account)
             | Self::SetOverdraftLimit { account, .. } => Some(account),
-            _ => None,
+            Self::SetLimit(_)
+            | Self::Restored(_)
+            | Self::GaveUp(_)
+            | Self::Open { .. }
+            | Self::Archived { .. }
+            | Self::AcceptArchiveLoss { .. }
+            | Self::RecordStore(_)
+            | Self::AcceptDisks { .. }
+            | Self::DropStore { .. }
+            | Self::Members(_)
+            | Self::MemberAddress { .. }
+            | Self::MemberKey(_)
+            | Self::SetIdWindow(_)
+            | Self::MoveHorizon(_)
+            | Self::SetAccess { .. }
+            | Self::RequireApproval { .. }
+            | Self::WithdrawProposal(_)
+            | Self::SetBankStatus { .. }
+            | Self::SetReceiving { .. }
+            | Self::SetNetDebitCap { .. }
+            | Self::CloseCycle { .. }
+            | Self::RaiseLevel(_)
+            | Self::SetAccountRange { .. }
+            | Self::AllowDates { .. } => None,
         }
     }
 

@@ -2,11 +2,12 @@
 //!
 //! The ID index holds the IDs themselves. The ledger only counts the undated ones, which are kept
 //! for good, so that it can bound them. It also notes when each sender used *random* IDs with a
-//! date. Those are forgotten, and nothing in such an ID says where the archive has it.
+//! date. Below level 5, or by the operator's choice, those are forgotten, and nothing in such an ID
+//! says where the archive has it.
 
 use std::ops::RangeInclusive;
 
-use mendlog_base::Timestamp;
+use mendlog_base::{Position, Timestamp};
 
 use crate::Caller;
 use crate::bank_map::BankMap;
@@ -31,6 +32,11 @@ pub(crate) struct IdUse {
     pub is_bounded: bool,
     /// The keys are from [`Caller::number`].
     pub senders: BankMap<SenderIds>,
+    /// The range that covers every sender's `dated_random`. It is derived, and not stored.
+    pub dated_random: Option<RangeInclusive<Timestamp>>,
+    /// The positions that were in the ID window at the raise to level 5. Their IDs are *carried*:
+    /// each stays in use unless its own date refuses it. They count toward no limit.
+    pub carried: Option<RangeInclusive<Position>>,
 }
 
 impl IdUse {
@@ -43,8 +49,8 @@ impl IdUse {
         let ids = self.senders.get_or_default(sender.number());
         ids.undated += undated;
         if has_dated_random {
-            let first = ids.dated_random.as_ref().map_or(time, |it| *it.start());
-            ids.dated_random = Some(first..=time);
+            ids.dated_random = covering(ids.dated_random.take(), Some(time..=time));
+            self.dated_random = covering(self.dated_random.take(), Some(time..=time));
         }
     }
 
@@ -58,14 +64,22 @@ impl IdUse {
 
     /// A range of time with every entry of `sender`, or of all senders, whose random ID is not kept.
     pub fn forgettable(&self, sender: Option<Caller>) -> Option<RangeInclusive<Timestamp>> {
-        let senders: Vec<_> = match sender {
-            Some(sender) => self.senders.get(sender.number()).into_iter().collect(),
-            None => self.senders.sorted().map(|(_, ids)| ids).collect(),
+        let dated_random = match sender {
+            Some(sender) => self
+                .senders
+                .get(sender.number())
+                .and_then(|ids| ids.dated_random.clone()),
+            None => self.dated_random.clone(),
         };
-        senders
-            .iter()
-            .filter_map(|ids| ids.dated_random.clone())
-            .chain(self.raised_at.map(|time| Timestamp(0)..=time))
-            .reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
+        covering(dated_random, self.raised_at.map(|time| Timestamp(0)..=time))
     }
+}
+
+/// The shortest range of time that covers both.
+pub(crate) fn covering(
+    one: Option<RangeInclusive<Timestamp>>,
+    other: Option<RangeInclusive<Timestamp>>,
+) -> Option<RangeInclusive<Timestamp>> {
+    let both = one.into_iter().chain(other);
+    both.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
 }

@@ -3,8 +3,8 @@
 //! The operator changes limits with [`SetLimit`] entries, so the limits are part of the replicated
 //! state, of snapshots and of the state hash. The ledger enforces most limits as it applies entries
 //! (`rules.rs`, `scheme.rs`). The rate limits are only stored here: the primary enforces them
-//! before a request is logged. Only [`Limit::UndatedIds`] and [`Limit::ReturnDays`] apply to the
-//! operator.
+//! before a request is logged. Only [`Limit::UndatedIds`], [`Limit::IdWithDate`] and
+//! [`Limit::ReturnDays`] apply to the operator.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,11 +52,14 @@ pub enum Limit {
     ReturnDays = 9,
     /// How many bytes of attachments and notes a bank may send in a second.
     AttachmentBytesPerSecond = 10,
+    /// 1 if a bank's random ID and its date together name a payment, so that the ID is forgotten
+    /// after the ID window. The default is the operator's own choice, and no bank inherits it.
+    IdWithDate = 11,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -67,6 +70,7 @@ impl Limit {
         Self::UndatedIds,
         Self::ReturnDays,
         Self::AttachmentBytesPerSecond,
+        Self::IdWithDate,
     ];
 
     /// Returns the limit with this number, or `None` if this version has no such limit.
@@ -106,6 +110,7 @@ impl Limit {
             Self::ReturnDays => 30,
             // Enough for 10,000 messages of a kilobyte a second.
             Self::AttachmentBytesPerSecond => 10_000_000,
+            Self::IdWithDate => 0,
         }
     }
 }
@@ -119,7 +124,10 @@ impl Limits {
     #[inline]
     pub fn get(&self, bank: Option<BankId>, limit: Limit) -> u64 {
         self.setting(bank, limit)
-            .or_else(|| self.setting(None, limit))
+            .or_else(|| {
+                self.setting(None, limit)
+                    .filter(|_| limit != Limit::IdWithDate)
+            })
             .unwrap_or(limit.built_in())
     }
 

@@ -175,7 +175,13 @@ impl TransferKind {
             Self::Hold { timeout_seconds } | Self::FirmHold { timeout_seconds } => {
                 Some(timeout_seconds)
             }
-            _ => None,
+            Self::Immediate
+            | Self::Funding
+            | Self::Post { .. }
+            | Self::Void { .. }
+            | Self::Return { .. }
+            | Self::Expire { .. }
+            | Self::Note => None,
         }
     }
 
@@ -203,7 +209,13 @@ impl TransferKind {
     pub fn reason(self) -> Reason {
         match self {
             Self::Void { reason, .. } | Self::Return { reason, .. } => reason,
-            _ => Reason::NONE,
+            Self::Immediate
+            | Self::Funding
+            | Self::Hold { .. }
+            | Self::FirmHold { .. }
+            | Self::Post { .. }
+            | Self::Expire { .. }
+            | Self::Note => Reason::NONE,
         }
     }
 }
@@ -431,7 +443,21 @@ impl Outcome {
             | Self::AccountNotEmpty
             | Self::Proposed
             | Self::ReleaseInProgress => self,
-            _ => Self::CounterpartyUnavailable,
+            Self::InsufficientFunds
+            | Self::Overflow
+            | Self::TooManyHolds
+            | Self::AccountClosed
+            | Self::AccountFrozen
+            | Self::BankSuspended
+            | Self::CounterpartyUnavailable
+            | Self::NetDebitCapExceeded
+            | Self::TooManyReturns
+            | Self::TooManyAccounts
+            | Self::TooManyUndatedIds
+            | Self::DeadlinePassed
+            | Self::PayeeSignedOff
+            | Self::NeedsApproval
+            | Self::ProposalNotOpen => Self::CounterpartyUnavailable,
         }
     }
 

@@ -103,6 +103,11 @@ impl Prepared {
 }
 
 impl PreparedTransfer {
+    /// Whether it is a post, a void or an expiry.
+    pub fn closes_hold(&self) -> bool {
+        self.kind.closes_hold()
+    }
+
     /// See [`Transfer::created_at`].
     #[inline]
     pub(crate) fn created_at(&self) -> Option<Timestamp> {

@@ -128,6 +128,9 @@ impl SetLimit {
     pub(crate) fn flaw(&self) -> Option<Flaw> {
         Some(match self.bank {
             Some(BankId(0)) => "set_limit.bank must not be 0",
+            _ if self.limit == Limit::IdWithDate && self.value > Some(1) => {
+                "set_limit.value must be 0 or 1 for this choice"
+            }
             Some(_) if self.limit == Limit::ReturnDays => {
                 "set_limit.bank must not be set for the period for returns, which all banks share"
             }

@@ -156,13 +156,6 @@ impl WindowState {
         goes_forward && keeps_entries && keeps_time
     }
 
-    /// Whether a transfer dated `created_at` and logged at `time` must be refused, because its date
-    /// is at or before the horizon's time, or after the [latest](Self::latest_date).
-    #[inline]
-    pub(crate) fn is_outside(&self, created_at: Timestamp, time: Timestamp) -> bool {
-        created_at <= self.horizon.time || created_at > self.latest_date(time)
-    }
-
     /// Whether an ID with this date may have left the window.
     #[inline]
     pub(crate) fn has_forgotten(&self, date: Timestamp) -> bool {

@@ -21,6 +21,11 @@ pub enum Error {
         "the checkpoint is from {0}, a cluster of one, but the list has a larger cluster's keys"
     )]
     LoneSigner(Origin),
+    /// The list shows a restore, which may have come after the receipt.
+    #[error(
+        "the list also has keys of {0}, a restored log that may have given this entry up; keep only the current keys in the list"
+    )]
+    MayBeGivenUp(Origin),
     /// A signature names a known key, but was not made with that key over this checkpoint.
     #[error("the signature of {0} is wrong")]
     BadSignature(KeyName),

@@ -15,8 +15,8 @@ use crate::{
 /// Blank lines, and lines that start with `#`, are ignored.
 ///
 /// The list may have several keys for one replica, so that receipts from before the replica was
-/// replaced still verify. The replica still counts once. The list may also have the keys of several
-/// origins, so that receipts from before a restore still verify. The key of a cluster of one counts
+/// replaced still verify. The replica still counts once. A list that has a restored log's keys
+/// verifies no receipt of another origin, since that restore may have given its entry up. The key of a cluster of one counts
 /// only in a list that has no larger cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Keys(Vec<PublicKey>);
@@ -91,10 +91,17 @@ impl Keys {
         {
             return Err(Error::NotIncluded);
         }
+        let origin = receipt.signed.checkpoint.origin;
+        let checkpoint = self.verify_checkpoint(receipt.signed)?;
+        // Incarnations have no order, except that 0 is the first.
+        let mut origins = self.0.iter().map(|key| key.name.origin);
+        if let Some(restored) = origins.find(|&it| it != origin && it.incarnation != 0) {
+            return Err(Error::MayBeGivenUp(restored));
+        }
         Ok(VerifiedLeaf {
             entry: entry.to_vec(),
             opening: receipt.opening,
-            checkpoint: self.verify_checkpoint(receipt.signed)?,
+            checkpoint,
         })
     }
 

@@ -6,11 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_base::{Head, Position, Timestamp};
+use mendlog_base::{Head, Level, Position, Timestamp};
+use mendlog_ledger::Ledger;
 use mendlog_store::{Damage, Geometry, Store, Table};
 
 use crate::client_table::ClientTables;
-use crate::index::{self, Directories, Key, Run};
+use crate::index::{self, Directories, KeptKeys, Key, Run};
 use crate::kept_ids::KeptIds;
 use crate::open_segment::OpenSegment;
 use crate::{Epoch, SegmentIndex};
@@ -35,8 +36,13 @@ pub(crate) struct Catalog {
     /// The directories that list these runs, and those of `kept_ids`. Every catalog has the same.
     pub directories: Directories,
     pub kept_ids: KeptIds,
-    /// The kept part of each of `runs` that is before the ID window, and not yet in `kept_ids`.
-    pub uncopied: Vec<Run>,
+    /// Which keys from before the ID window are still in use.
+    pub kept_keys: KeptKeys,
+    /// Whether the ledger is at level 5, so that no raise can change which keys an epoch keeps.
+    pub has_final_kept_keys: bool,
+    /// The kept part of each run of `kept_ids`, and of each of `runs` that is before the ID window
+    /// and not yet copied to those.
+    pub kept_parts: Vec<Run>,
     /// The segments that are still in memory. The last one is being appended to.
     pub open_segments: Vec<Arc<OpenSegment>>,
 }
@@ -171,8 +177,16 @@ impl Catalog {
     /// The runs that have the IDs which are kept for good, of the epochs before the ID
     /// window. Until an epoch's have been copied, they are found in the epoch's own runs.
     pub fn kept(&self) -> impl Iterator<Item = &Run> {
-        let (_, runs) = self.kept_ids.at_most(self.horizon_epochs);
-        runs.iter().chain(&self.uncopied)
+        self.kept_parts.iter()
+    }
+
+    /// The [kept part](Run::kept_part) of a run whose epochs have ended.
+    pub fn kept_part(&self, run: &Run) -> Option<Run> {
+        let start = self.end_of_epochs(run.segments().start / self.geometry.epoch_segments());
+        run.kept_part(
+            &self.kept_keys,
+            start.expect("the epoch has begun").position,
+        )
     }
 
     /// The segments that have left the ID window and are still in memory, whose kept IDs are in no
@@ -182,11 +196,30 @@ impl Catalog {
         &self.open_segments[..count]
     }
 
-    /// Brings [`Self::uncopied`] up to date.
-    pub fn note_uncopied(&mut self) {
-        let (copied, _) = self.kept_ids.at_most(self.horizon_epochs);
-        let runs = self.index_of(copied..self.horizon_epochs).runs;
-        self.uncopied = runs.iter().filter_map(Run::kept_part).collect();
+    /// Brings [`Self::kept_parts`] up to date.
+    pub fn note_kept_parts(&mut self) {
+        let (copied, kept) = self.kept_ids.at_most(self.horizon_epochs);
+        let uncopied = self.index_of(copied..self.horizon_epochs).runs;
+        let runs = kept.iter().chain(uncopied);
+        self.kept_parts = runs.filter_map(|run| self.kept_part(run)).collect();
+    }
+
+    /// Whether the catalog has the ledger's horizon, and knows whether it is at level 5.
+    pub fn follows(&self, ledger: &Ledger, level: Level) -> bool {
+        self.horizon_epochs == ledger.window().horizon.epochs
+            && self.has_final_kept_keys == (level >= Level::EVIDENCE)
+    }
+
+    /// Takes from the ledger which IDs are in use.
+    pub fn follow(&mut self, ledger: &Ledger, level: Level) {
+        let horizon = ledger.window().horizon;
+        self.horizon_epochs = horizon.epochs;
+        self.has_final_kept_keys = level >= Level::EVIDENCE;
+        self.kept_keys = KeptKeys {
+            carried: ledger.carried_ids(),
+            too_old: horizon.time,
+        };
+        self.note_kept_parts();
     }
 
     /// Every run whose keys are still in use.
@@ -237,7 +270,9 @@ impl Catalog {
 
     fn look_up_unwritten(&self, keys: &[Key], found: &mut [Option<Position>]) {
         for segment in self.unwritten_before_window() {
-            segment.look_up_kept(keys, found);
+            segment
+                .flush()
+                .look_up_kept(&self.kept_keys, self.geometry, keys, found);
         }
         for segment in self.window().finished() {
             segment.look_up(keys, found);

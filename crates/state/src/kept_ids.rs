@@ -55,6 +55,7 @@ impl KeptIds {
         directories: &Directories,
         epochs: u32,
         index: &[Run],
+        kept_part: impl Fn(&Run) -> Option<Run>,
     ) -> Option<BoxedWork<Vec<Run>>> {
         let geometry = store.geometry();
         let size = geometry.epoch_segments();
@@ -62,7 +63,7 @@ impl KeptIds {
         let mut inputs = newest.to_vec();
         for epoch in covered..epochs {
             let span = epoch * size..(epoch + 1) * size;
-            inputs.extend(index.iter().find(|run| run.segments() == span)?.kept_part());
+            inputs.extend(kept_part(index.iter().find(|run| run.segments() == span)?));
         }
         let write_run = |span: schedule::Span| {
             let name = TableName {

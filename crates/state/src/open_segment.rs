@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
 
-use mendlog_base::{Head, Position};
+use mendlog_base::{Head, Level, Position};
 use mendlog_ledger::{BankId, Cycle, Link, Outcome};
 use mendlog_receipt::TreeHash;
 use mendlog_store::{BODY_SIZE, Batch, BlockRef, Store, TableWriter};
@@ -17,7 +17,7 @@ use crate::annotations::Annotations;
 use crate::bank_index::{self, BankKey, Recipients};
 use crate::cycles::ClosedCycles;
 use crate::early_claims::{Claims, EarlyClaims};
-use crate::index::{AnyBankKey, Key, Memtable};
+use crate::index::{AnyBankKey, Flush, Key, Memtable};
 use crate::outcome::OutcomeRecord;
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
@@ -40,6 +40,8 @@ pub(crate) struct OpenSegment {
     keys: RwLock<Arc<Memtable>>,
     /// This lock is taken before that of `keys`.
     early: Mutex<EarlyClaims>,
+    /// The ledger's level at the segment's end.
+    level: OnceLock<Level>,
     /// The segment's nodes of the [receipt tree](crate::receipt_tree). They have a lock of their
     /// own, so that `apply` never waits for the task that appends them.
     tree_nodes: RwLock<Vec<TreeHash>>,
@@ -91,6 +93,7 @@ impl OpenSegment {
             start,
             contents,
             keys: RwLock::new(Arc::new(memtable)),
+            level: OnceLock::new(),
             early: Mutex::new(EarlyClaims::new(start.blocks)),
             tree_nodes: RwLock::default(),
         }
@@ -224,20 +227,19 @@ impl OpenSegment {
         }
     }
 
-    /// Like [`Self::look_up`], among the transfer IDs that are kept for good.
-    pub fn look_up_kept(&self, wanted: &[Key], found: &mut [Option<Position>]) {
-        let keys = self.keys.read();
-        for (&key, found) in wanted.iter().zip(found) {
-            *found = found.or_else(|| keys.get(key).filter(|&at| keys.is_kept(key, at)));
-        }
+    /// Records the ledger's level at the segment's end.
+    pub fn finish(&self, level: Level) {
+        self.level.set(level).expect("a segment ends once");
     }
 
-    /// Like [`Self::look_up_any_bank`], among the transfer IDs that are kept for good.
-    pub fn look_up_kept_any_bank(&self, wanted: &[AnyBankKey], found: &mut Vec<Position>) {
-        let mut all = Vec::new();
-        self.look_up_any_bank(wanted, &mut all);
-        let keys = self.keys.read();
-        found.extend(all.into_iter().filter(|&at| keys.keeps_id_at(at)));
+    /// What the run of this finished segment is written from.
+    pub fn flush(&self) -> Flush {
+        Flush {
+            segment: self.number,
+            level: *self.level.get().expect("the segment has ended"),
+            times: self.start.time..=self.end().time,
+            memtable: self.memtable(),
+        }
     }
 
     /// Returns the head of the log at the segment's last batch.

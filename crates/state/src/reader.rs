@@ -137,7 +137,12 @@ impl<'a> LogReader<'a> {
     pub fn look_up_kept(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
         let mut found = index::look_up(self.store, self.catalog.kept(), keys)?;
         for segment in self.catalog.unwritten_before_window() {
-            segment.look_up_kept(keys, &mut found);
+            segment.flush().look_up_kept(
+                &self.catalog.kept_keys,
+                self.catalog.geometry,
+                keys,
+                &mut found,
+            );
         }
         let is_applied = |position: &Position| *position <= self.position;
         Ok(found.into_iter().map(|it| it.filter(is_applied)).collect())
@@ -147,7 +152,12 @@ impl<'a> LogReader<'a> {
     pub fn look_up_kept_any_bank(&self, wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
         let mut found = index::look_up_any_bank(self.store, self.catalog.kept(), wanted)?;
         for segment in self.catalog.unwritten_before_window() {
-            segment.look_up_kept_any_bank(wanted, &mut found);
+            segment.flush().look_up_kept_any_bank(
+                &self.catalog.kept_keys,
+                self.catalog.geometry,
+                wanted,
+                &mut found,
+            );
         }
         found.retain(|&position| position <= self.position);
         Ok(found)

@@ -237,6 +237,10 @@ const (
 	// From level 4. Bytes of attachments that a bank may send in a second, where each note counts as 125 more.
 	// Built in: 10,000,000. A request that is over it ends with RESOURCE_EXHAUSTED, and is not logged.
 	Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND Limit = 10
+	// From level 5, and either 0 or 1. With 1, a bank's random ID and its `created_at` together name a payment: the ID
+	// does not count as undated, is forgotten after the ID window, and is then paid again if it comes with another date.
+	// The default is for the operator's own IDs, and no bank inherits it. Built in: 0.
+	Limit_LIMIT_ID_WITH_DATE Limit = 11
 )
 
 // Enum value maps for Limit.
@@ -253,6 +257,7 @@ var (
 		8:  "LIMIT_UNDATED_IDS",
 		9:  "LIMIT_RETURN_DAYS",
 		10: "LIMIT_ATTACHMENT_BYTES_PER_SECOND",
+		11: "LIMIT_ID_WITH_DATE",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED":                 0,
@@ -266,6 +271,7 @@ var (
 		"LIMIT_UNDATED_IDS":                 8,
 		"LIMIT_RETURN_DAYS":                 9,
 		"LIMIT_ATTACHMENT_BYTES_PER_SECOND": 10,
+		"LIMIT_ID_WITH_DATE":                11,
 	}
 )
 
@@ -344,7 +350,7 @@ const (
 	// Another bank's account is closed or frozen, or that bank is suspended, or does not take this kind of
 	// transfer at present (see SetReceiving). The caller is not told which.
 	// A bank that reads another sender's entry is also shown this in place of any refusal that depends on that
-	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 29 and 30 too.
+	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 29, 30, 41 and 42 too.
 	Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE Outcome = 19
 	// `original.time` is more than LIMIT_RETURN_DAYS before the return's own time.
 	Outcome_OUTCOME_RETURN_TOO_LATE Outcome = 20
@@ -366,7 +372,8 @@ const (
 	// See BANK_STATUS_RELEASING.
 	Outcome_OUTCOME_RELEASE_IN_PROGRESS Outcome = 27
 	// The transfer is undated, and its sender had reached LIMIT_UNDATED_IDS when the request began. This is the
-	// one refusal that is not final: the entry does not own its ID. Send it again with that ID and `created_at`.
+	// one refusal that is not final: the entry does not own its ID. Send it again with that ID once there is room,
+	// or with `created_at` if that counts as its date: see LIMIT_ID_WITH_DATE.
 	Outcome_OUTCOME_TOO_MANY_UNDATED_IDS Outcome = 28
 	// A firm hold was logged at or after its deadline.
 	Outcome_OUTCOME_DEADLINE_PASSED Outcome = 29
@@ -758,9 +765,12 @@ type Transfer struct {
 	// entry leaves the ID window (see MoveHorizon). A hold also owns its ID in every request that begins
 	// while it is open. UUIDs are accepted in either case and returned in lower case.
 	//
-	// From level 4, an ID is forgotten only if a date will refuse it. A version 7 UUID has a date in it, and
-	// is the best choice. Any other ID without `created_at` is *undated*, and is owned for good: see
-	// LIMIT_UNDATED_IDS. So is a version 7 UUID whose date is further ahead than `created_at` may be.
+	// From level 5, a transfer that the operator sends over TLS also uses its ID among those of the debit account's bank.
+	// GetTransfers then gives either of them the entry that came first, as its own.
+	//
+	// From level 5, an ID is forgotten only if a date in it will refuse it. A version 7 UUID has one, and is the best
+	// choice. Any other ID is *undated*, and is owned for good: see LIMIT_UNDATED_IDS. So is a version 7 UUID whose date is
+	// further ahead than `created_at` may be. At level 4, or with LIMIT_ID_WITH_DATE, `created_at` counts as the ID's date.
 	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind TransferKind `protobuf:"varint,2,opt,name=kind,proto3,enum=mendlog.v1.TransferKind" json:"kind,omitempty"`
 	// The paying and the paid account. They must differ, and neither may be 0. An entry that closes a
@@ -4397,7 +4407,9 @@ type Hold struct {
 	// The post, void or expiry that closed it. Unset while it is open.
 	ClosedBy *Entry `protobuf:"bytes,9,opt,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
 	// See Transfer.
-	Firm          bool `protobuf:"varint,10,opt,name=firm,proto3" json:"firm,omitempty"`
+	Firm bool `protobuf:"varint,10,opt,name=firm,proto3" json:"firm,omitempty"`
+	// The hold's reference. ListOpenHolds gives it only with `with_references`.
+	Reference     string `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4500,6 +4512,13 @@ func (x *Hold) GetFirm() bool {
 		return x.Firm
 	}
 	return false
+}
+
+func (x *Hold) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
 }
 
 type GetHoldsRequest struct {
@@ -4615,9 +4634,11 @@ type ListOpenHoldsRequest struct {
 	// The most holds to return, at most 1,000. 0 means 100.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Lists the holds in the bank's favour, which credit its accounts, instead.
-	Incoming      bool `protobuf:"varint,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incoming bool `protobuf:"varint,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// Gives each hold's `reference`. That is read from the log, and for an old hold perhaps from the archive.
+	WithReferences bool `protobuf:"varint,6,opt,name=with_references,json=withReferences,proto3" json:"with_references,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListOpenHoldsRequest) Reset() {
@@ -4681,6 +4702,13 @@ func (x *ListOpenHoldsRequest) GetLimit() uint32 {
 func (x *ListOpenHoldsRequest) GetIncoming() bool {
 	if x != nil {
 		return x.Incoming
+	}
+	return false
+}
+
+func (x *ListOpenHoldsRequest) GetWithReferences() bool {
+	if x != nil {
+		return x.WithReferences
 	}
 	return false
 }
@@ -6210,12 +6238,14 @@ type GetReceiptRequest struct {
 	// The entry's position. It may be of any age.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The ID of a transfer in the ID window. It is one of the caller's own IDs, unless `sender_bank` is set.
+	// Once history has left the window, one that got OUTCOME_TOO_OLD is not found, since it may repeat a paid one.
 	TransferId string `protobuf:"bytes,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// With `transfer_id`: the bank whose ID it is, or 0 for the operator.
 	SenderBank *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`
 	// Whether the receipt should also prove the entry's client ID, its request number and the exact reason
 	// for a refusal. Without these, a receipt shows only what the payee may see. This is ignored unless the
-	// caller sent the entry or is the operator.
+	// caller sent the entry or is the operator. It is implied for outcomes 41 and 42, and for a refused control or account
+	// whose reason would otherwise be hidden.
 	WithRequest   bool `protobuf:"varint,4,opt,name=with_request,json=withRequest,proto3" json:"with_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8233,7 +8263,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
 	"\n" +
 	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01B\r\n" +
-	"\v_kept_since\"\xc4\x02\n" +
+	"\v_kept_since\"\xe2\x02\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -8246,18 +8276,20 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\x0e2\x15.mendlog.v1.HoldStateR\x05state\x12.\n" +
 	"\tclosed_by\x18\t \x01(\v2\x11.mendlog.v1.EntryR\bclosedBy\x12\x12\n" +
 	"\x04firm\x18\n" +
-	" \x01(\bR\x04firm\"/\n" +
+	" \x01(\bR\x04firm\x12\x1c\n" +
+	"\treference\x18\v \x01(\tR\treference\"/\n" +
 	"\x0fGetHoldsRequest\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\"V\n" +
 	"\x10GetHoldsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
-	"\x05holds\x18\x02 \x03(\v2\x10.mendlog.v1.HoldR\x05holds\"\xb8\x01\n" +
+	"\x05holds\x18\x02 \x03(\v2\x10.mendlog.v1.HoldR\x05holds\"\xe1\x01\n" +
 	"\x14ListOpenHoldsRequest\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12%\n" +
 	"\x0eafter_deadline\x18\x02 \x01(\x04R\rafterDeadline\x12%\n" +
 	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1a\n" +
-	"\bincoming\x18\x05 \x01(\bR\bincomingB\a\n" +
+	"\bincoming\x18\x05 \x01(\bR\bincoming\x12'\n" +
+	"\x0fwith_references\x18\x06 \x01(\bR\x0ewithReferencesB\a\n" +
 	"\x05_bank\"[\n" +
 	"\x15ListOpenHoldsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
@@ -8539,7 +8571,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_STATE_IN_USE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DROPPING\x10\x02\x12\x17\n" +
-	"\x13STORE_STATE_DROPPED\x10\x03*\xb4\x02\n" +
+	"\x13STORE_STATE_DROPPED\x10\x03*\xcc\x02\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
@@ -8552,7 +8584,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x11LIMIT_UNDATED_IDS\x10\b\x12\x15\n" +
 	"\x11LIMIT_RETURN_DAYS\x10\t\x12%\n" +
 	"!LIMIT_ATTACHMENT_BYTES_PER_SECOND\x10\n" +
-	"*\xa9\a\n" +
+	"\x12\x16\n" +
+	"\x12LIMIT_ID_WITH_DATE\x10\v*\xa9\a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +

@@ -117,7 +117,7 @@ class Client:
         if receipt.outcome == api.OUTCOME_TOO_OLD:
             raise TooOld(transfer.id)
         if receipt.outcome == api.OUTCOME_TOO_MANY_UNDATED_IDS:
-            raise Precondition("the limit of undated IDs is reached: send this again with the same ID and a date")
+            raise Precondition("the limit of undated IDs is reached: ask the operator for room, and send the same ID again")
         if not receipt.accepted:
             why = None
             if receipt.outcome == api.OUTCOME_HOLD_NOT_OPEN:

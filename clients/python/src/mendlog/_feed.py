@@ -6,6 +6,7 @@ answer only if it is up to date and can reach a quorum.
 
 import time
 from collections.abc import Callable, Generator
+from contextlib import closing
 from uuid import uuid4
 
 import grpc
@@ -25,6 +26,22 @@ def read_log(
     on_incarnation: Callable[[int], None] | None,
 ) -> Generator[api.Entry, None, None]:
     """Reads the feed that `request` describes, and keeps the cursor in it up to date."""
+    # The callbacks run outside `_pages`, which would take a gRPC error of theirs for the replica's.
+    with closing(_pages(route, request)) as pages:
+        for page in pages:
+            if page.incarnation != request.incarnation:
+                request.incarnation = page.incarnation
+                if on_incarnation:
+                    on_incarnation(page.incarnation)
+            yield from page.entries
+            if page.through_position > request.after_position:
+                request.after_position = page.through_position
+                if on_progress:
+                    on_progress(page.through_position)
+
+
+def _pages(route: Route, request: api.ReadLogRequest) -> Generator[api.ReadLogResponse, None, None]:
+    """The feed's messages. After a failure it resumes from the cursor in `request`, which the caller moves."""
     attempts = Attempts(route)
     first_failure: float | None = None
     while True:
@@ -51,16 +68,7 @@ def read_log(
                     attempts.restart()
                 if (message := messages.take()) is None:
                     break
-                page = api.ReadLogResponse.FromString(message)
-                if page.incarnation != request.incarnation:
-                    request.incarnation = page.incarnation
-                    if on_incarnation:
-                        on_incarnation(page.incarnation)
-                yield from page.entries
-                if page.through_position > request.after_position:
-                    request.after_position = page.through_position
-                    if on_progress:
-                        on_progress(page.through_position)
+                yield api.ReadLogResponse.FromString(message)
                 attempts.restart()
                 first_failure = None
             if not request.follow:

@@ -43,24 +43,30 @@ def why_not_open(route: Route, closing: api.Transfer, position: int, due: float)
 
 
 def accepted_positions(route: Route, request: api.GetTransfersRequest, date: int | None) -> list[int]:
-    """The positions of the accepted entries with the one ID in `request`. The archive is searched only if need be."""
+    """The positions of the accepted entries that the one ID in `request` may mean, given the payment's `date`."""
+    created_at: dict[int, int] = {}
 
-    def search(scope: api.GetTransfersRequest) -> tuple[list[int], api.GetTransfersResponse]:
+    def search(scope: api.GetTransfersRequest) -> api.GetTransfersResponse:
         scope.MergeFrom(request)
         found = Attempts(route, ITEMS_PER_ENTRY).call("GetTransfers", scope, api.GetTransfersResponse)
-        return [entry.position for entry in found.entries if entry.outcome == api.OUTCOME_ACCEPTED], found
+        accepted = (entry for entry in found.entries if entry.outcome == api.OUTCOME_ACCEPTED)
+        created_at.update((entry.position, entry.transfer.created_at) for entry in accepted)
+        return found
 
-    positions, in_use = search(api.GetTransfersRequest(include_kept=True))
-    if positions or not in_use.window_start:
-        return positions
-    if date := date or date_in(request.ids[0]):
-        spans = [(max(0, date - DAY), date + DAY), (date + DAY, in_use.window_start)]
-    elif not in_use.HasField("forgotten"):
-        # An older release does not say, so any old ID may be forgotten.
-        spans = [(0, in_use.window_start)]
-    else:
-        spans = [(in_use.forgotten.since, in_use.forgotten.until)] if in_use.forgotten.epochs else []
-    for since, until in spans:
-        if not positions and since <= in_use.window_start:
-            positions, _ = search(api.GetTransfersRequest(since=since, until=until))
-    return positions
+    in_use = search(api.GetTransfersRequest(include_kept=True))
+    # An older release does not say, so any old ID may be forgotten.
+    any_old_id = api.ForgottenIds(until=in_use.window_start, epochs=1)
+    forgotten = in_use.forgotten if in_use.HasField("forgotten") else any_old_id
+    own_date = date_in(request.ids[0])
+    # A random ID that is in use may have had an earlier use, which has been forgotten.
+    may_be_reused = not own_date and forgotten.epochs and (date or 0) <= in_use.window_start
+    if not in_use.window_start or (created_at and not may_be_reused):
+        return list(created_at)
+    if near := date or own_date:
+        if near - DAY <= in_use.window_start:
+            search(api.GetTransfersRequest(since=max(0, near - DAY), until=near + DAY))
+        if not created_at and near + DAY <= in_use.window_start:
+            search(api.GetTransfersRequest(since=near + DAY, until=in_use.window_start))
+    elif forgotten.epochs:
+        search(api.GetTransfersRequest(since=forgotten.since, until=forgotten.until))
+    return [position for position, created in created_at.items() if created == date] or list(created_at)

@@ -53,7 +53,13 @@ def with_first_outcomes(
         chain.append((receipt, first))
         if not transfer.linked:
             whole = all(first.accepted for _, first in chain)
-            settled += (first if whole or not first.accepted else receipt for receipt, first in chain)
+            # A member that is too old leaves the whole chain's first outcome in doubt.
+            too_old = any(first.outcome == api.OUTCOME_TOO_OLD for _, first in chain)
+            for given, first in chain:
+                if whole or not first.accepted:
+                    settled.append(first)
+                else:
+                    settled.append(Receipt(given.position, api.OUTCOME_TOO_OLD) if too_old else given)
             chain.clear()
     return settled
 

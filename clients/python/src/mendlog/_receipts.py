@@ -167,7 +167,7 @@ class _Key:
 class ReceiptKeys:
     """The replicas' public keys, from the text that `mendlog receipt keys` prints.
 
-    The list may also have the keys of replaced replicas, and keys from before a restore, for old receipts. Each
+    The list may also have the keys of replaced replicas, for old receipts, but must be replaced after a restore. Each
     replica counts once. The constructor and the methods raise `NotVerified` for anything that they refuse.
     """
 
@@ -223,6 +223,13 @@ class ReceiptKeys:
         if not is_included or (opening and _hash(COMMITMENT_PREFIX, opening) != leaf[1:33]):
             raise NotVerified("the entry is not in the log that the replicas signed")
         checkpoint = self._verify_signatures(note)
+        for key in self._keys:
+            # Incarnations have no order, except that the first has no suffix.
+            if key.origin != note.origin and "-" in key.origin:
+                raise NotVerified(
+                    f"the list also has keys of {key.origin}, a restored log that may have given this entry up; "
+                    "keep only the current keys in the list"
+                )
         return VerifiedReceipt(_decode_entry(leaf[33:], opening), checkpoint)
 
     def verify_consistency(self, trusted: str | None, proof: str) -> Checkpoint:

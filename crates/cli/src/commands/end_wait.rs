@@ -62,7 +62,7 @@ pub async fn accept_log(args: AcceptLog) -> Result {
     send(&args.cluster, WaitKind::Log, &args.log).await
 }
 
-/// Confirm that the clocks are right, when they have moved on by more than a day
+/// Confirm that the clocks are right, when they have jumped forward, or moved on by more than a day
 ///
 /// Check the date on the replicas' machines first. Holds whose deadlines have passed by those clocks
 /// will expire, and the log's time never goes back.

@@ -50,5 +50,11 @@ pub async fn run(args: Args) -> Result {
         ))
         .help("docs/operations.md says how to go back, under \"Upgrading\""));
     }
+    // The replicas' notices say who is affected by the new level's rules.
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let mut notices = statuses.flat_map(|status| &status.notices);
+    if let Some(notice) = notices.find(|it| it.contains(&format!("from level {level},"))) {
+        eprintln!("note: {notice}");
+    }
     controlling.send([Control::RaiseLevel { level }]).await
 }

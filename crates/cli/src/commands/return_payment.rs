@@ -1,6 +1,10 @@
 //! `mendlog return`: pays back an earlier payment.
 
-use mendlog_client::{Client, Entry, Original, Outcome, Returnable, Transfer, TransferKind, Uuid};
+use std::time::{Duration, UNIX_EPOCH};
+
+use mendlog_client::{
+    Client, Entry, Original, Outcome, Returnable, Search, Sender, Transfer, TransferKind, Uuid,
+};
 
 use crate::error::{Error, Exit, Result};
 use crate::payment::{SenderFilter, Sending, choose_among, id_conflict, parse_amount, parse_id};
@@ -84,16 +88,10 @@ async fn is_from_sender(client: &Client, args: &Args, payment: Original) -> Resu
         return Ok(true);
     }
     // The ID may be that of a hold, which was logged before its post.
-    let mut feed = client.read_log(payment.position - 1).limit(1);
-    if let Ok(Some(entries)) = feed.next().await
-        && entries
-            .iter()
-            .filter_map(Entry::transfer)
-            .all(|it| it.kind.hold_id() != Some(payment.id))
-    {
+    let Some(hold) = hold_of(client, payment).await? else {
         return Ok(false);
-    }
-    match client.returnable_by_id(sender, payment.id).await {
+    };
+    match client.returnable_by_id(sender, hold).await {
         Ok(found) => Ok(found.original.position == payment.position),
         Err(mendlog_client::Error::NotFound(_)) => Ok(false),
         Err(error) => Err(error.into()),
@@ -110,11 +108,13 @@ async fn returnable(client: &Client, args: &Args) -> Result<Returnable> {
     let payment = client.returnable(position).await?;
     let found = payment.original.id;
     match args.payment {
-        Some(id) if id != found => Err(Error::new(format!(
-            "the payment at position {position} is {found}, and not {id}"
-        ))
-        .help("a restore uses positions again; find the payment with `mendlog lookup`")
-        .exit(Exit::NotFound)),
+        Some(id) if id != found && hold_of(client, payment.original).await? != Some(id) => {
+            Err(Error::new(format!(
+                "the payment at position {position} is {found}, and not {id}"
+            ))
+            .help("a restore uses positions again; find the payment with `mendlog lookup`")
+            .exit(Exit::NotFound))
+        }
         None if was_restored(client, position).await? => Err(Error::new(
             "the ledger has been restored, so a position alone may name another payment",
         )
@@ -180,6 +180,7 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
             let cluster = &args.sending.cluster;
             args.sender
                 .check_sole(payment, found.window_start, cluster)?;
+            check_used_once(client, id, payment).await?;
             Ok(payment.position)
         }
         [] => Err(Error::new(format!(
@@ -193,4 +194,49 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
         .help(choose_among(&payments))
         .exit(Exit::Usage)),
     }
+}
+
+/// Fails if the sender of `payment` may also have paid under its ID before the ID window.
+async fn check_used_once(client: &Client, id: Uuid, payment: &Entry) -> Result {
+    let sender = payment.sender_bank.map_or(Sender::Operator, Sender::Bank);
+    let uses = client.accepted_uses(sender, id).await.map_err(|error| {
+        Error::from(error)
+            .during(format!(
+                "cannot tell whether an older payment has the ID {id} too"
+            ))
+            .help(format!(
+                "for the newest one, add --position {}",
+                payment.position
+            ))
+    })?;
+    if uses.len() <= 1 {
+        return Ok(());
+    }
+    let positions = Vec::from_iter(uses.iter().map(|it| it.position.to_string()));
+    Err(
+        Error::new(format!("that sender has used the ID {id} more than once"))
+            .help(format!("add --position {}", positions.join(" or ")))
+            .exit(Exit::Usage),
+    )
+}
+
+/// The ID of the hold that a payment posted, if it is a post.
+async fn hold_of(client: &Client, payment: Original) -> Result<Option<Uuid>> {
+    let time = Some(UNIX_EPOCH + Duration::from_nanos(payment.time));
+    let moment = Search {
+        sender: None,
+        since: time,
+        until: time,
+    };
+    let entries = client
+        .search_transfers(moment, &[payment.id])
+        .await?
+        .entries;
+    Ok(
+        match entries.iter().find(|it| it.position == payment.position) {
+            Some(entry) => entry.transfer().and_then(|it| it.kind.hold_id()),
+            // The payment has been named by its hold, so this is not the post's own ID.
+            None => Some(payment.id),
+        },
+    )
 }

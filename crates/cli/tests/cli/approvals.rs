@@ -159,3 +159,26 @@ async fn an_approver_is_shown_a_holds_timeout_and_whether_it_is_firm() {
         );
     }
 }
+
+#[tokio::test]
+async fn the_receipt_of_a_control_that_lacked_approval_proves_that_reason() {
+    let cluster = under_the_rule(1).await;
+    let refused = run_as(&cluster, ALICE, "bank cap 1 --currency GBP --none --json");
+    let position = &serde_json::from_str::<Value>(&refused.stdout).unwrap()["position"];
+    let audit = |line: &str| run_as(&cluster, "auditor", line).assert_ok();
+    audit(&format!(
+        "receipt get --position {position} --output receipt"
+    ));
+    fs::write(
+        cluster.root().join("keys"),
+        audit("receipt keys --cluster-of-one"),
+    )
+    .unwrap();
+    let proved = cluster
+        .run("receipt verify-entry receipt --keys keys --json")
+        .assert_ok();
+    assert_eq!(
+        serde_json::from_str::<Value>(&proved).unwrap()["entry"]["outcome"],
+        "needs_approval"
+    );
+}

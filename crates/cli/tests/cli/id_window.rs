@@ -195,6 +195,9 @@ async fn no_kind_of_id_is_paid_again_under_a_new_date() {
 #[tokio::test]
 async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refused_at_once() {
     let cluster = with_short_window().await;
+    cluster
+        .run("limits set --default --id-with-date 1")
+        .assert_ok();
     let client = cluster.client().with_deadline(Duration::from_secs(10));
     let new = |_| Transfer::new(AccountId(1), AccountId(2), 1).with_id(Uuid::new_v4());
     forget(&cluster).await;
@@ -227,6 +230,9 @@ async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refu
 async fn the_limit_of_undated_ids_is_announced_early_and_its_advice_works() {
     let cluster = with_short_window().await;
     cluster
+        .run("limits set --default --id-with-date 1")
+        .assert_ok();
+    cluster
         .run("limits set --default --undated-ids 2")
         .assert_ok();
     forget(&cluster).await;
@@ -241,7 +247,7 @@ async fn the_limit_of_undated_ids_is_announced_early_and_its_advice_works() {
     pay(Uuid::new_v4()).assert_ok();
 
     let id = Uuid::new_v4();
-    pay(id).assert_fails(2, "run this again with --created-at");
+    pay(id).assert_fails(2, "add --created-at");
     pay_dated_now(&cluster, id, "").assert_ok();
     pay(mendlog_client::new_transfer_id()).assert_ok();
     assert_eq!(balance(&cluster, 2), 4);
@@ -435,6 +441,9 @@ async fn one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_dat
 #[tokio::test]
 async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
     let cluster = with_short_window().await;
+    cluster
+        .run("limits set --default --id-with-date 1")
+        .assert_ok();
     let client = cluster.client();
     let undated =
         |amount| Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::new_v4());
@@ -589,6 +598,9 @@ async fn an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draw
 #[tokio::test]
 async fn a_refused_repeat_does_not_hide_the_payment_from_a_lookup() {
     let cluster = with_short_window().await;
+    cluster
+        .run("limits set --default --id-with-date 1")
+        .assert_ok();
     let client = cluster.client();
     let id = Uuid::new_v4();
     let payment = Transfer::new(AccountId(1), AccountId(2), 99_999_999);

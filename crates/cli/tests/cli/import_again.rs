@@ -152,7 +152,7 @@ async fn at_level_3() -> (Cluster, tempfile::NamedTempFile) {
 }
 
 async fn raise_to_4(cluster: &mut Cluster, settings: &tempfile::NamedTempFile) {
-    fs::write(settings, "").unwrap();
+    fs::write(settings, "max-level = 4").unwrap();
     cluster.stop([0]);
     cluster.start([0]).settle().await;
     run_as(cluster, "operator", "level raise 4").assert_ok();
@@ -206,6 +206,7 @@ async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
 #[tokio::test]
 async fn a_long_search_is_refused_at_once_and_a_new_name_needs_none() {
     let cluster = with_short_window_and_banks().await;
+    run_as(&cluster, "operator", "limits set --bank 1 --id-with-date 1").assert_ok();
     let text = format!("{HEADER}{}", "1,2,1,Fee\n".repeat(500));
     let run = |flags: &str| import(&cluster, "bank-1", flags, &text);
     run("--name may").assert_ok();
@@ -226,6 +227,7 @@ async fn a_long_search_is_refused_at_once_and_a_new_name_needs_none() {
 #[tokio::test]
 async fn without_the_archive_an_old_name_stops_and_a_new_name_is_paid() {
     let mut cluster = with_short_window_and_banks().await;
+    run_as(&cluster, "operator", "limits set --bank 1 --id-with-date 1").assert_ok();
     cluster.stop([0]);
     cluster.add_flags(["--keep=0s".into(), "--prune-with-one-store".into()]);
     cluster.start([0]).settle().await;

@@ -117,7 +117,7 @@ async fn a_receipt_that_is_asked_for_by_id_is_of_the_named_senders_transfer() {
     let [payer, payee, _] = banks(&cluster);
     let id = Uuid::new_v4();
     let sent = [
-        (Sender::Operator, cluster.client(), pay(1, 2, 10)),
+        (Sender::Operator, cluster.client(), pay(3, 2, 10)),
         (Sender::Bank(1), payer, pay(1, 2, 20)),
         (Sender::Own, payee.clone(), pay(2, 1, 5)),
     ];

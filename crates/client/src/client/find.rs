@@ -129,6 +129,25 @@ impl Client {
         Ok(self.find(sender, period, &wanted).await?.whole())
     }
 
+    /// Finds every transfer of `sender` that was accepted under `id`, oldest first. Unlike
+    /// [`find_transfers`](Self::find_transfers), this goes on to the archive after finding one, if
+    /// the ID is random and an earlier use may have been forgotten.
+    pub async fn accepted_uses(&self, sender: Sender, id: Uuid) -> Result<Vec<Entry>> {
+        let sender = Some(sender);
+        let mut uses = self.find(sender, Period::default(), &[(id, None)]).await?;
+        let in_use = &uses.in_use;
+        if !accepted_ids(&in_use.found.entries).is_empty()
+            && in_use.place_of((id, None)) == Place::AmongRandomIds
+        {
+            uses.archived = self
+                .search_random(sender, in_use, &(0..=u64::MAX), &[id])
+                .await?;
+        }
+        let mut entries = uses.whole().entries;
+        entries.retain(|it| it.outcome == Some(Outcome::Accepted));
+        Ok(entries)
+    }
+
     /// Looks the IDs up in the replicas' index, and then in the archive unless they were accepted.
     /// A refusal is not enough: it may be the late retry of a transfer that was paid.
     pub(crate) async fn find(

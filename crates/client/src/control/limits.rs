@@ -34,6 +34,9 @@ pub enum Limit {
     ReturnDays,
     /// How many bytes of attachments and notes a bank may send in a second.
     AttachmentBytesPerSecond,
+    /// From level 5: 1 if a bank's random ID and its date together name a payment, so that the ID
+    /// is not kept for good. The default is for the operator's own IDs, and no bank inherits it.
+    IdWithDate,
 }
 
 /// The limits of one bank, or the default limits for all banks.
@@ -63,7 +66,7 @@ pub struct LimitValue {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -74,6 +77,7 @@ impl Limit {
         Self::UndatedIds,
         Self::ReturnDays,
         Self::AttachmentBytesPerSecond,
+        Self::IdWithDate,
     ];
 
     pub(super) fn to_wire(self) -> api::Limit {
@@ -86,6 +90,7 @@ impl Limit {
             Self::OwnAccounts => api::Limit::OwnAccounts,
             Self::ReturnedPayments => api::Limit::ReturnedPayments,
             Self::UndatedIds => api::Limit::UndatedIds,
+            Self::IdWithDate => api::Limit::IdWithDate,
             Self::ReturnDays => api::Limit::ReturnDays,
             Self::AttachmentBytesPerSecond => api::Limit::AttachmentBytesPerSecond,
         }
@@ -107,6 +112,7 @@ impl fmt::Display for Limit {
             Self::OwnAccounts => "own accounts",
             Self::ReturnedPayments => "returned payments",
             Self::UndatedIds => "undated IDs",
+            Self::IdWithDate => "ID with date",
             Self::ReturnDays => "days for returns",
             Self::AttachmentBytesPerSecond => "attachment bytes a second",
         })

@@ -75,6 +75,18 @@ impl Clocks {
         }
     }
 
+    /// Takes the operator's word that clocks which have stepped forward are right. Returns false if
+    /// no such step keeps the time in doubt.
+    pub fn accept_step(&mut self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> bool {
+        let time = self.by_majority(cx, reachable, logged);
+        let stepped = time.and_then(|it| {
+            it.possible
+                .filter(|&upper| upper - it.earliest > MAX_CLOCK_STEP)
+        });
+        self.accepted = self.accepted.max(stepped.unwrap_or_default());
+        stepped.is_some()
+    }
+
     /// The message that tells a peer the last known time. A peer that knows a later one replies.
     pub(super) fn accepted_time(&self) -> Body {
         Body::AcceptedTime(self.accepted)

@@ -40,7 +40,9 @@ impl Receiving {
         match kind {
             Kind::Immediate | Kind::Hold => Err(Outcome::CounterpartyUnavailable),
             Kind::FirmHold => refuse_if(self.signed_off, Outcome::PayeeSignedOff),
-            _ => Ok(()),
+            Kind::Funding | Kind::Return | Kind::Post | Kind::Void | Kind::Expire | Kind::Note => {
+                Ok(())
+            }
         }
     }
 }

@@ -213,7 +213,7 @@ impl Ledger {
                 },
             };
             if let Prepared::Transfer(transfer) = operation {
-                posting.keeps_id = self.note_id(transfer, first.time, posting.outcome, &mut ids);
+                posting.keeps_id = self.note_id(transfer, first, posting.outcome, &mut ids);
             }
             let owners = self.owners(operation, &posting);
             emit(Applied {

@@ -2,18 +2,19 @@
 
 use std::ops::Range;
 
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Level};
 
 use super::transfer_ids::NewIds;
 use crate::{
-    Applied, Approvals, Author, EntryContext, Ledger, Outcome, Posting, Prepared, PreparedBatch,
-    Proposal, Step,
+    Annex, Applied, Approvals, Author, Credentials, EntryContext, Holder, Ledger, Outcome, Posting,
+    Prepared, PreparedBatch, Proposal, Step,
 };
 
 /// A request that proposes or approves: its author, and a hash of its operations.
 pub struct JointRequest {
     author: Author,
     contents: blake3::Hasher,
+    annexes: blake3::Hasher,
 }
 
 impl JointRequest {
@@ -22,6 +23,7 @@ impl JointRequest {
         (author.step != Step::Alone).then(|| Self {
             author,
             contents: blake3::Hasher::new(),
+            annexes: blake3::Hasher::new_derive_key("mendlog proposal with annexes"),
         })
     }
 
@@ -30,6 +32,28 @@ impl JointRequest {
         self.contents
             .update(&[operation.len() as u8])
             .update(operation);
+    }
+
+    /// Adds the annex of the request's next operation, even if that is empty.
+    pub fn push_annex(&mut self, annex: Annex) {
+        for field in [annex.long_reference.as_bytes(), annex.attachment] {
+            self.annexes
+                .update(&(field.len() as u32).to_le_bytes())
+                .update(field);
+        }
+    }
+
+    /// The hash that ties an approval to a proposal that was made at `level`.
+    fn hash(&self, level: Level) -> Hash {
+        let operations = self.contents.finalize();
+        if level < Level::EVIDENCE {
+            return operations.into();
+        }
+        self.annexes
+            .clone()
+            .update(operations.as_bytes())
+            .finalize()
+            .into()
     }
 
     /// Whether its operations must be [prepared as proposed](PreparedBatch::push_proposed).
@@ -80,8 +104,16 @@ impl Ledger {
         first: EntryContext,
         count: usize,
     ) -> Option<Outcome> {
-        let contents = Hash::from(joint.contents.finalize());
+        let contents = joint.hash(self.level);
+        // A request that was already on its way can follow its author's denial in the log.
+        let is_denied = self.level >= Level::EVIDENCE
+            && self.denials.covers(Credentials {
+                holder: Holder::Operator(joint.author.name),
+                certificate: Some(joint.author.certificate),
+            });
         match (joint.author.step, joint.author.name) {
+            (Step::Proposes, Some(_)) if is_denied => Some(Outcome::Proposed),
+            (Step::Approves { .. }, _) if is_denied => Some(Outcome::NeedsApproval),
             (Step::Proposes, Some(proposer)) => {
                 self.approvals.add(Proposal {
                     position: first.position,
@@ -94,11 +126,15 @@ impl Ledger {
                 Some(Outcome::Proposed)
             }
             (Step::Approves { proposal, proposer }, Some(approver)) if approver != proposer => {
-                let is_same = |it: &Proposal| it.proposer == proposer && it.contents == contents;
+                let hashes = [contents, joint.hash(Level::FINALITY)];
+                let is_same =
+                    |it: &Proposal| it.proposer == proposer && hashes.contains(&it.contents);
                 let was_open = self.approvals.close(proposal, first.time, is_same);
                 (!was_open).then_some(Outcome::ProposalNotOpen)
             }
-            _ => Some(Outcome::NeedsApproval),
+            (Step::Alone | Step::Proposes | Step::Approves { .. }, _) => {
+                Some(Outcome::NeedsApproval)
+            }
         }
     }
 
@@ -120,7 +156,7 @@ impl Ledger {
             if let Prepared::Transfer(transfer) = operation {
                 let doubt = self.check_is_new(first, transfer, taken[nth]).err();
                 posting.outcome = doubt.unwrap_or(outcome);
-                posting.keeps_id = self.note_id(transfer, first.time, posting.outcome, &mut ids);
+                posting.keeps_id = self.note_id(transfer, first, posting.outcome, &mut ids);
             }
             let owners = self.owners(operation, &posting);
             emit(Applied {
@@ -133,5 +169,92 @@ impl Ledger {
         }
         self.id_use
             .add(first.caller, first.time, ids.undated, ids.has_dated_random);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::{Position, Timestamp};
+
+    use super::*;
+    use crate::{Caller, CertificateSerial, Control, Name, Subject};
+
+    const FIRST: EntryContext = EntryContext {
+        caller: Caller::Operator,
+        time: Timestamp(1),
+        position: Position(7),
+    };
+
+    fn ledger_at(level: Level) -> Ledger {
+        let mut ledger = Ledger::new(1);
+        ledger.set_level(level);
+        ledger
+    }
+
+    fn review(ledger: &mut Ledger, name: &str, step: Step, attachment: &[u8]) -> Option<Outcome> {
+        let author = Author {
+            certificate: CertificateSerial([1; 20]),
+            name: Name::new(name.as_bytes()),
+            step,
+        };
+        let mut joint = JointRequest::of(author).unwrap();
+        joint.push(b"a transfer");
+        joint.push_annex(Annex {
+            long_reference: "",
+            attachment,
+        });
+        ledger.review_joint(&joint, FIRST, 1)
+    }
+
+    fn approve(ledger: &mut Ledger, name: &str, attachment: &[u8]) -> Option<Outcome> {
+        let step = Step::Approves {
+            proposal: FIRST.position,
+            proposer: Name::new(b"alice").unwrap(),
+        };
+        review(ledger, name, step, attachment)
+    }
+
+    fn deny(ledger: &mut Ledger, name: &str) {
+        let subject = Subject::Holder(Holder::Operator(Name::new(name.as_bytes())));
+        ledger.run_control(
+            FIRST,
+            Control::SetAccess {
+                subject,
+                is_allowed: false,
+            },
+        );
+    }
+
+    #[test]
+    fn a_request_that_follows_its_authors_denial_neither_proposes_nor_approves() {
+        let ledger = &mut ledger_at(Level::EVIDENCE);
+        review(ledger, "alice", Step::Proposes, b"");
+        deny(ledger, "bob");
+        assert_eq!(approve(ledger, "bob", b""), Some(Outcome::NeedsApproval));
+        assert_eq!(approve(ledger, "carol", b""), None);
+
+        deny(ledger, "alice");
+        review(ledger, "alice", Step::Proposes, b"");
+        assert_eq!(
+            approve(ledger, "carol", b""),
+            Some(Outcome::ProposalNotOpen)
+        );
+    }
+
+    #[test]
+    fn an_approval_must_have_its_proposals_attachment_and_may_follow_a_raise() {
+        let ledger = &mut ledger_at(Level::FINALITY);
+        review(ledger, "alice", Step::Proposes, b"invoice");
+        ledger.set_level(Level::EVIDENCE);
+        assert_eq!(approve(ledger, "bob", b"invoice"), None);
+
+        review(ledger, "alice", Step::Proposes, b"invoice");
+        for other in [&b""[..], b"another"] {
+            assert_eq!(
+                approve(ledger, "bob", other),
+                Some(Outcome::ProposalNotOpen)
+            );
+        }
+        assert_eq!(approve(ledger, "bob", b"invoice"), None);
     }
 }

@@ -105,9 +105,7 @@ impl Ledger {
             Control::Archived { .. } if self.level >= Level::FINALITY => {
                 self.id_use.is_bounded = true
             }
-            Control::RaiseLevel(to) if self.level < Level::FINALITY && to >= Level::FINALITY => {
-                self.id_use.raised_at = Some(context.time);
-            }
+            Control::RaiseLevel(to) if to > self.level => self.note_raise(context, to),
             // These controls change nothing in the ledger. They concern the archive and the level,
             // which the enclosing state machine keeps track of.
             Control::Archived { .. }
@@ -423,7 +421,13 @@ impl Ledger {
                     expiry_key,
                 })
             }
-            _ => None,
+            Kind::Immediate
+            | Kind::Funding
+            | Kind::Return
+            | Kind::Post
+            | Kind::Void
+            | Kind::Expire
+            | Kind::Note => None,
         };
         // Check the net debit cap, unless the transfer is funding, stays within one bank or closes a
         // hold. The cap already counted the hold when it was placed.

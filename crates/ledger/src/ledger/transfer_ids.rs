@@ -1,11 +1,13 @@
 //! The rules by which a transfer ID is never paid twice, although the ID window forgets IDs.
 //!
-//! From level 4, an ID is forgotten only if a date will refuse it when it comes again. Any other ID
-//! is *undated*, and is kept for good. `docs/design/id-window.md` has the whole design.
+//! From level 5, an ID is forgotten only if a date in the ID itself will refuse it when it comes
+//! again. Any other ID is *undated*, and is kept for good. At level 4, and for a sender with
+//! [`Limit::IdWithDate`], `created_at` counts as such a date too. `docs/design/id-window.md` has the
+//! whole design.
 
 use std::ops::RangeInclusive;
 
-use mendlog_base::{Level, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
 use crate::{Caller, Ledger, Limit, Outcome, PreparedTransfer, Transfer, TransferId};
@@ -13,7 +15,8 @@ use crate::{Caller, Ledger, Limit, Outcome, PreparedTransfer, Transfer, Transfer
 /// What a transfer's dates mean for its ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Dating {
-    /// A date is outside the ID window, so the ID may have been used and forgotten.
+    /// A date is before the ID window, so the ID may have been used and forgotten. Below level 5,
+    /// a `created_at` that is too far ahead is treated alike.
     TooOld,
     /// The ID has this date in it, which will refuse any repeat.
     InId(Timestamp),
@@ -42,6 +45,8 @@ pub struct UndatedIds {
     pub count: u64,
     /// Its [`Limit::UndatedIds`].
     pub limit: u64,
+    /// Whether the ID window has random IDs of its that are not counted, because they came with dates.
+    pub has_dated_random: bool,
 }
 
 impl Ledger {
@@ -59,20 +64,36 @@ impl Ledger {
             taken && transfer.id != TransferId::NIL,
             Outcome::DuplicateId,
         )?;
-        match self.dating(transfer.id, transfer.created_at(), context.time) {
-            Dating::TooOld => Err(Outcome::TooOld),
+        let created_at = transfer.created_at();
+        match self.dating(context.caller, transfer.id, created_at, context.time) {
+            Dating::TooOld => return Err(Outcome::TooOld),
             Dating::Undated => refuse_if(
                 self.room_for_undated_ids(context.caller) == 0,
                 Outcome::TooManyUndatedIds,
-            ),
-            Dating::InId(_) | Dating::CreatedAt | Dating::Untracked => Ok(()),
+            )?,
+            Dating::InId(_) | Dating::CreatedAt | Dating::Untracked => {}
         }
+        refuse_if(self.is_far_ahead(created_at, context.time), Outcome::TooOld)
     }
 
     #[inline(always)]
-    fn dating(&self, id: TransferId, created_at: Option<Timestamp>, time: Timestamp) -> Dating {
+    fn is_far_ahead(&self, date: Option<Timestamp>, time: Timestamp) -> bool {
+        date.is_some_and(|date| date > time && date > self.window.latest_date(time))
+    }
+
+    #[inline(always)]
+    fn dating(
+        &self,
+        sender: Caller,
+        id: TransferId,
+        created_at: Option<Timestamp>,
+        time: Timestamp,
+    ) -> Dating {
         let window = &self.window;
-        if created_at.is_some_and(|date| window.is_outside(date, time)) {
+        let is_far_ahead = self.is_far_ahead(created_at, time);
+        if created_at.is_some_and(|date| date <= window.horizon.time)
+            || is_far_ahead && self.level < Level::EVIDENCE
+        {
             return Dating::TooOld;
         }
         if self.level < Level::FINALITY || id == TransferId::NIL {
@@ -81,9 +102,44 @@ impl Ledger {
         match id.date() {
             Some(date) if window.has_forgotten(date) => Dating::TooOld,
             Some(date) if date <= time || date <= window.latest_date(time) => Dating::InId(date),
-            None if created_at.is_some() => Dating::CreatedAt,
+            None if created_at.is_some() && !is_far_ahead && self.names_by_date(sender) => {
+                Dating::CreatedAt
+            }
             Some(_) | None => Dating::Undated,
         }
+    }
+
+    /// Whether a sender's random ID names a payment only together with its `created_at`.
+    #[inline]
+    fn names_by_date(&self, sender: Caller) -> bool {
+        self.level < Level::EVIDENCE || self.limit_of(sender, Limit::IdWithDate) != 0
+    }
+
+    /// Records what a raise to a higher level means for the IDs that came before it.
+    pub(super) fn note_raise(&mut self, context: EntryContext, to: Level) {
+        if self.level < Level::FINALITY && to >= Level::FINALITY {
+            self.id_use.raised_at = Some(context.time);
+        }
+        if self.level < Level::EVIDENCE && to >= Level::EVIDENCE {
+            self.id_use.carried = Some(self.window.horizon.position + 1..=context.position);
+        }
+    }
+
+    /// The positions that were in the ID window at the raise to level 5, if there has been one.
+    /// Their IDs stay in use, unless a date in the ID refuses it.
+    pub fn carried_ids(&self) -> Option<RangeInclusive<Position>> {
+        self.id_use.carried.clone()
+    }
+
+    /// Below level 5, a range of time with every entry whose ID would be forgotten although level 5
+    /// would keep it.
+    pub fn ids_awaiting_raise(&self) -> Option<RangeInclusive<Timestamp>> {
+        if self.level < Level::FINALITY {
+            return Some(Timestamp(0)..=Timestamp(u64::MAX));
+        }
+        self.id_use
+            .forgettable(None)
+            .filter(|_| self.level < Level::EVIDENCE)
     }
 
     /// Records the dates of a transfer that has just run, and counts its ID in `ids`. Returns
@@ -92,17 +148,28 @@ impl Ledger {
     pub(super) fn note_id(
         &mut self,
         transfer: &PreparedTransfer,
-        time: Timestamp,
+        context: EntryContext,
         outcome: Outcome,
         ids: &mut NewIds,
     ) -> bool {
+        let EntryContext { caller, time, .. } = context;
         if let Some(date) = transfer.created_at() {
             self.window.note_date(date, time);
         }
         if matches!(outcome, Outcome::DuplicateId | Outcome::TooManyUndatedIds) {
             return false;
         }
-        let dating = self.dating(transfer.id, transfer.created_at(), time);
+        let mut dating = self.dating(caller, transfer.id, transfer.created_at(), time);
+        if dating == Dating::TooOld && self.level >= Level::EVIDENCE {
+            // The ID could come again with another date, so judge it by itself. If it cannot be
+            // kept, look-ups must at least be told to search the archive for it.
+            dating = self.dating(caller, transfer.id, None, time);
+            if dating == Dating::Undated
+                && (self.names_by_date(caller) || self.room_for_undated_ids(caller) == 0)
+            {
+                dating = Dating::CreatedAt;
+            }
+        }
         match dating {
             Dating::InId(date) => self.window.note_date(date, time),
             Dating::CreatedAt => ids.has_dated_random = true,
@@ -113,13 +180,28 @@ impl Ledger {
     }
 
     /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.
-    pub fn is_undated(&self, transfer: &Transfer, time: Timestamp) -> bool {
-        self.dating(transfer.id, transfer.created_at, time) == Dating::Undated
+    pub fn is_undated(&self, sender: Caller, transfer: &Transfer, time: Timestamp) -> bool {
+        self.dating(sender, transfer.id, transfer.created_at, time) == Dating::Undated
     }
 
     /// Like [`Self::is_undated`], for a prepared transfer.
-    pub fn has_undated_id(&self, transfer: &PreparedTransfer, time: Timestamp) -> bool {
-        self.dating(transfer.id, transfer.created_at(), time) == Dating::Undated
+    pub fn has_undated_id(
+        &self,
+        sender: Caller,
+        transfer: &PreparedTransfer,
+        time: Timestamp,
+    ) -> bool {
+        self.dating(sender, transfer.id, transfer.created_at(), time) == Dating::Undated
+    }
+
+    /// Whether a transfer that is no duplicate would get [`Outcome::TooManyUndatedIds`].
+    pub fn leaves_id_unused(
+        &self,
+        sender: Caller,
+        transfer: &PreparedTransfer,
+        time: Timestamp,
+    ) -> bool {
+        self.has_undated_id(sender, transfer, time) && self.room_for_undated_ids(sender) == 0
     }
 
     /// Whether [`Limit::UndatedIds`] applies. It does once the ledger has archived some history.
@@ -134,17 +216,17 @@ impl Ledger {
         if !self.id_use.is_bounded {
             return u64::MAX;
         }
-        self.undated_id_limit(sender)
+        self.limit_of(sender, Limit::UndatedIds)
             .saturating_sub(self.id_use.undated(sender))
     }
 
     /// The operator is held to the default, because without TLS every caller is the operator.
-    fn undated_id_limit(&self, sender: Caller) -> u64 {
+    fn limit_of(&self, sender: Caller, limit: Limit) -> u64 {
         let bank = match sender {
             Caller::Bank(bank) => Some(bank),
             Caller::Operator => None,
         };
-        self.limits.get(bank, Limit::UndatedIds)
+        self.limits.get(bank, limit)
     }
 
     /// How many undated IDs a sender owns.
@@ -152,17 +234,22 @@ impl Ledger {
         self.id_use.undated(sender)
     }
 
-    /// Iterates, in order, over the senders that own undated IDs.
+    /// Iterates, in order, over the senders that own undated IDs, or have random IDs with dates in
+    /// the ID window.
     pub fn undated_ids(&self) -> impl Iterator<Item = UndatedIds> {
         let senders = self.id_use.senders.sorted();
         senders
-            .filter(|(_, ids)| ids.undated > 0)
             .filter_map(|(number, ids)| Some((Caller::from_number(number)?, ids)))
             .map(|(sender, ids)| UndatedIds {
                 sender,
                 count: ids.undated,
-                limit: self.undated_id_limit(sender),
+                limit: self.limit_of(sender, Limit::UndatedIds),
+                has_dated_random: ids
+                    .dated_random
+                    .as_ref()
+                    .is_some_and(|it| *it.end() > self.window.horizon.time),
             })
+            .filter(|ids| ids.count > 0 || ids.has_dated_random)
     }
 
     /// The time after which undated IDs have been kept for good, or `None` below level 4.

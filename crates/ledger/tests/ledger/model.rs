@@ -330,15 +330,15 @@ impl Model {
                     transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
                 let is_undated = self.level >= Level::FINALITY
                     && transfer.id != TransferId::NIL
-                    && transfer.created_at.is_none();
+                    && (transfer.created_at.is_none() || self.level >= Level::EVIDENCE);
                 let outcome = match (duplicate, failed) {
                     (true, _) => DuplicateId,
-                    _ if transfer.created_at > Some(Timestamp(time.0 + 3_600_000_000_000)) => {
-                        TooOld
-                    }
                     _ if is_undated && is_at_undated_limit => {
                         self.owned.remove(&(caller, transfer.id));
                         TooManyUndatedIds
+                    }
+                    _ if transfer.created_at > Some(Timestamp(time.0 + 3_600_000_000_000)) => {
+                        TooOld
                     }
                     (_, true) => ChainFailed,
                     _ => self.check_transfer(caller, time, transfer, &self.history[before.len()..]),

@@ -46,7 +46,7 @@ impl World {
         let transfers = operations.iter().map(Operation::as_transfer);
         let refuses_undated = self.ledger.room_for_undated_ids(self.caller) == 0;
         let mut claim = |transfer: &Transfer| {
-            if refuses_undated && self.ledger.is_undated(transfer, self.time) {
+            if refuses_undated && self.ledger.is_undated(self.caller, transfer, self.time) {
                 return self.owned.contains(&(self.caller, transfer.id));
             }
             !self.owned.insert((self.caller, transfer.id))

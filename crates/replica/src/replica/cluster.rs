@@ -400,6 +400,12 @@ impl Cluster {
         self.clocks.accept_leap(cx, reachable, log.head().time);
     }
 
+    /// Takes the operator's word that clocks which have stepped are right. Returns whether any have.
+    pub fn accept_step(&mut self, cx: &Context, log: &Log) -> bool {
+        let reachable = self.peers.detector.reachable(cx);
+        self.clocks.accept_step(cx, reachable, log.head().time)
+    }
+
     /// The wait that a leap of the clocks causes, if they show one.
     pub fn time_wait(&self, cx: &Context, log: &Log) -> Option<Wait> {
         let reachable = self.peers.detector.reachable(cx);

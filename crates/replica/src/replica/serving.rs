@@ -97,7 +97,10 @@ impl Replica {
                 .cluster
                 .accept_time(&self.cx, self.replication.log());
         }
-        is_awaited
+        let cluster = &mut self.support.cluster;
+        let ends_doubt = decision.kind == WaitKind::Time
+            && cluster.accept_step(&self.cx, self.replication.log());
+        is_awaited || ends_doubt
     }
 
     /// Lets [`Fencing`](crate::fencing::Fencing) clear the view, or work out what it waits for.

@@ -1,7 +1,7 @@
 //! Builds the status text that explains why writes are refused, and tells the operator what to do.
 //! `docs/operations.md` quotes these messages.
 
-use mendlog_base::{Position, ReplicaSet};
+use mendlog_base::{Level, Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
 use mendlog_vsr::TrustLevel;
 
@@ -10,7 +10,7 @@ use super::life_cycle::Stage;
 use super::stalemate;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
-use crate::request::{WindowRoom, undated_ids_notice};
+use crate::request::{WindowRoom, raise_notice, undated_ids_notice};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -139,12 +139,21 @@ impl Replica {
         let state_machine = self.support.apply.state_machine();
         let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx));
         let id_window = room.and_then(|room| room.warning());
-        let undated = undated_ids_notice(
-            &self
-                .support
-                .apply
-                .undated_ids(self.support.upkeep.archiver()),
-        );
+        let senders = self
+            .support
+            .apply
+            .undated_ids(self.support.upkeep.archiver());
+        let undated = undated_ids_notice(&senders);
+        let levels = &self.cx.levels;
+        let awaits_raise =
+            levels.in_force() < Level::EVIDENCE && levels.claim().offered >= Level::EVIDENCE;
+        let raise = state_machine.filter(|_| awaits_raise).and_then(|it| {
+            let next = self.replication.log().head().position + 1;
+            raise_notice(
+                &senders,
+                it.next_horizon(next, logged) != it.next_safe_horizon(next, logged),
+            )
+        });
         let deadline = self
             .replication
             .leadership()
@@ -154,7 +163,7 @@ impl Replica {
             let clocks = self.support.cluster.clocks();
             clocks.expiry_warning(&self.cx, reachable, logged, deadline)
         });
-        let notices = [clocks, expiry, id_window, undated];
+        let notices = [clocks, expiry, id_window, undated, raise];
         notices.into_iter().flatten().collect()
     }
 

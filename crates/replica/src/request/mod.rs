@@ -47,7 +47,7 @@ pub(crate) use frontend::{CallSource, Frontend};
 pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
-pub(crate) use undated_ids::undated_ids_notice;
+pub(crate) use undated_ids::{raise_notice, undated_ids_notice};
 pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;

@@ -470,6 +470,12 @@ impl Vectors {
                 by(&[0, 1, 2, 3]),
             ),
             (
+                "a receipt from before a restore, with the new keys added to the old",
+                &paid,
+                keys.clone() + &key_list(&restored),
+                "may have given this entry up".into(),
+            ),
+            (
                 "a list with a control character",
                 &paid,
                 format!("\0{keys}"),
@@ -536,7 +542,7 @@ impl Vectors {
         self.receipt(
             "a larger cluster, with the key of a cluster of one",
             &by_four,
-            by(&[0, 1, 2, 3]),
+            "may have given this entry up",
         )["keys"] = mixed.into();
     }
 

@@ -1,6 +1,6 @@
 //! The reference model of the two-person rule, written from `ledger.proto`.
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{
     Approvals, Author, BankStatus, Control, Holder, Operation, Outcome, Step, Subject,
 };
@@ -12,6 +12,7 @@ use crate::seconds;
 pub(crate) struct ApprovalsModel {
     is_required: bool,
     proposals: Vec<Proposed>,
+    denied: Vec<Subject>,
 }
 
 #[derive(Clone)]
@@ -29,13 +30,23 @@ impl ApprovalsModel {
         author: Option<Author>,
         (position, time): (Position, Timestamp),
         operations: &[Operation],
+        level: Level,
     ) -> Vec<Option<Outcome>> {
+        let is_denied = level >= Level::EVIDENCE
+            && author.is_some_and(|it| {
+                self.denied.contains(&Subject::Certificate(it.certificate))
+                    || self
+                        .denied
+                        .contains(&Subject::Holder(Holder::Operator(it.name)))
+            });
         let of_all = match author.map(|it| (it, it.step)) {
             None | Some((_, Step::Alone)) => {
                 let judge =
                     |it| (self.is_required && is_covered(it)).then_some(Outcome::NeedsApproval);
                 return operations.iter().map(judge).collect();
             }
+            Some((_, Step::Proposes)) if is_denied => Some(Outcome::Proposed),
+            Some((_, Step::Approves { .. })) if is_denied => Some(Outcome::NeedsApproval),
             Some((author, Step::Proposes)) => {
                 let operations = operations.to_vec();
                 self.proposals.push(Proposed {
@@ -62,6 +73,14 @@ impl ApprovalsModel {
 
     /// Takes note of an operator's control that the rule has let through.
     pub(crate) fn control(&mut self, control: Control, time: Timestamp) -> Result<(), Outcome> {
+        if let Control::SetAccess {
+            subject,
+            is_allowed,
+        } = control
+        {
+            self.denied.retain(|&it| it != subject);
+            self.denied.extend((!is_allowed).then_some(subject));
+        }
         match control {
             Control::RequireApproval { is_required } => self.is_required = is_required,
             Control::WithdrawProposal(position) => return self.close(position, time, |_| true),

@@ -23,6 +23,8 @@ const FUTURE_SECONDS: u64 = 3600;
 pub(crate) struct WindowModel {
     policy: Option<IdWindow>,
     pub horizon: Horizon,
+    /// The positions that were in the window at the raise to level 5.
+    pub carried: std::ops::Range<Position>,
     archived_epochs: u32,
     /// Whether the limit on undated IDs applies.
     pub bounds_undated: bool,
@@ -46,9 +48,20 @@ impl WindowModel {
     }
 
     /// The date that will refuse a repeat of the transfer, so that its ID may be forgotten.
-    pub fn refusing_date(&self, transfer: Transfer, time: Timestamp) -> Option<Timestamp> {
-        let date = date_in(transfer.id).or(transfer.created_at);
+    /// `trusts_created_at` is whether that counts as such a date.
+    pub fn refusing_date(
+        &self,
+        transfer: Transfer,
+        time: Timestamp,
+        trusts_created_at: bool,
+    ) -> Option<Timestamp> {
+        let date = date_in(transfer.id).or(transfer.created_at.filter(|_| trusts_created_at));
         date.filter(|&date| date <= self.latest_date(time))
+    }
+
+    /// Whether the entry at `position` still owns `id` because the raise to level 5 carried it.
+    pub fn carries(&self, id: TransferId, position: Position) -> bool {
+        self.carried.contains(&position) && date_in(id).is_none_or(|date| date > self.horizon.time)
     }
 
     /// Records that the entry at `position` must not leave the window before `date` does.
@@ -133,7 +146,11 @@ impl WindowModel {
                 .or_default();
             *request_floor = id.number.max(*request_floor);
             let date = operation.as_transfer().and_then(|it| it.created_at);
-            let was_decided = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
+            // From level 5, a date that is too far ahead can meet the limit first, and owns nothing.
+            let is_unused = outcome == Outcome::TooManyUndatedIds
+                && date > Some(entry.time + seconds(FUTURE_SECONDS));
+            let was_decided =
+                !is_unused && !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
             is_covered &= entry.time <= to.time && (!was_decided || date <= Some(to.time));
             is_covered &= self.refusing_dates.remove(&entry.position) <= Some(to.time);
         }

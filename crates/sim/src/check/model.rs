@@ -364,7 +364,11 @@ impl Model {
         {
             return refusal;
         }
+        let level = self.level();
         let outcome = self.money.control(caller, time, control);
+        if level < Level::EVIDENCE && self.level() >= Level::EVIDENCE {
+            self.window.carried = self.window.horizon.position + 1..position;
+        }
         match control {
             _ if outcome != Outcome::Accepted => {}
             Control::Restored(restored) => {
@@ -407,7 +411,10 @@ impl Model {
         let time = entry.time;
         let author = entry.author.as_deref().copied();
         let withheld = match entry.sender() {
-            Some(Caller::Operator) => self.approvals.review(author, (first, time), operations),
+            Some(Caller::Operator) => {
+                self.approvals
+                    .review(author, (first, time), operations, self.level())
+            }
             _ => vec![None; operations.len()],
         };
         if withheld[0] == Some(Outcome::Proposed) {
@@ -523,15 +530,25 @@ impl Model {
             return None;
         }
         let still_owns = |&(sender, at): &(Caller, Position)| {
-            sender == caller && (at > self.window.horizon.position || self.kept.contains_key(&at))
+            sender == caller && (at > self.window.horizon.position || self.keeps(transfer.id, at))
         };
         if self.owners(transfer.id).iter().any(still_owns) {
             return Some(Outcome::DuplicateId);
         }
         let is_too_old = self.window.is_too_old(transfer, time, self.level());
-        if !is_too_old && self.level() >= Level::FINALITY {
-            match self.window.refusing_date(transfer, time) {
+        let is_level_5 = self.level() >= Level::EVIDENCE;
+        if is_level_5 || !is_too_old && self.level() >= Level::FINALITY {
+            let bank = match caller {
+                Caller::Bank(bank) => Some(bank),
+                Caller::Operator => None,
+            };
+            let by_date = !is_level_5 || self.money.setting(bank, Limit::IdWithDate) == Some(1);
+            let is_before_window = transfer
+                .created_at
+                .is_some_and(|it| it <= self.window.horizon.time);
+            match self.window.refusing_date(transfer, time, by_date) {
                 Some(date) => self.window.rely_on(position, date),
+                None if is_before_window && (refuses_undated || by_date) => {}
                 None if refuses_undated => return Some(Outcome::TooManyUndatedIds),
                 None => drop(self.kept.insert(position, caller)),
             }
@@ -539,6 +556,11 @@ impl Model {
         let owners = self.owners.entry(transfer.id).or_default();
         owners.push((caller, position));
         is_too_old.then_some(Outcome::TooOld)
+    }
+
+    /// Whether the entry at `position`, which came to own `id`, still does after the ID window.
+    pub(crate) fn keeps(&self, id: TransferId, position: Position) -> bool {
+        self.kept.contains_key(&position) || self.window.carries(id, position)
     }
 
     fn undated_ids(&self, sender: Caller) -> u64 {

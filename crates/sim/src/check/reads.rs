@@ -204,7 +204,10 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
         ReceiptOf::Position(position) => position,
         ReceiptOf::Transfer(sender, id) => {
             let found = look_up(model, log, caller, (Some(sender), None), false, &[id]);
-            found.first()?.position
+            let may_be_retry = |it: &&Entry| {
+                model.window.horizon.epochs > 0 && matches!(it.result, Some((_, Outcome::TooOld)))
+            };
+            found.first().filter(|it| !may_be_retry(it))?.position
         }
     };
     let entry = log.get((position.0 as usize).checked_sub(1)?)?;
@@ -325,7 +328,7 @@ fn covers_forgotten_uses(
     model.owners(id).iter().all(|&(owner, position)| {
         let entry = &log[position.0 as usize - 1];
         let is_lost = position <= model.window.horizon.position
-            && !model.kept.contains_key(&position)
+            && !model.keeps(id, position)
             && super::id_window::date_in(id).is_none()
             && sender.is_none_or(|sender| sender == owner)
             && matches!(entry.result, Some((_, Outcome::Accepted)));
@@ -349,7 +352,7 @@ fn look_up(
             Some(times) => is_searched_during(&log[position.0 as usize - 1], times),
             None => {
                 position > model.window.horizon.position
-                    || include_kept && model.kept.contains_key(&position)
+                    || include_kept && model.keeps(id, position)
                     || model.open_hold(sender.unwrap_or(caller), id) == Some(position)
             }
         };

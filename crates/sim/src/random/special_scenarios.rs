@@ -238,8 +238,8 @@ impl Nemesis {
     }
 
     /// If more clocks are wrong than the guarantee allows, the replicas may refuse holds until the
-    /// operator acts. This does what their status then asks: it corrects the clocks, and restarts
-    /// those replicas that doubt the correction, and no others.
+    /// operator acts. This does what their status then asks: it corrects the clocks, and confirms
+    /// the correction at those replicas that doubt it, and no others.
     pub(super) fn correct_too_many_wrong_clocks(&mut self, cluster: &mut Cluster) {
         let voters = cluster.world.staying_voters();
         let off_by = |error: Duration| {
@@ -260,7 +260,15 @@ impl Nemesis {
             let warnings = machine.status().map(|it| it.warnings.concat());
             warnings.is_some_and(|it| it.contains("jumped forward"))
         });
-        cluster.stop(numbers(doubting)).start(numbers(doubting));
+        for replica in doubting.iter() {
+            let decision = mendlog_replica::Decision {
+                kind: mendlog_replica::WaitKind::Time,
+                subject: String::new(),
+            };
+            cluster
+                .world
+                .call(replica, mendlog_replica::Call::EndWait(decision));
+        }
     }
 
     /// Commits writes on a subset of the replicas, often a bare quorum and sometimes in a new view,

@@ -480,8 +480,21 @@ fn three_clocks_that_are_wrong_from_the_start_put_the_time_in_doubt() {
     assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
 }
 
+/// Confirms a step of the clocks, at only one replica.
+fn accept_time(cluster: &mut Cluster) {
+    let decision = mendlog_replica::Decision {
+        kind: WaitKind::Time,
+        subject: String::new(),
+    };
+    let reply = cluster.ask(C, Call::EndWait(decision));
+    assert_eq!(
+        reply,
+        Ok(mendlog_replica::Reply::WaitEnded { was_waiting: true })
+    );
+}
+
 #[test]
-fn a_step_that_corrects_a_clock_is_believed_if_others_confirm_it_or_after_a_restart() {
+fn a_step_that_corrects_a_clock_is_believed_if_others_or_the_operator_confirm_it() {
     for step in [DAY - 60, DAY + 60] {
         let mut cluster = six();
         cluster.jump_clock([E, F], -DAY).reboot([E, F]);
@@ -493,14 +506,33 @@ fn a_step_that_corrects_a_clock_is_believed_if_others_confirm_it_or_after_a_rest
             cluster.ask(A, Call::Write(request.clone())),
             Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
         );
-        cluster.reboot([E, F]);
-        if step > DAY {
-            cluster.end_wait(WaitKind::Time);
-        }
+        accept_time(&mut cluster);
         cluster.write(&request);
         cluster.run_for(seconds(1));
         assert_nothing_to_tell(&cluster);
     }
+}
+
+#[test]
+fn clocks_that_have_outrun_the_uptime_expire_no_hold_however_often_the_replicas_restart() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 12 * 3600));
+    cluster
+        .run_for(seconds(6))
+        .stop(ALL)
+        .jump_clock(ALL, 23 * 3600);
+    for _ in 0..2 {
+        cluster
+            .start(ALL)
+            .run_for(seconds(8))
+            .commit(transfer(1, 2, 1));
+        assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+        cluster.stop(ALL);
+    }
+
+    accept_time(cluster.start(ALL).run_for(seconds(2)));
+    assert_eq!(cluster.run_for(seconds(2)).status(B).open_holds, 0);
+    assert_nothing_to_tell(&cluster);
 }
 
 #[test]

@@ -155,9 +155,9 @@ fn a_replica_that_is_rebuilt_during_a_leap_does_not_confirm_it() {
 #[test]
 fn a_primary_that_was_away_from_an_idle_cluster_for_days_sees_no_leap() {
     let mut cluster = Cluster::led_by(A, Setup::of(6));
-    cluster.stop([F]);
+    cluster.crash([F]);
     for _ in 0..3 {
-        cluster.stop(A..F).jump_clock(ALL, 20 * 3600);
+        cluster.crash(A..F).jump_clock(ALL, 20 * 3600);
         cluster.start(A..F).run_for(seconds(5));
     }
     let primary = cluster.start([F]).run_for(seconds(2)).primary();

@@ -26,6 +26,18 @@ fn with_window() -> Setup {
     }
 }
 
+/// Chooses that the operator's random IDs name payments only together with their dates.
+fn forget_dated_ids(cluster: &mut Cluster) {
+    use mendlog_ledger::{Control, Limit, Operation, SetLimit};
+    let choice = SetLimit {
+        bank: None,
+        limit: Limit::IdWithDate,
+        value: Some(1),
+    };
+    let request = cluster.request_all([Operation::Control(Control::SetLimit(choice))]);
+    assert_eq!(cluster.write(&request).outcomes[0], Outcome::Accepted);
+}
+
 fn pay_for(cluster: &mut Cluster, span: Duration) {
     let end = cluster.world.now() + span;
     while cluster.world.now() < end {
@@ -67,6 +79,7 @@ fn dated_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
 #[test]
 fn after_the_window_no_payment_in_a_new_request_is_paid_again() {
     let mut cluster = Cluster::led_by(A, with_window());
+    forget_dated_ids(&mut cluster);
     let request = cluster.request(transfer(1, 2, 1));
     let receipt = cluster.write(&request);
     let skipped = cluster.request(transfer(1, 2, 1000));
@@ -208,6 +221,7 @@ fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_a
 #[test]
 fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     let mut cluster = Cluster::led_by(A, with_window());
+    forget_dated_ids(&mut cluster);
     let old = cluster.request(transfer(1, 2, 1));
     let forgotten = dated_now(&cluster, transfer(1, 2, 10));
     let forgotten = cluster.commit(forgotten).transfer;
@@ -643,6 +657,7 @@ fn a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the
         ..archived(6, Duration::ZERO)
     };
     let mut cluster = Cluster::led_by(A, setup);
+    forget_dated_ids(&mut cluster);
     cluster.stop(ALL).jump_clock([A, B], 3 * HOUR);
     cluster.start([A, B, C, D]);
     let mut payment = dated_now(&cluster, transfer(1, 2, 100));
@@ -657,7 +672,7 @@ fn a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the
     for _ in 0..4 {
         assert_eq!(outcome(&mut cluster, payment), Outcome::DuplicateId);
         assert!(horizon(&cluster, C) < position);
-        cluster.stop(ALL).jump_clock(ALL, HOUR - 60).start(ALL);
+        cluster.crash(ALL).jump_clock(ALL, HOUR - 60).start(ALL);
         pay_for(&mut cluster, seconds(5));
     }
 

@@ -6,8 +6,8 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use mendlog_base::{Level, Timestamp};
-use mendlog_store::{Damage, Fault, Store, TableKind, TableName, TableWriter};
+use mendlog_base::{Level, Position, Timestamp};
+use mendlog_store::{Damage, Fault, Geometry, Store, TableKind, TableName, TableWriter};
 
 use super::directory::Membership;
 use super::input::{Input, Partition, STEP_PAIRS, Totals};
@@ -15,7 +15,7 @@ use super::key::{Pair, Sorter};
 use super::run::STEP_LEAVES;
 use super::summary::{BuiltSummary, SummaryBuilder};
 use super::timely::Timeliness;
-use super::{Directories, Memtable, Run};
+use super::{AnyBankKey, Directories, KeptKeys, Key, Memtable, Run};
 use crate::{BoxedWork, work};
 
 /// How many buckets of a directory one step rewrites: one shard, in the standard geometry.
@@ -33,6 +33,53 @@ pub struct Flush {
     pub memtable: Arc<Memtable>,
 }
 
+impl Flush {
+    fn timeliness(&self, geometry: Geometry) -> Option<Timeliness> {
+        (self.level >= Level::FINALITY).then(|| Timeliness::new(&self.times, geometry))
+    }
+
+    /// For each of `wanted` that the [kept part](Run::kept_part) of the segment's run would have,
+    /// sets the matching item of `found`, unless that is set.
+    pub(crate) fn look_up_kept(
+        &self,
+        kept: &KeptKeys,
+        geometry: Geometry,
+        wanted: &[Key],
+        found: &mut [Option<Position>],
+    ) {
+        for (&key, found) in wanted.iter().zip(found) {
+            let is_kept = |&at: &Position| self.shows(kept, geometry, key, at);
+            *found = found.or_else(|| self.memtable.get(key).filter(is_kept));
+        }
+    }
+
+    /// Like [`Self::look_up_kept`], but appends the positions of every bank's matches.
+    pub(crate) fn look_up_kept_any_bank(
+        &self,
+        kept: &KeptKeys,
+        geometry: Geometry,
+        wanted: &[AnyBankKey],
+        found: &mut Vec<Position>,
+    ) {
+        for &key in wanted {
+            let mut all = Vec::new();
+            self.memtable.get_any_bank(key, &mut all);
+            found.extend(
+                all.into_iter()
+                    .filter(|&at| self.shows(kept, geometry, key.last, at)),
+            );
+        }
+    }
+
+    fn shows(&self, kept: &KeptKeys, geometry: Geometry, key: Key, position: Position) -> bool {
+        let pair = Pair::new(key, position).kept_if(self.memtable.is_kept(key, position));
+        let is_timely = self
+            .timeliness(geometry)
+            .is_some_and(|it| it.admits(&pair, key.stamp()));
+        kept.shows(&pair.timely_if(is_timely), key)
+    }
+}
+
 impl Run {
     /// Flushes one segment's memtable as a run.
     pub fn write(store: &Store, directories: &Directories, flush: Flush) -> BoxedWork<Self> {
@@ -41,8 +88,7 @@ impl Run {
             first: flush.segment,
             end: flush.segment.saturating_add(1),
         };
-        let timeliness = (flush.level >= Level::FINALITY)
-            .then(|| Timeliness::new(&flush.times, store.geometry()));
+        let timeliness = flush.timeliness(store.geometry());
         let partition = Box::new(Partition::new(flush.memtable, timeliness));
         let store = store.clone();
         let membership = directories.admit(name);
@@ -207,7 +253,7 @@ pub(super) fn finish(mut writer: TableWriter, built: BuiltSummary) -> BoxedWork<
             table,
             summary: summary.clone(),
             bloom: Some(bloom.clone()),
-            only_kept: false,
+            only_kept: None,
         }))
     })
 }

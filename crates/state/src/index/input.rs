@@ -8,7 +8,7 @@ use mendlog_store::{Block, Damage, Fault, Store, Table};
 use super::key::{Key, Pair, scale};
 use super::layout::{Shape, garbled};
 use super::timely::{RangesBuilder, Timeliness};
-use super::{Memtable, Run};
+use super::{KeptKeys, Memtable, Run};
 use crate::Work;
 
 /// How many key-position pairs one step handles: about a megabyte.
@@ -33,7 +33,7 @@ impl Totals {
         let mut totals = Self::default();
         for run in runs {
             totals.shape = totals.shape.join(run.shape());
-            if !run.only_kept {
+            if run.only_kept.is_none() {
                 totals.timely_keys += run.summary.header.timely_keys;
                 let stamps = run.summary.ranges.by_series.iter().flatten();
                 stamps.for_each(|&stamp| totals.ranges.add(stamp));
@@ -62,7 +62,7 @@ impl Input {
             Source {
                 table: run.table,
                 shape: run.shape(),
-                only_kept: run.only_kept,
+                only_kept: run.only_kept.clone(),
                 next_leaf: 0,
                 // All inputs are consumed at the same rate. With equal first reads they would all
                 // run out together, and one step would have to read from all of them.
@@ -104,7 +104,7 @@ impl Input {
 pub(super) struct Source {
     table: Table,
     shape: Shape,
-    only_kept: bool,
+    only_kept: Option<KeptKeys>,
     next_leaf: usize,
     /// How many leaves to read the next time, and from then on.
     next_read: usize,
@@ -119,8 +119,8 @@ impl Source {
     fn take_before(&mut self, limit: Option<Key>, taken: &mut Vec<Pair>) {
         let is_before = |pair: &Pair| limit.is_none_or(|limit| pair.key() < limit);
         let count = self.pairs.partition_point(is_before);
-        if self.only_kept {
-            taken.extend(self.pairs[..count].iter().filter(|pair| pair.is_kept()));
+        if let Some(kept) = &self.only_kept {
+            taken.extend(self.pairs[..count].iter().filter(|pair| kept.stores(pair)));
         } else {
             taken.extend_from_slice(&self.pairs[..count]);
         }

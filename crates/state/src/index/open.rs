@@ -177,7 +177,7 @@ impl Work for Opening {
                 membership: self.membership.clone(),
             }),
             bloom: self.wants_bloom.then(|| Arc::new(loaded.bloom)),
-            only_kept: false,
+            only_kept: None,
         }))
     }
 }

@@ -5,9 +5,11 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
+use mendlog_base::Position;
 use mendlog_store::{Geometry, Table, TableName};
 
-use super::key::Pair;
+use super::kept::KeptKeys;
+use super::key::{Key, Pair};
 use super::layout::Shape;
 use super::summary::{Bloom, Summary};
 
@@ -30,8 +32,8 @@ pub struct Run {
     pub(super) summary: Arc<Summary>,
     /// The filter of the run's timely keys, while the run [is recent](is_recent).
     pub(super) bloom: Option<Bloom>,
-    /// Whether this value stands only for the run's [kept part](Self::kept_part).
-    pub(super) only_kept: bool,
+    /// Set if this value stands only for the run's [kept part](Self::kept_part).
+    pub(super) only_kept: Option<KeptKeys>,
 }
 
 /// Whether a run ends within the last half epoch of a log with `segments` segments. IDs that were
@@ -55,18 +57,21 @@ impl Run {
     }
 
     /// Returns a view of the run that has only the transfer IDs which are kept for good, or `None`
-    /// if there are none.
-    pub(crate) fn kept_part(&self) -> Option<Self> {
-        self.shape().has_kept.then(|| Self {
-            only_kept: true,
+    /// if there can be none. The run's entries are all after position `after`.
+    pub(crate) fn kept_part(&self, kept: &KeptKeys, after: Position) -> Option<Self> {
+        let may_carry = kept.carried.as_ref().is_some_and(|it| after < *it.end());
+        (self.shape().has_kept || may_carry).then(|| Self {
+            only_kept: Some(kept.clone()),
             ..self.clone()
         })
     }
 
-    /// Whether a pair of the run's table belongs to this view of it.
+    /// Whether a look-up of `wanted` in this view of the run finds a matching pair of its table.
     #[inline]
-    pub(super) fn shows(&self, pair: &Pair) -> bool {
-        pair.is_kept() || !self.only_kept
+    pub(super) fn shows(&self, pair: &Pair, wanted: Key) -> bool {
+        self.only_kept
+            .as_ref()
+            .is_none_or(|kept| kept.shows(pair, wanted))
     }
 
     /// Returns the table that stores the run.

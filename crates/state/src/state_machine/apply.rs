@@ -19,6 +19,7 @@ use super::id_window::WindowUse;
 use super::late_claims::LateClaims;
 use super::resolve::IdSearchResult;
 use super::results::{RequestResult, Results};
+use super::shared_ids::{self, SharedIds};
 use super::{Shared, State};
 use super::{account_table, id_window};
 use crate::catalog::Catalog;
@@ -81,6 +82,7 @@ impl Writer {
         if batch.start() < open.start.blocks + self.shared.segment_blocks(open)
             && search.segments == open.number
             && self.is_current(&catalog, search)
+            && resolved.decoded.authored.is_empty()
         {
             open.claim_early(batch, &search.claims);
         }
@@ -95,7 +97,8 @@ impl Writer {
         let is_quick = batch.unknown_entry().is_none()
             && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
-            && batch.decoded.prepared.has_only_transfers();
+            && batch.decoded.prepared.has_only_transfers()
+            && batch.decoded.authored.is_empty();
         if !is_quick {
             return None;
         }
@@ -135,7 +138,8 @@ impl Writer {
                 &mut search_result,
             ),
         };
-        for lost in open.claim_batch(&decoded.batch, &search_result.claims, late.is_empty()) {
+        let are_all = late.is_empty() && search_result.shared_ids.is_empty();
+        for lost in open.claim_batch(&decoded.batch, &search_result.claims, are_all) {
             search_result.taken[decoded.offset(lost)] = true;
         }
 
@@ -167,8 +171,11 @@ impl Writer {
         self.shared.change_trackers.note_changes(&decoded.prepared);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;
-        if horizon != catalog.horizon_epochs {
-            self.shared.maintenance.lock().move_horizon(horizon);
+        if !catalog.follows(&state.ledger, state.level) {
+            self.shared
+                .maintenance
+                .lock()
+                .follow(&state.ledger, state.level);
         }
         let ends_segment = self.ends_segment(open, head);
         if ends_segment {
@@ -262,6 +269,14 @@ impl Writer {
         {
             search_result.drop_owned_claims(decoded, |keys| look_up(finished, keys))?;
         }
+        if !decoded.authored.is_empty() {
+            let keys = {
+                let state = self.shared.state.read();
+                shared_ids::possible_keys(&state.ledger, state.level, decoded)
+            };
+            let owners = catalog.look_up_finished(&self.shared.store, &keys)?;
+            search_result.shared_ids = SharedIds::new(keys, &owners);
+        }
         Ok(search_result)
     }
 
@@ -309,6 +324,9 @@ impl Writer {
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
             late.claim(ledger, catalog.open(), decoded, group, taken);
+            search_result
+                .shared_ids
+                .claim(ledger, catalog.open(), decoded, group, taken);
             // The ledger cannot see the index or the archive, so it takes one `taken` flag for each
             // operation to learn what they rule out. For a transfer, the flag means that its ID is
             // in use. A move of the horizon has no ID, so the same flag tells the ledger that the

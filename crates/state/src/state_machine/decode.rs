@@ -1,16 +1,16 @@
 //! Decodes a batch into its requests and their operations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{
-    AccountIndex, Author, Caller, JointRequest, KeySeed, Operation, PreparedBatch, RequestId,
-    Transfer, TransferId,
+    AccountIndex, Annex, Author, Caller, JointRequest, KeySeed, Operation, PreparedBatch,
+    RequestId, Transfer, TransferId,
 };
 use mendlog_store::Batch;
 
-use crate::payload::{Label, Payload, payloads, prefetched};
+use crate::payload::{Label, Payload, payloads, prefetched, visit_whole};
 
 /// A batch, decoded into requests and operations.
 pub(crate) struct Decoded {
@@ -24,6 +24,8 @@ pub(crate) struct Decoded {
     pub key_seed: Option<KeySeed>,
     /// The requests that propose or approve, by their first positions.
     pub joint: BTreeMap<Position, JointRequest>,
+    /// The first positions of the requests of transfers that an operator sent over TLS.
+    pub authored: BTreeSet<Position>,
 }
 
 /// A group of operations that are applied together: one client request, or one entry that the
@@ -46,6 +48,7 @@ impl Decoded {
         let mut expected = None::<Label>;
         let mut unknown_entry = None;
         let mut key_seed = None;
+        let mut authored = BTreeSet::new();
         let mut joint = BTreeMap::new();
         prefetched(batch.blocks())
             .flat_map(payloads)
@@ -77,6 +80,12 @@ impl Decoded {
                         if is_cluster_written(operation) == label.is_none() =>
                     {
                         if !payload.author.is_empty()
+                            && payload.position == group.first
+                            && operation.as_transfer().is_some()
+                        {
+                            authored.insert(group.first);
+                        }
+                        if !payload.author.is_empty()
                             && add_joint(&mut joint, group, &payload)
                                 .is_some_and(JointRequest::is_proposal)
                         {
@@ -96,6 +105,9 @@ impl Decoded {
                     groups.extend(group.take());
                 }
             });
+        if !joint.is_empty() {
+            add_annexes(&mut joint, &groups, &batch);
+        }
         accounts.find_slots(&mut prepared);
         Self {
             batch,
@@ -104,6 +116,7 @@ impl Decoded {
             unknown_entry,
             key_seed,
             joint,
+            authored,
         }
     }
 
@@ -165,6 +178,23 @@ fn add_joint<'a>(
     let request = joint.get_mut(&group.first)?;
     request.push(payload.operation);
     Some(request)
+}
+
+/// Adds their entries' annexes to the requests that propose or approve.
+#[cold]
+fn add_annexes(joint: &mut BTreeMap<Position, JointRequest>, groups: &[Group], batch: &Batch) {
+    visit_whole(batch.blocks(), |payload, attachment| {
+        let begun = &groups[..groups.partition_point(|it| it.first <= payload.position)];
+        let group = begun
+            .last()
+            .filter(|it| payload.position < it.first + it.operations.len() as u64);
+        if let Some(request) = group.and_then(|it| joint.get_mut(&it.first)) {
+            request.push_annex(Annex {
+                long_reference: payload.long_reference,
+                attachment: &attachment,
+            });
+        }
+    });
 }
 
 /// Whether an operation is logged outside any request: an expiry, or one of the cluster's own

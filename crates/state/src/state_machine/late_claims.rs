@@ -68,9 +68,7 @@ impl LateClaims {
             let transfer = operation.as_transfer().expect("only a transfer has an ID");
             if ledger.open_hold(sender, transfer.id).is_some() {
                 taken[nth] = true;
-            } else if ledger.has_undated_id(transfer, decoded.batch.stamp().time)
-                && ledger.room_for_undated_ids(sender) == 0
-            {
+            } else if ledger.leaves_id_unused(sender, transfer, decoded.batch.stamp().time) {
                 let mut owner = [None];
                 open.look_up(&[key], &mut owner);
                 taken[nth] = owner[0].is_some();
@@ -111,7 +109,7 @@ fn senders_near_limit(ledger: &Ledger, decoded: &Decoded) -> BTreeSet<Caller> {
         let mut transfers = operations(group).iter().filter_map(Prepared::as_transfer);
         ledger.bounds_undated_ids()
             && ledger.room_for_undated_ids(sender) < decoded.entries() as u64
-            && transfers.any(|transfer| ledger.has_undated_id(transfer, time))
+            && transfers.any(|transfer| ledger.has_undated_id(sender, transfer, time))
     };
     let sender = |group: &Group| {
         let sender = group.request?.caller;

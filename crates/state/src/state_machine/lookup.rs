@@ -64,7 +64,27 @@ impl StateMachine {
             }
             Ok(positions)
         })?;
-        let visible = self.visible_at(position, caller, sender, candidates)?;
+        let mut visible = self.visible_at(position, caller, sender, candidates)?;
+        // An operator's entry that is found as a duplicate lost its ID to the debit account's bank.
+        // Give that bank's entry in its place, so that a retry learns what became of the payment.
+        for entry in visible.iter_mut().filter(|_| caller == Caller::Operator) {
+            if let Some((Operation::Transfer(transfer), Outcome::DuplicateId)) = entry.result
+                && let (_, Some(bank)) = self.with_ledger(|it| it.bank_of(transfer.debit))
+            {
+                let bank = Caller::Bank(bank);
+                let (_, hold) = self.with_ledger(|it| it.open_hold(bank, transfer.id));
+                let owner = self.read(position, |reader| {
+                    let owner = owners(reader, window.clone(), include_kept, bank, &[transfer.id])?;
+                    let owner = owner[0].or(hold).filter(|&it| it < entry.position);
+                    Ok(entries_at(reader, owner.as_slice())?.pop())
+                })?;
+                if let Some(owner) = owner {
+                    *entry = owner;
+                }
+            }
+        }
+        visible.sort_by_key(|entry| entry.position);
+        visible.dedup_by_key(|entry| entry.position);
         let entries = in_order_asked(visible, ids);
         let Some((times, kept_since)) = forgotten else {
             return Ok((position, Found::Transfers(entries, horizon)));

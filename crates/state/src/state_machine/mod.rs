@@ -38,6 +38,7 @@ mod returns;
 mod search;
 mod segment_end;
 mod settlement;
+mod shared_ids;
 mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -202,24 +202,28 @@ impl Handles {
         };
         let window_use = Arc::new(WindowUse::of(&state.ledger, head.position));
         let published = Arc::new(Published::of(&state, window_use));
+        let mut catalog = Catalog {
+            geometry: store.geometry(),
+            horizon_epochs,
+            clients: ClientTables {
+                tables: client_tables,
+                ..ClientTables::default()
+            },
+            epochs,
+            segments,
+            runs,
+            directories,
+            kept_ids: KeptIds::new(horizon_epochs, kept),
+            kept_keys: Default::default(),
+            has_final_kept_keys: false,
+            kept_parts: Vec::new(),
+            open_segments,
+        };
+        catalog.follow(&state.ledger, level);
         let shared = Shared {
             maintenance: Mutex::new(Maintenance::new(
                 store.geometry(),
-                Catalog {
-                    geometry: store.geometry(),
-                    horizon_epochs,
-                    clients: ClientTables {
-                        tables: client_tables,
-                        ..ClientTables::default()
-                    },
-                    epochs,
-                    segments,
-                    runs,
-                    directories,
-                    kept_ids: KeptIds::new(horizon_epochs, kept),
-                    uncopied: Vec::new(),
-                    open_segments,
-                },
+                catalog,
                 account_tables,
                 snapshot,
                 tree,

@@ -127,6 +127,8 @@ pub struct Stats {
     pub archive: ArchiveMarks,
     /// The ID window's minimum size and its current start.
     pub window: WindowState,
+    /// See [`Ledger::ids_awaiting_raise`].
+    pub ids_awaiting_raise: Option<std::ops::RangeInclusive<Timestamp>>,
     /// Whether the ledger has derived its secret key. Until then, the primary logs a
     /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
     pub has_key: bool,
@@ -155,6 +157,7 @@ impl Stats {
             closed: ledger.restores().is_closed(),
             archive,
             window: ledger.window(),
+            ids_awaiting_raise: ledger.ids_awaiting_raise(),
             has_key: ledger.key().is_some(),
             is_ready_for_safeguards: level < Level::SAFEGUARDS
                 && !ledger.has_caps_or_own_accounts(),

@@ -87,7 +87,7 @@ impl StateMachine {
         let (leaf, opening) = encoder.leaf(&entry);
         let receipt = Receipt {
             leaf,
-            opening: (with_request && may_open).then_some(opening),
+            opening: ((with_request || has_misleading_leaf(&entry)) && may_open).then_some(opening),
             index: wanted - start.first,
             proof,
             signed: signed.checkpoint.clone(),
@@ -161,10 +161,16 @@ impl StateMachine {
             ReceiptOf::Position(wanted) => Ok((self.position(), Some(wanted))),
             ReceiptOf::Transfer(sender, id) => {
                 let (position, found) = self.transfers(caller, Some(sender), &[id], false)?;
-                let Found::Transfers(entries, _) = found else {
+                let Found::Transfers(entries, horizon) = found else {
                     unreachable!("a look-up of transfers finds transfers");
                 };
-                Ok((position, entries.first().map(|entry| entry.position)))
+                // A transfer that was too old may be the late retry of one that was paid.
+                let is_retry = |entry: &&Entry| {
+                    horizon.epochs > 0
+                        && matches!(entry.result, Some((_, mendlog_ledger::Outcome::TooOld)))
+                };
+                let owner = entries.first().filter(|it| !is_retry(it));
+                Ok((position, owner.map(|entry| entry.position)))
             }
         }
     }
@@ -189,4 +195,14 @@ impl StateMachine {
             Ok(entry)
         })
     }
+}
+
+/// Whether an entry's leaf blames a counterparty for a refusal that hides nothing about any bank.
+/// A signed leaf cannot change, so the receipt needs the opening, which has the true outcome.
+fn has_misleading_leaf(entry: &crate::Entry) -> bool {
+    use mendlog_ledger::Outcome::{NeedsApproval, ProposalNotOpen};
+    entry.result.is_some_and(|(operation, outcome)| {
+        matches!(outcome, NeedsApproval | ProposalNotOpen)
+            || operation.as_transfer().is_none() && outcome.for_counterparty() != outcome
+    })
 }

@@ -20,6 +20,7 @@ use parking_lot::RwLockReadGuard;
 
 use super::Shared;
 use super::decode::{Decoded, Group};
+use super::shared_ids::SharedIds;
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
@@ -76,6 +77,8 @@ pub(crate) struct IdSearchResult {
     pub claims: Arc<Vec<(Key, Position)>>,
     /// For each entry of the batch, whether an earlier entry has already used its transfer ID.
     pub taken: Vec<bool>,
+    /// Filled in just before the batch is applied, because it depends on the accounts.
+    pub shared_ids: SharedIds,
 }
 
 impl StateMachine {
@@ -176,6 +179,7 @@ impl StateMachine {
             repeated,
             claims: Arc::new(claims),
             taken,
+            shared_ids: SharedIds::default(),
         };
         search_result.drop_owned_claims(decoded, look_up)?;
         Ok(search_result)

@@ -160,7 +160,22 @@ impl Query {
                     times.end().0,
                 ]);
             }
-            _ => return None,
+            Self::Accounts(_)
+            | Self::OpenHolds { .. }
+            | Self::IncomingHolds { .. }
+            | Self::AccountList { .. }
+            | Self::PositionAt(_)
+            | Self::FeedStart { .. }
+            | Self::Log { .. }
+            | Self::Limits(_)
+            | Self::Positions(_)
+            | Self::Cycle { .. }
+            | Self::Returnable(_)
+            | Self::Returns { .. }
+            | Self::Restores
+            | Self::Approvals
+            | Self::Receipt { .. }
+            | Self::Consistency { .. } => return None,
         };
         let sender = sender.map_or(u64::MAX, Caller::number);
         let words = [sender, times.start().0, times.end().0];

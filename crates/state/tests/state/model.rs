@@ -107,7 +107,7 @@ impl Model {
             let is_taken = *owner > horizon
                 || self.kept.contains(owner)
                 || self.ledger.open_hold(caller, transfer.id).is_some();
-            let stays_unused = refuses_undated && self.ledger.is_undated(transfer, time);
+            let stays_unused = refuses_undated && self.ledger.is_undated(caller, transfer, time);
             if !is_taken && !stays_unused {
                 *owner = first + nth;
             }

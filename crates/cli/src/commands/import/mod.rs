@@ -265,7 +265,7 @@ async fn import<T: Item>(
         .any(|it| it.result.outcome == Outcome::TooManyUndatedIds)
     {
         eprintln!(
-            "note: the lines that need a date have not used their IDs: put only them in a new file, and give --created-at"
+            "note: the lines that met the limit of undated IDs have not used their IDs: ask the operator for a higher limit, and run this again"
         );
     }
     let refused = refused.len();

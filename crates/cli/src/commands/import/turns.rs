@@ -181,9 +181,11 @@ impl Queue<'_> {
     async fn take(&mut self) -> Result<bool> {
         if self.open.is_empty() {
             let slot = self.free_slot.ok_or_else(|| {
-                Error::new(format!("nothing was imported, because {SLOTS} versions of this file have run within the ID window"))
-                    .help("put only the new lines in a new file, under a new --name")
-                    .exit(Exit::Usage)
+                Error::new(format!(
+                    "nothing was imported, because {SLOTS} versions of this file have run"
+                ))
+                .help("put only the new lines in a new file, under a new --name")
+                .exit(Exit::Usage)
             })?;
             let turn = markers::turn(&self.subject, slot, self.version);
             self.log(vec![turn]).await?;

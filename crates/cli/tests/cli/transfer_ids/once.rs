@@ -1,13 +1,14 @@
 //! One ID is one payment: whoever sends it, however late, and across a raise of the level.
 
 use std::fs;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use mendlog_client::{Account, AccountId, Change, Outcome, Uuid};
+use mendlog_client::{Account, AccountId, Change, Error, Outcome, Transfer, Uuid};
 
 use super::{banks, hold, outcome, pay};
-use crate::cluster::{Cluster, Ran};
+use crate::cluster::{Cluster, Ran, eventually};
 use crate::id_window::forget;
+use crate::load::pay_all;
 use crate::roles::run_as;
 
 /// One replica with TLS, an archive and an ID window of two seconds, which offers up to `level`.
@@ -115,4 +116,152 @@ async fn a_post_or_void_of_one_senders_hold_never_closes_anothers() {
         )
         .assert_ok();
     }
+}
+
+fn dated_now(transfer: &Transfer) -> Transfer {
+    transfer
+        .clone()
+        .with_id_and_date(transfer.id, SystemTime::now())
+}
+
+#[tokio::test]
+async fn a_random_id_is_kept_whatever_its_date_unless_the_operator_has_chosen_otherwise() {
+    let cluster = at_level(5).await;
+    let [payer, _, chosen] = banks(&cluster);
+    run_as(
+        &cluster,
+        "operator",
+        "limits set --default --id-with-date 1",
+    )
+    .assert_ok();
+    run_as(&cluster, "operator", "limits set --bank 3 --id-with-date 1").assert_ok();
+    let [kept, forgotten] = [pay(1, 2, 5), pay(3, 2, 70)].map(|it| it.with_id(Uuid::new_v4()));
+    payer.pay(dated_now(&kept)).await.unwrap();
+    chosen.pay(dated_now(&forgotten)).await.unwrap();
+    let tomorrow = SystemTime::now() + Duration::from_secs(86_400);
+    let early = pay(3, 2, 900).with_id_and_date(Uuid::new_v4(), tomorrow);
+    assert_eq!(outcome(&chosen, early.clone()).await, Outcome::TooOld);
+    forget(&cluster).await;
+
+    payer.pay(dated_now(&kept)).await.unwrap();
+    assert_eq!(outcome(&chosen, dated_now(&early)).await, Outcome::TooOld);
+    assert_eq!(balance(&cluster, 2).await, 75);
+    chosen.pay(dated_now(&forgotten)).await.unwrap();
+    assert_eq!(balance(&cluster, 2).await, 145);
+}
+
+#[tokio::test]
+async fn a_bank_and_the_operator_make_one_payment_under_one_id() {
+    let mut cluster = at_level(5).await;
+    let [payer, _, other] = banks(&cluster);
+    let operator = cluster.client();
+    let [first, second] = [5, 70].map(|amount| pay(1, 2, amount).with_id(Uuid::new_v4()));
+    let by_bank = payer.pay(first.clone()).await.unwrap();
+    let by_operator = operator.pay(second.clone()).await.unwrap();
+    let racing = pay(1, 2, 900);
+    let (one, another) = tokio::join!(payer.pay(racing.clone()), operator.pay(racing.clone()));
+    assert_eq!(one.unwrap(), another.unwrap());
+
+    for is_in_window in [true, false] {
+        assert_eq!(operator.pay(first.clone()).await.unwrap(), by_bank);
+        assert_eq!(payer.pay(second.clone()).await.unwrap(), by_operator);
+        let changed = operator.pay(pay(1, 2, 6).with_id(first.id)).await;
+        assert!(matches!(changed, Err(Error::IdConflict(_))), "{changed:?}");
+        assert_eq!(balance(&cluster, 2).await, 975);
+        if is_in_window {
+            forget(&cluster).await;
+            cluster.kill([0]).start([0]).settle().await;
+        }
+    }
+    other.pay(pay(3, 1, 1).with_id(second.id)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_upgrade_forgets_no_id_before_the_raise_or_after_it() {
+    for level in [3, 4] {
+        let mut cluster = at_level(level).await;
+        forget(&cluster).await;
+        let [payer, ..] = banks(&cluster);
+        let [undated, dated] = [5, 70].map(|amount| pay(1, 2, amount).with_id(Uuid::new_v4()));
+        let version_7 = pay(1, 2, 900).with_id(pay(1, 2, 1).id);
+        pay_all(
+            &payer,
+            vec![undated.clone(), dated_now(&dated), version_7.clone()],
+        )
+        .await;
+
+        let mut flags = (cluster.flags)(0);
+        flags.retain(|it| !it.starts_with("--max-level"));
+        cluster.flags = Box::new(move |_| flags.clone());
+        cluster.kill([0]).start([0]).settle().await;
+        let operator = cluster.client();
+        for _ in 0..35 {
+            pay_all(&operator, (0..10_000).map(|_| pay(3, 4, 1)).collect()).await;
+        }
+        eventually(async || {
+            operator.pay(pay(3, 4, 1)).await.unwrap();
+            let notices = cluster.replica(0).status().await.unwrap().notices.concat();
+            notices
+                .contains("the ID window is growing")
+                .then_some(())
+                .ok_or(notices)
+        })
+        .await;
+        assert!(payer.transfer(dated.id).await.unwrap().is_some());
+
+        let raise = run_as(&cluster, "operator", "level raise 5");
+        // Below level 4 the ledger does not record who dates random IDs.
+        assert_eq!(
+            raise.stderr.contains("sent by bank 1;"),
+            level == 4,
+            "{}",
+            raise.stderr
+        );
+        raise.assert_ok();
+        for _ in 0..2 {
+            forget(&cluster).await;
+            pay_all(&payer, vec![undated.clone(), dated_now(&dated)]).await;
+            assert_eq!(outcome(&payer, version_7.clone()).await, Outcome::TooOld);
+            assert_eq!(balance(&cluster, 2).await, 975, "level {level}");
+            cluster.kill([0]).start([0]).settle().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_commands_say_what_became_of_a_payment_from_before_the_window() {
+    let cluster = at_level(4).await;
+    let [payer, payee, _] = banks(&cluster);
+    let (held, retried, reused) = (
+        hold(1, 2, 100),
+        pay(1, 2, 5),
+        pay(1, 2, 70).with_id(Uuid::new_v4()),
+    );
+    pay_all(
+        &payer,
+        vec![held.clone(), retried.clone(), dated_now(&reused)],
+    )
+    .await;
+    forget(&cluster).await;
+    let run = |line: String| run_as(&cluster, "bank-2", &format!("{line} --sender 1"));
+
+    payer.pay(dated_now(&reused)).await.unwrap();
+    run(format!("return {}", reused.id)).assert_fails(2, "more than once");
+
+    assert_eq!(outcome(&payer, retried.clone()).await, Outcome::TooOld);
+    run(format!("receipt get {}", retried.id)).assert_fails(4, "--position");
+
+    let posted = payee.pay(held.post(100)).await.unwrap();
+    run(format!("void {}", held.id)).assert_fails(3, "has been posted");
+    run(format!("return {} --position {posted} --amount 1", held.id)).assert_ok();
+    run(format!("return --position {posted} --amount 1")).assert_ok();
+}
+
+#[tokio::test]
+async fn a_closed_account_is_not_reported_as_already_open() {
+    let cluster = Cluster::of(1).await;
+    let create = "account create 7 --bank 1 --currency GBP";
+    cluster.run(create).assert_ok();
+    cluster.run("account close 7").assert_ok();
+    cluster.run(create).assert_fails(3, "never used again");
 }

@@ -1,16 +1,27 @@
 //! The encoding of [`IdUse`] in a snapshot: a header, and then a record for each sender.
 
-use mendlog_base::{Timestamp, varint};
+use mendlog_base::{Position, Timestamp, varint};
 
 use crate::Caller;
 use crate::banks::take_count;
 use crate::codec::{put_optional, take_array, take_optional, take_u32};
-use crate::id_use::{IdUse, SenderIds};
+use crate::id_use::{IdUse, SenderIds, covering};
+
+/// The header's flag for [`IdUse::is_bounded`].
+const IS_BOUNDED: u8 = 1;
+/// The header's flag which says that [`IdUse::carried`] follows, from level 5.
+const HAS_CARRIED: u8 = 2;
 
 /// Appends all the records.
 pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     put_optional(out, id_use.raised_at.map(|time| time.0));
-    out.push(id_use.is_bounded.into());
+    out.push(
+        u8::from(id_use.is_bounded) * IS_BOUNDED + u8::from(id_use.carried.is_some()) * HAS_CARRIED,
+    );
+    if let Some(carried) = &id_use.carried {
+        varint::put(out, carried.start().0);
+        varint::put(out, carried.end().0);
+    }
     varint::put(out, id_use.senders.len() as u64);
     for (sender, ids) in id_use.senders.sorted() {
         varint::put(out, sender);
@@ -40,8 +51,12 @@ impl IdUseReader {
     pub fn read(&mut self, id_use: &mut IdUse, bytes: &mut &[u8]) -> Option<()> {
         let Some(left) = &mut self.senders_left else {
             id_use.raised_at = take_optional(bytes)?.map(Timestamp);
-            let [is_bounded] = take_array(bytes).filter(|&[flag]| flag <= 1)?;
-            id_use.is_bounded = is_bounded == 1;
+            let [flags] = take_array(bytes).filter(|&[flags]| flags <= IS_BOUNDED | HAS_CARRIED)?;
+            id_use.is_bounded = flags & IS_BOUNDED != 0;
+            if flags & HAS_CARRIED != 0 {
+                id_use.carried =
+                    Some(Position(varint::take(bytes)?)..=Position(varint::take(bytes)?));
+            }
             self.senders_left = Some(take_u32(bytes)?);
             return Some(());
         };
@@ -54,6 +69,7 @@ impl IdUseReader {
         if let Some(first) = take_optional(bytes)? {
             ids.dated_random = Some(Timestamp(first)..=Timestamp(varint::take(bytes)?));
         }
+        id_use.dated_random = covering(id_use.dated_random.take(), ids.dated_random.clone());
         let is_in_order = self.last_sender.replace(sender) < Some(sender);
         *id_use.senders.get_or_default(sender.number()) = ids;
         is_in_order.then_some(())

@@ -71,7 +71,7 @@ impl Controls {
         }
         primary
             .control
-            .or_else(|| id_window_control(primary, time))
+            .or_else(|| id_window_control(cx, primary, time))
             .or_else(otherwise)
             .map(OwnEntry::Control)
     }
@@ -152,14 +152,18 @@ fn recovery_request(founding: Founding, primary: &PrimaryState) -> Request {
 
 /// The control entry to log next for the ID window, if any: one that changes its size, or one
 /// that moves its start (the horizon) forward.
-fn id_window_control(primary: &PrimaryState, time: Timestamp) -> Option<Control> {
+fn id_window_control(cx: &Context, primary: &PrimaryState, time: Timestamp) -> Option<Control> {
     let position = primary.head.position + 1;
     let window = primary.state_machine.stats().window;
     let is_due = |&new: &IdWindow| new != window.policy && window.allows_policy(new, position);
     if let Some(policy) = primary.id_window.filter(is_due) {
         return Some(Control::SetIdWindow(policy));
     }
-    let horizon = primary.state_machine.next_horizon(position, time)?;
+    // A replica that `--max-level` keeps below level 5 has no raise to wait for.
+    let horizon = match cx.levels.claim().offered >= Level::EVIDENCE {
+        true => primary.state_machine.next_safe_horizon(position, time),
+        false => primary.state_machine.next_horizon(position, time),
+    }?;
     // The IDs that leave the window can be found only in a store. Below level 4 none is recorded.
     let stores = primary.state_machine.stores();
     let has_store = stores

@@ -305,7 +305,7 @@ impl Maintenance {
                 late: false,
             });
         }
-        self.flushes.end_segment(level);
+        self.catalog.open().finish(level);
         self.tree.end_segment(next.number - 1);
         self.note_client_tables();
         self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));

@@ -85,17 +85,19 @@ impl Maintainer {
             return None;
         }
         // Copying reads an epoch's whole run. So work one epoch ahead of the horizon, and the next
-        // checkpoint after it moves need not wait.
+        // checkpoint after it moves need not wait. But below level 5, a raise could still add to
+        // what that epoch keeps.
         let (written, _) = catalog.kept_ids.at_most(u32::MAX);
         let of_checkpoints = maintenance.checkpoints.horizons();
         let epochs = of_checkpoints
-            .chain([horizon, horizon + 1])
+            .chain([horizon, horizon + u32::from(catalog.has_final_kept_keys)])
             .find(|&epochs| epochs > written)?;
         let writing = catalog.kept_ids.write(
             &self.shared.store,
             &catalog.directories,
             epochs,
             &catalog.runs,
+            |run| catalog.kept_part(run),
         )?;
         maintenance.index.is_writing_kept_ids = true;
         let install = move |maintainer: &Self, runs| {

@@ -279,11 +279,11 @@ impl Maintenance {
         }
     }
 
-    /// Moves the start of the ID window to the end of the first `epochs` epochs. The index runs of
+    /// Follows a move of the horizon, or a raise to level 5. If epochs have left the window, the runs of
     /// those epochs are dropped later, when the next segment has been written, so that `apply` does
     /// not spend time freeing their memory.
-    pub fn move_horizon(&mut self, epochs: u32) {
-        self.revise_catalog(|catalog| catalog.horizon_epochs = epochs);
+    pub fn follow(&mut self, ledger: &mendlog_ledger::Ledger, level: mendlog_base::Level) {
+        self.revise_catalog(|catalog| catalog.follow(ledger, level));
     }
 
     /// Replaces the catalog with a changed copy. Returns the old one, for the caller to drop after
@@ -292,7 +292,7 @@ impl Maintenance {
         let mut catalog = Catalog::clone(&self.catalog);
         change(&mut catalog);
         catalog.note_compacted_epochs();
-        catalog.note_uncopied();
+        catalog.note_kept_parts();
         let old = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         self.note_runs();
         old

@@ -1,11 +1,9 @@
 //! Flushes finished segments: each becomes a table and an index run on the disk.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use mendlog_base::Level;
+use std::collections::BTreeMap;
 
 use super::{Maintainer, Maintenance, MaintenanceKind, MaintenanceTask};
-use crate::index::{Flush, Run};
+use crate::index::Run;
 use crate::{Manifest, SegmentIndex};
 
 /// How many segments may be flushed at the same time. Each needs memory for a sorted copy of its
@@ -20,8 +18,6 @@ pub(super) struct Flushes {
     /// The tables and runs that have been written for segments that are not in the catalog yet, by
     /// segment number.
     written: BTreeMap<u32, FlushResults>,
-    /// The level at the end of each finished segment whose run has not been begun, in order.
-    levels: VecDeque<Level>,
 }
 
 impl Flushes {
@@ -30,13 +26,7 @@ impl Flushes {
         Self {
             tasks_begun: 2 * segments,
             written: BTreeMap::new(),
-            levels: VecDeque::new(),
         }
-    }
-
-    /// Notes that the open segment has ended, with the ledger at `level`.
-    pub fn end_segment(&mut self, level: Level) {
-        self.levels.push_back(level);
     }
 }
 
@@ -63,16 +53,7 @@ impl Maintainer {
             .clone();
         maintenance.flushes.tasks_begun += 1;
         Some(if is_run {
-            let flush = Flush {
-                segment: number,
-                level: maintenance
-                    .flushes
-                    .levels
-                    .pop_front()
-                    .expect("the segment has ended"),
-                times: open_segment.start.time..=open_segment.end().time,
-                memtable: open_segment.memtable(),
-            };
+            let flush = open_segment.flush();
             let directories = maintenance.catalog.directories.clone();
             let writing = self.lazily(move |maintainer| {
                 Run::write(&maintainer.shared.store, &directories, flush)

@@ -17,7 +17,10 @@ const PARTS: [fn(&mut Ledger); 15] = [
     |it| it.returns.key = Some(MacKey([7; 32])),
     |it| it.returns.closed_before = Timestamp(5),
     |it| it.window_shares.add(BANK, 0, 3),
-    |it| it.id_use.senders.get_or_default(2).undated = 4,
+    |it| {
+        it.id_use.senders.get_or_default(2).undated = 4;
+        it.id_use.carried = Some(mendlog_base::Position(3)..=mendlog_base::Position(9));
+    },
     |it| Arc::make_mut(&mut it.denials).set_access(Subject::Bank(BANK), false),
     |it| it.approvals.is_required = true,
     |it| {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -81,11 +82,31 @@ final class FirstIds {
     return client
         .transfers(search)
         .thenCompose(
-            found ->
-                found.windowStart().isEmpty() || !accepted(found).isEmpty()
-                    ? completedFuture(found)
-                    : client.transfers(search.since(date.minus(DAY)).until(date.plus(DAY))))
-        .thenApply(found -> sole(accepted(found), id));
+            found -> {
+              List<Entry> recent = accepted(found);
+              // A random ID that is in use may have had an earlier use, which has been forgotten.
+              boolean mayBeReused =
+                  id.version() != 7 && found.windowStart().filter(date::isAfter).isEmpty();
+              if (found.windowStart().isEmpty() || (!recent.isEmpty() && !mayBeReused)) {
+                return completedFuture(recent);
+              }
+              return client
+                  .transfers(search.since(date.minus(DAY)).until(date.plus(DAY)))
+                  .thenApply(near -> meant(recent, accepted(near), date));
+            })
+        .thenApply(entries -> sole(entries, id));
+  }
+
+  /** The entries of both lists that were created at exactly this date, or else all of them. */
+  private static List<Entry> meant(List<Entry> recent, List<Entry> near, Instant date) {
+    var all = new TreeMap<Long, Entry>();
+    recent.forEach(entry -> all.put(entry.position(), entry));
+    near.forEach(entry -> all.put(entry.position(), entry));
+    List<Entry> exact =
+        all.values().stream()
+            .filter(entry -> entry.transfer().orElseThrow().createdAt().equals(Optional.of(date)))
+            .toList();
+    return exact.isEmpty() ? List.copyOf(all.values()) : exact;
   }
 
   private static List<Entry> accepted(Search.Found found) {

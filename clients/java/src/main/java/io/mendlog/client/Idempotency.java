@@ -77,9 +77,15 @@ final class Idempotency {
         continue;
       }
       boolean isWhole = settled.subList(chainStart, index + 1).stream().allMatch(Receipt::accepted);
+      // A member that is too old leaves the whole chain's first outcome in doubt.
+      boolean isTooOld =
+          settled.subList(chainStart, index + 1).stream()
+              .anyMatch(receipt -> receipt.outcome() == Outcome.TOO_OLD);
       for (int member = chainStart; member <= index && !isWhole; member++) {
         if (settled.get(member).accepted()) {
-          settled.set(member, receipts.get(member));
+          Receipt given = receipts.get(member);
+          settled.set(
+              member, isTooOld ? new Receipt(given.position(), Outcome.TOO_OLD, false) : given);
         }
       }
       chainStart = index + 1;

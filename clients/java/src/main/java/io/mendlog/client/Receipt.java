@@ -27,7 +27,7 @@ public record Receipt(long position, Outcome outcome, boolean earlier) {
       case TOO_OLD -> throw new MendlogException.TooOld(this);
       case TOO_MANY_UNDATED_IDS ->
           throw new MendlogException.Precondition(
-              "the limit of undated IDs is reached: send this again with the same ID and a date");
+              "the limit of undated IDs is reached: ask the operator for room, and send the same ID again");
       default -> throw new MendlogException.Refused(this);
     };
   }

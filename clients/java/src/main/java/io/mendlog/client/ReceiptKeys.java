@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
  * The replicas' public keys, which verify signed receipts and consistency proofs without a cluster.
  * Every method throws {@link MendlogException.NotVerified} for anything that it refuses.
  *
- * <p>The list may also have the keys of replaced replicas, and keys from before a restore, for old
- * receipts. Each replica counts once.
+ * <p>The list may also have the keys of replaced replicas, for old receipts, but must be replaced
+ * after a restore. Each replica counts once.
  */
 public final class ReceiptKeys {
   private static final String PROOF_AND_NOTE =
@@ -125,6 +125,15 @@ public final class ReceiptKeys {
       require(Arrays.equals(commitment, MerkleTree.sha256(COMMITMENT_PREFIX, opening)), NOT_INCLUDED);
     }
     Checkpoint checkpoint = verifySignatures(note);
+    for (ReplicaKey key : keys) {
+      // Incarnations have no order, except that the first has no suffix.
+      require(
+          key.origin().equals(note.origin()) || !key.origin().contains("-"),
+          "the list also has keys of "
+              + key.origin()
+              + ", a restored log that may have given this entry up; keep only the current keys in"
+              + " the list");
+    }
     return new VerifiedReceipt(decodeEntry(leaf, opening), checkpoint);
   }
 

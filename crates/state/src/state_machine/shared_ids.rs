@@ -1,0 +1,103 @@
+//! Makes one ID one payment, whether a bank sends it or the operator does so for that bank.
+//!
+//! From level 5, a transfer that the operator sends over TLS also takes its ID among those of the
+//! debit account's bank, and is a duplicate if that bank has used it. The banks' own payments pay
+//! nothing for this. Without TLS there are no other senders. Posts and voids are left out: a hold
+//! closes only once, and their IDs are often the payee's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mendlog_base::{Level, Position};
+use mendlog_ledger::{BankId, Caller, Ledger, Prepared};
+
+use super::decode::{Decoded, Group};
+use crate::index::Key;
+use crate::open_segment::OpenSegment;
+
+/// The banks' keys that one batch's operator's transfers may claim, and for each, whether a finished
+/// segment has it.
+#[derive(Clone, Default)]
+pub(crate) struct SharedIds(BTreeMap<Key, bool>);
+
+impl SharedIds {
+    /// Takes the [`possible_keys`], and their owners in the finished segments.
+    pub fn new(keys: Vec<Key>, owners: &[Option<Position>]) -> Self {
+        Self(
+            keys.into_iter()
+                .zip(owners.iter().map(Option::is_some))
+                .collect(),
+        )
+    }
+
+    /// Whether the batch will claim none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Makes the claims of the request that is about to run, and adds to its `taken` flags. The
+    /// request must have made its claims among its sender's own IDs.
+    #[inline]
+    pub fn claim(
+        &self,
+        ledger: &Ledger,
+        open: &OpenSegment,
+        decoded: &Decoded,
+        group: &Group,
+        taken: &mut [bool],
+    ) {
+        if self.is_empty() || !decoded.authored.contains(&group.first) {
+            return;
+        }
+        let time = decoded.batch.stamp().time;
+        let operations = &decoded.prepared.operations()[group.operations.clone()];
+        for ((operation, taken), nth) in operations.iter().zip(taken).zip(0..) {
+            let Some(transfer) = operation
+                .as_transfer()
+                .filter(|it| !*taken && !it.closes_hold())
+            else {
+                continue;
+            };
+            let Some(bank) = ledger.bank_of(transfer.debit).map(Caller::Bank) else {
+                continue;
+            };
+            if ledger.leaves_id_unused(Caller::Operator, transfer, time) {
+                continue;
+            }
+            let key = Key::transfer(bank, transfer.id);
+            *taken = self.0[&key]
+                || ledger.open_hold(bank, transfer.id).is_some()
+                || !open.claim(&[(key, group.first + nth)]).is_empty();
+        }
+    }
+}
+
+/// The keys that [`SharedIds::claim`] may need for a batch that `ledger` is about to apply.
+pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) -> Vec<Key> {
+    let operations = decoded.prepared.operations();
+    // A raise is alone in its batch, so the level cannot change before the last transfer.
+    if level < Level::EVIDENCE {
+        return Vec::new();
+    }
+    let mut opening = BTreeSet::new();
+    for operation in operations {
+        if let Prepared::Account(account) = operation {
+            opening.insert((account.id, account.bank));
+        }
+    }
+    let authored = decoded
+        .groups
+        .iter()
+        .filter(|it| decoded.authored.contains(&it.first));
+    let transfers = authored.flat_map(|it| &operations[it.operations.clone()]);
+    let mut keys = Vec::new();
+    for transfer in transfers
+        .filter_map(Prepared::as_transfer)
+        .filter(|it| !it.closes_hold())
+    {
+        let debit = transfer.debit;
+        let opened = opening.range((debit, BankId(0))..=(debit, BankId(u32::MAX)));
+        let banks = opened.map(|&(_, bank)| bank).chain(ledger.bank_of(debit));
+        keys.extend(banks.map(|bank| Key::transfer(Caller::Bank(bank), transfer.id)));
+    }
+    keys
+}

@@ -1,0 +1,15 @@
+# K25: an ID from before a raise is paid again
+
+**Status:** fixed
+
+**Found by** an independent test of the known limits on real processes, by a model.
+
+**How it showed.** An ID that was in the window at the raise was forgotten afterwards.
+
+**Cause.** IDs were marked for keeping only as they were logged.
+
+**Fix.** The raise to level 5 carries the whole window. [The design](../one-id-one-payment.md) has the options.
+
+**Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it`.
+
+**Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion. IDs that an earlier release had already forgotten stay forgotten.
