@@ -38,6 +38,8 @@ pub struct Config {
     /// The founding that this replica last served, if the host keeps that away from the data disk.
     /// The replica then takes part only in a founding that it [admits](crate::Founding::admits).
     pub expected_founding: Option<crate::Founding>,
+    /// The watermark that the host keeps in the same place.
+    pub watermark: WatermarkFile,
     /// A digest of the settings that a copy of the cluster would not share, such as the replicas'
     /// addresses. It may change at any start.
     pub environment: u64,
@@ -67,6 +69,26 @@ impl Config {
             me: self.me,
             offered: self.offered,
             window_blocks: self.tuning.window_blocks,
+        }
+    }
+}
+
+/// What a host keeps of a replica's [`Watermark`](crate::Watermark).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WatermarkFile {
+    /// The host has nowhere to keep one.
+    #[default]
+    NotKept,
+    /// The file's contents, if it has any.
+    Kept(Option<crate::Watermark>),
+}
+
+impl WatermarkFile {
+    /// The watermark, if there is one.
+    pub fn get(self) -> Option<crate::Watermark> {
+        match self {
+            Self::NotKept => None,
+            Self::Kept(watermark) => watermark,
         }
     }
 }

@@ -1025,6 +1025,10 @@ fn bodies() -> Vec<Body> {
             view: VIEW,
             commit: head(1),
         },
+        Body::Watermark(Box::new(crate::message::WatermarkClaim {
+            head: Some(head(1)),
+            is_new_machine: true,
+        })),
         Body::CommitRecorded { blocks: 1 },
         Body::ServingSince { view: VIEW },
         Body::Clearance {

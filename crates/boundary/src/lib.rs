@@ -33,14 +33,18 @@ pub use api::{
     StopReason, Unavailability, Uptime,
 };
 pub use blocked::Blocked;
-pub use config::{ArchiveConfig, Config, HashSeed, InvalidTuning, ROLL_CALL_WAIT, Tuning};
+pub use config::{
+    ArchiveConfig, Config, HashSeed, InvalidTuning, ROLL_CALL_WAIT, Tuning, WatermarkFile,
+};
 pub use effect::Effect;
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};
 pub use key_source::{FixedKey, KeySource};
 pub use member_change::{MemberChange, MemberRefusal};
 pub use mendlog_datadir::superblock::{Claim, OpenError, RecordedLog};
-pub use mendlog_datadir::{Cluster, EpochReplay, Founding, ReplayFailure, ReplayRoom, Scratch};
+pub use mendlog_datadir::{
+    Cluster, EpochReplay, Founding, ReplayFailure, ReplayRoom, Scratch, Watermark,
+};
 pub use mendlog_vsr::{Reason, ReasonCounts};
 pub use message::{LinkClass, Malformed, Message, WireVersion};
 pub use slow_write::SlowWrite;

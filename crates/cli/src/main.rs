@@ -27,6 +27,7 @@ mod signals;
 mod spreadsheet;
 mod times;
 mod tuning;
+mod watermark_file;
 
 use std::process::ExitCode;
 

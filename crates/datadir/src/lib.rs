@@ -15,6 +15,7 @@ mod scan;
 mod scratch;
 pub mod superblock;
 pub mod walk;
+mod watermark;
 
 pub use cluster::Cluster;
 pub use founding::{Founding, Membership};
@@ -23,3 +24,4 @@ pub use limits::{MAX_WRITE_BLOCKS, UNRECORDED_BLOCKS};
 pub use scan::{ScanRange, Swept, tables_of};
 pub use scratch::{EpochReplay, ReplayFailure, ReplayRoom, Scratch};
 pub use superblock::OpenError;
+pub use watermark::{Shortfall, Watermark};

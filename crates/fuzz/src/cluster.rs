@@ -182,6 +182,7 @@ impl World {
         let config = Config {
             offered: mendlog_base::Level::NEWEST,
             expected_founding: None,
+            watermark: Default::default(),
             environment: 0,
             cluster: self.setup.cluster(),
             me,

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Credentials;
-use mendlog_replica::{Call, CallToken, Done, Message, Status};
+use mendlog_replica::{Call, CallToken, Done, Message, Status, Watermark};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 
 /// A client's call, with the token that its reply will have, and who made it.
 pub(crate) type NewCall = (CallToken, Credentials, Call);
@@ -49,6 +49,8 @@ pub struct Handle(Arc<Inbox>);
 struct Inbox {
     queue: Mutex<Queue>,
     arrived: Notify,
+    watermark: watch::Sender<Option<Watermark>>,
+    watermark_failure: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -80,7 +82,28 @@ impl Queue {
 impl Handle {
     /// The replica's current status. This needs neither the disk nor a quorum.
     pub async fn status(&self) -> Status {
-        self.ask(Input::Status).await
+        let mut status = self.ask(Input::Status).await;
+        if let Some(failure) = &*self.0.watermark_failure.lock() {
+            status.warnings.push(format!(
+                "this machine would not notice an old disk, because it cannot write {failure}; let it write there, \
+                 or move the founding file and give --founding-file"
+            ));
+        }
+        status
+    }
+
+    /// The watermark that the host should keep, as it changes.
+    pub fn watermarks(&self) -> watch::Receiver<Option<Watermark>> {
+        self.0.watermark.subscribe()
+    }
+
+    /// Reports, for the status, why the watermark cannot be written, or that it can.
+    pub fn set_watermark_failure(&self, failure: Option<String>) {
+        *self.0.watermark_failure.lock() = failure;
+    }
+
+    pub(crate) fn publish_watermark(&self, watermark: Option<Watermark>) {
+        self.0.watermark.send_replace(watermark);
     }
 
     /// Asks the replica to hand over the primary's role before shutting down. Completes once no

@@ -173,11 +173,13 @@ pub enum NoteKind {
     Time = 8,
     /// The division of a tight ID window between the banks.
     Division = 9,
+    /// A watermark for which a cold start is waiting.
+    Shortfall = 10,
 }
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Environment,
         Self::Landmarks,
         Self::Hashes,
@@ -186,6 +188,7 @@ impl NoteKind {
         Self::Wait,
         Self::Time,
         Self::Division,
+        Self::Shortfall,
     ];
 
     fn word(self) -> &'static str {
@@ -198,6 +201,7 @@ impl NoteKind {
             Self::Wait => "wait",
             Self::Time => "time",
             Self::Division => "division",
+            Self::Shortfall => "shortfall",
         }
     }
 }

@@ -258,7 +258,7 @@ impl Candidate {
             has_every_answer: all_heard && !self.findings.has_silent_peer,
             accepted: self.findings.accepted,
         };
-        choose(common.quorums, &evidence)
+        self.findings.screen(choose(common.quorums, &evidence))
     }
 
     /// Whether the reports that are not set aside are too few to settle the choice by themselves.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
-use crate::{Availability, BootId, Doubt, Lineage, Logs, Part, Report, Witness};
+use crate::{Availability, BootId, Choice, Doubt, Lineage, Logs, Part, Report, Witness};
 
 /// The facts that a candidate needs beside the voters' reports. The caller keeps them up to date
 /// through [`Node::findings`](crate::Node::findings). Each attempt at a view change begins with none.
@@ -25,6 +25,12 @@ pub struct Findings {
     pub has_silent_peer: bool,
     /// The log that the operator has accepted.
     pub accepted: Option<Head>,
+    /// The furthest commit point that any machine remembers apart from its disk.
+    pub watermark: Option<Head>,
+    /// Whether a voter has yet to say what its machine remembers.
+    pub awaits_watermark: bool,
+    /// The last view that may have written the log, if no voter's machine knows the ledger.
+    pub newest_unvouched_view: Option<View>,
     examined: Vec<Examined>,
     unobtainable: Vec<Head>,
 }
@@ -86,6 +92,43 @@ impl Findings {
     /// Forgets the comparisons, which do not cover a report that has just arrived.
     pub(crate) fn forget_examined(&mut self) {
         self.examined.clear();
+    }
+
+    /// Whether every log that has been compared with the watermark has other entries, if any has been.
+    pub fn is_watermark_contradicted(&self) -> Option<bool> {
+        let compared = self
+            .examined
+            .iter()
+            .filter_map(|it| it.includes(self.watermark?));
+        compared.map(|has_it| !has_it).min()
+    }
+
+    /// Withholds a cold start from a log that the replicas' machines speak against.
+    pub(crate) fn screen(&self, choice: Choice) -> Choice {
+        match choice {
+            Choice::Start { head, is_cold, .. } if is_cold && !self.may_start_cold(head) => {
+                Choice::TooFew
+            }
+            Choice::Doubt(doubt) => Choice::Doubt(Doubt {
+                acceptable: doubt.acceptable.filter(|&it| self.has_watermark(it)),
+                ..doubt
+            }),
+            Choice::Start { .. } | Choice::Examine(_) | Choice::TooFew => choice,
+        }
+    }
+
+    fn may_start_cold(&self, log: Head) -> bool {
+        let is_unused =
+            |newest| log.blocks == 0 || self.last_view(log).is_some_and(|it| it <= newest);
+        !self.awaits_watermark
+            && self.has_watermark(log)
+            && self.newest_unvouched_view.is_none_or(is_unused)
+    }
+
+    /// Only lengths are compared if the hash at the watermark is pruned or damaged.
+    fn has_watermark(&self, log: Head) -> bool {
+        self.watermark
+            .is_none_or(|it| it.blocks <= log.blocks && self.includes(log, it) != Some(false))
     }
 
     /// The `voters`, and then the absentees.

@@ -216,6 +216,9 @@ pub enum Body {
     Testimony(Box<Testimony>) = 61,
     /// Who the sender takes the members to be.
     Roster(Box<RosterClaim>) = 130,
+
+    /// What the sender's machine remembers apart from its data disk.
+    Watermark(Box<WatermarkClaim>) = 165,
 }
 
 impl Body {
@@ -262,6 +265,7 @@ impl Body {
             | Self::Archived { .. }
             | Self::WindowCapacity { .. } => WireVersion::SAFEGUARDS,
             Self::BucketNews(..) => WireVersion::FINALITY,
+            Self::Watermark(_) => WireVersion::EVIDENCE,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
         }
     }
@@ -303,6 +307,15 @@ impl Body {
             _ => None,
         }
     }
+}
+
+/// What a replica says of its machine, ahead of each vote and while no view is steady.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WatermarkClaim {
+    /// The machine's watermark, if it has one for the sender's founding.
+    pub head: Option<Head>,
+    /// Whether the machine would remember having served this ledger, and does not.
+    pub is_new_machine: bool,
 }
 
 /// What a replica says of its disk, with its gossip.
@@ -517,6 +530,7 @@ impl Message {
             Body::RecordCommit { .. } => "record-commit",
             Body::CommitRecorded { .. } => "commit-recorded",
             Body::Environment(_) => "environment",
+            Body::Watermark(_) => "watermark",
             Body::FirstLook(_) => "first-look",
             Body::ServingSince { .. } => "serving-since",
             Body::Clearance { .. } => "clearance",

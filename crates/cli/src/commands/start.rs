@@ -8,8 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mendlog_archive::Bucket;
 use mendlog_base::Level;
-use mendlog_replica::{ArchiveConfig, Cluster, Config, StopReason};
+use mendlog_replica::{ArchiveConfig, Cluster, Config, StopReason, WatermarkFile};
 use mendlog_server::{
     IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError,
     TlsFiles,
@@ -22,6 +23,7 @@ use crate::founding_file::FoundingFile;
 use crate::logging::Logging;
 use crate::signals;
 use crate::tuning::TuningFlags;
+use crate::watermark_file::WatermarkWriter;
 use peers::{PeerFlags, address};
 
 /// Run one replica in the foreground, until SIGTERM or SIGINT
@@ -123,6 +125,12 @@ pub async fn run(args: Args) -> Result {
     args.require_archive()?;
     let founding_file = args.founding_file()?;
     options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
+    let watermark_name = format!("watermark-{}", args.member.replica);
+    let watermark_path = founding_file.as_ref().map(|it| it.sibling(&watermark_name));
+    let watermark_file = watermark_path.map(WatermarkWriter::open).transpose()?;
+    if let Some(file) = &watermark_file {
+        options.config.watermark = WatermarkFile::Kept(file.get());
+    }
     let address_file = founding_file.as_ref().map(|it| it.sibling("peers"));
     let book = options.peers.clone();
     if let Some(path) = &address_file {
@@ -153,17 +161,34 @@ pub async fn run(args: Args) -> Result {
     if let Some(path) = address_file {
         tokio::spawn(address_file::keep(path, book));
     }
+    let replica = server.handle();
+    let keeper = (watermark_file.clone()).map(|it| tokio::spawn(it.keep(server.handle())));
+    let result = serve(server, &args.member, &buckets, stop).await;
+    if let Some((file, keeper)) = watermark_file.zip(keeper) {
+        keeper.abort();
+        file.finish(&replica).await;
+    }
+    result
+}
+
+/// Waits until the replica is told to stop, or must.
+async fn serve(
+    server: Server,
+    member: &Member,
+    buckets: &[Arc<dyn Bucket>],
+    stop: impl Future<Output = ()>,
+) -> Result {
     tokio::select! {
         () = stop => {}
-        error = find_foreign_store(&buckets, server.handle()) => return Err(error),
+        error = find_foreign_store(buckets, server.handle()) => return Err(error),
         () = server.directory_replaced() => {
             server.retire().await;
-            let data = args.member.data.display();
+            let data = member.data.display();
             let error = Error::new(format!("{data} has been replaced by another directory, as when a disk is mounted there"));
             return Err(error.help("start the replica again, and it will use that directory; systemd does so by itself"));
         }
         reason = server.stopped() => {
-            let error = Error::new(format!("cannot use {}: {reason}", args.member.data.display()));
+            let error = Error::new(format!("cannot use {}: {reason}", member.data.display()));
             // The service manager does not restart a process that exits with this code.
             let exit = if reason == StopReason::Removed { Exit::Usage } else { error.code() };
             return Err(error.help(reason.advice()).exit(exit));
@@ -257,6 +282,7 @@ impl Args {
                 cluster,
                 me,
                 expected_founding: None,
+                watermark: Default::default(),
                 environment: self.environment(),
                 tuning: mendlog_replica::Tuning {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,

@@ -80,6 +80,8 @@ enum Source {
     /// The end of the log in the peer's `DoViewChange`. It may not be committed, so a difference
     /// does not show that the peer has forked.
     Head,
+    /// A machine's watermark, which says nothing of any peer's disk.
+    Watermark,
 }
 
 /// What a peer has recently replied about this replica's commit point.
@@ -143,6 +145,8 @@ struct Peer {
     looked_up: Option<(BlockRef, bool)>,
     /// The last end of this peer's log that was compared, and the result.
     compared_head: Option<(BlockRef, Inclusion)>,
+    /// In this replica's own entry: the last watermark that was compared, and the result.
+    compared_watermark: Option<(BlockRef, Inclusion)>,
     /// The peer's last commit point that matched a hash from the disk or the archive.
     matched: Option<BlockRef>,
     /// The peer's latest gossip that is known to have been sent after this replica started.
@@ -150,6 +154,21 @@ struct Peer {
     /// When the peer's commit point was last found to lie in history that this replica has pruned,
     /// and that its archive does not have.
     unarchived_at: Option<Instant>,
+}
+
+impl Peer {
+    /// Where the result of a comparison is kept, if it is one that cannot show a fork.
+    fn result_for(&mut self, source: Source) -> Option<&mut Option<(BlockRef, Inclusion)>> {
+        match source {
+            Source::Head => Some(&mut self.compared_head),
+            Source::Watermark => Some(&mut self.compared_watermark),
+            Source::Protocol
+            | Source::DoViewChange
+            | Source::Gossip { .. }
+            | Source::Reply(_)
+            | Source::Earlier => None,
+        }
+    }
 }
 
 /// Compares this replica's committed log with each peer's.
@@ -300,10 +319,28 @@ impl Divergence {
         })
     }
 
+    /// Compares a watermark with the local committed log. It never waits for the archive.
+    pub fn compare_watermark(&mut self, cx: &mut Context, head: Head, own: OwnLog) -> Inclusion {
+        if head.blocks == 0 {
+            return Inclusion::Known(true);
+        }
+        let comparison = Comparison::new(cx.me, last_block(head), Source::Watermark);
+        let result = |it: &Self| {
+            let (compared, inclusion) = it.peers[comparison.peer.index()].compared_watermark?;
+            (compared == comparison.theirs).then_some(inclusion)
+        };
+        result(self).unwrap_or_else(|| match self.compare(cx, comparison, own) {
+            Check::Pending => Inclusion::Pending,
+            Check::Done | Check::Impossible => result(self).unwrap_or(Inclusion::Unknown),
+        })
+    }
+
     /// Lets the comparisons of heads that have failed be tried again, in another view change.
     pub fn retry_heads(&mut self) {
         for peer in &mut self.peers {
             peer.compared_head.take_if(|it| it.1 == Inclusion::Unknown);
+            peer.compared_watermark
+                .take_if(|it| it.1 == Inclusion::Unknown);
         }
     }
 
@@ -343,11 +380,11 @@ impl Divergence {
         };
         let ours = found.ok().or_else(kept);
         let peer = &mut self.peers[comparison.peer.index()];
-        if comparison.source == Source::Head {
+        if let Some(result) = peer.result_for(comparison.source) {
             let inclusion = ours.map_or(Inclusion::Unknown, |it| {
                 Inclusion::Known(it == comparison.theirs)
             });
-            peer.compared_head = Some((comparison.theirs, inclusion));
+            *result = Some((comparison.theirs, inclusion));
             return damage;
         }
         if comparison.source == Source::DoViewChange {
@@ -633,8 +670,8 @@ impl Divergence {
     /// fork.
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {
         let peer = &mut self.peers[comparison.peer.index()];
-        if comparison.source == Source::Head {
-            peer.compared_head = Some((
+        if let Some(result) = peer.result_for(comparison.source) {
+            *result = Some((
                 comparison.theirs,
                 Inclusion::Known(ours == comparison.theirs),
             ));

@@ -12,6 +12,7 @@ use crate::{Cluster, Config, HashSeed, Now, Tuning};
 fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
     let config = Config {
         expected_founding: None,
+        watermark: Default::default(),
         environment: 0,
         cluster: Cluster {
             name: "test".into(),

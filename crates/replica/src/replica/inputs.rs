@@ -172,6 +172,7 @@ impl Replica {
             // `Self::receive` has already handled these.
             Body::Announce(_)
             | Body::Roster(_)
+            | Body::Watermark(_)
             | Body::CommitHash(_)
             | Body::Testimony(_)
             | Body::EarlierHash(_)
@@ -215,7 +216,7 @@ impl Replica {
             | Finished::TailChecked(_)
             | Finished::Fetched(..)
             | Finished::Overflowed(..)
-            | Finished::NoteWritten(NoteKind::Wait, _) => {
+            | Finished::NoteWritten(NoteKind::Wait | NoteKind::Shortfall, _) => {
                 replication.on_finished(cx, finished, repairer)
             }
             Finished::LookupResult(..)

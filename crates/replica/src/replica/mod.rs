@@ -42,7 +42,7 @@ use mendlog_base::{Head, Instant, Level};
 
 use crate::apply::ReloadAction;
 use crate::context::Context;
-use crate::{Call, CallToken, Effect, Now, Role};
+use crate::{Call, CallToken, Effect, Now, Role, WatermarkFile};
 use life_cycle::Stage;
 use replication::Replication;
 use requests::Requests;
@@ -96,6 +96,8 @@ impl Replica {
         self.poll_condition();
         self.poll_replication();
         self.poll_fencing();
+        self.replication
+            .poll_watermarks(&mut self.cx, &mut self.support);
         self.poll_requests();
         self.poll_background();
         self.replication.poll_disk(&mut self.cx, &self.support);
@@ -109,6 +111,11 @@ impl Replica {
     /// The end of the longest prefix of the log that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.replication.log().commit()
+    }
+
+    /// What the host should keep away from the data disk, for [`Config::watermark`](crate::Config::watermark).
+    pub fn watermark(&self) -> WatermarkFile {
+        self.replication.watermarks().file()
     }
 
     /// The end of the log that this replica has durably vouched for, if its disk had no room for it.

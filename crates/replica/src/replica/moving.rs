@@ -88,6 +88,7 @@ impl Replica {
         } else if self.reopener.busy == 0 {
             self.refuse_open_calls();
             self.cx.boot = BootId(Hash::of(&self.cx.boot.0.to_le_bytes()).short());
+            self.reopener.config.watermark = self.watermark();
             let Reopener { config, disk, .. } = &self.reopener;
             let reading = Unreadable::at_once(&self.cx, config.clone(), disk.clone());
             self.stage = Stage::Opening(Box::new(reading));

@@ -14,7 +14,7 @@ use super::apply::Apply;
 use super::cluster::Cluster;
 use super::life_cycle::Stage;
 use super::moving::Reopener;
-use super::replication::Replication;
+use super::replication::{Replication, Watermarks};
 use super::requests::Requests;
 use super::support::Support;
 use super::unreadable::{Found, Unreadable};
@@ -84,6 +84,7 @@ impl Replica {
             cluster,
             me: member,
             expected_founding,
+            watermark,
             environment,
             uptime,
             tuning,
@@ -201,6 +202,7 @@ impl Replica {
         let ledger = (membership.founding()).map_or(logged.ledger(), |it| it.ledger);
         let environments = Environments::open(&cx, environment, ledger, state.last_move);
         let founder = Founder::new(membership, logged, expected_founding);
+        let watermarks = Watermarks::open(&cx, ledger, watermark, expected_founding.is_some());
         let cluster = Cluster::open(&cx, now, uptime);
         let log = Log::open(&mut cx, superblock_writer.state(), used);
         let upkeep = Upkeep::new(&mut cx, superblock_writer.state(), archiver);
@@ -215,7 +217,8 @@ impl Replica {
             upkeep.archiver().config(),
         );
         let apply = Apply::new(&cx, &superblock_writer.state().critical, &log, receipt_key);
-        let replication = Replication::open(&cx, superblock_writer, log, ledger, remnants);
+        let replication =
+            Replication::open(&cx, superblock_writer, log, ledger, remnants, watermarks);
         cx.found_notes = Default::default();
         Self {
             stage: Stage::Joining,

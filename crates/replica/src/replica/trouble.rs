@@ -65,6 +65,7 @@ impl Replica {
                 return Some(OWN_DISK_FULL.into());
             }
             None if let Some(why) = self.why_unchecked() => return Some(why),
+            None if let Some(why) = self.why_machines_object() => why,
             None if let Some(stalemate) =
                 self.replication.stalemate(&self.cx, &self.support.cluster) =>
             {
@@ -123,6 +124,7 @@ impl Replica {
             self.support.cluster.clocks().step_warning(),
             leap.map(|wait| wait.to_string()),
             self.support.upkeep.archiver().warning(),
+            self.replication.watermarks().warning(&self.cx),
         ];
         warnings.into_iter().flatten().collect()
     }
@@ -165,6 +167,36 @@ impl Replica {
         });
         let notices = [clocks, expiry, id_window, undated, raise];
         notices.into_iter().flatten().collect()
+    }
+
+    /// Why no view forms, if the cause is what the machines remember apart from their disks.
+    fn why_machines_object(&self) -> Option<String> {
+        let cx = &self.cx;
+        let cluster = &self.support.cluster;
+        if self.why_no_view().is_none() || self.misses_the_primary() {
+            return None;
+        }
+        if let Some((replica, shortfall)) = self.replication.shortfall(cx, cluster) {
+            let member = cx.roster.holder(replica).unwrap_or(replica);
+            let position = shortfall.head.position;
+            return Some(format!(
+                "the machine of replica {member} saw position {position} committed, and no disk in touch has that \
+                 entry, so they are old or a copy's; start any replica that is down, and check which disks are \
+                 mounted; if the right ones are gone for good, see \"Old disks\" in docs/operations.md"
+            ));
+        }
+        let present = self.in_touch();
+        let founding = cx.founding?;
+        let are_strangers = cx.members.is_majority(present)
+            && self.replication.watermarks().are_strangers(cx, present)
+            && self.replication.node().hard_state().log_view > founding.first_view();
+        are_strangers.then(|| {
+            format!(
+                "the machines of replicas {present:?} have no founding files, so nothing shows that their disks are \
+                 this cluster's; check which disks are mounted, and start the others; if the disks are right, write \
+                 {founding} in one replica's founding file, and restart it"
+            )
+        })
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).

@@ -72,6 +72,7 @@ impl Host {
         let config = Config {
             cluster,
             expected_founding: None,
+            watermark: Default::default(),
             environment: 0,
             me,
             tuning: Tuning::default(),

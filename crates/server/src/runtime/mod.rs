@@ -88,6 +88,7 @@ impl Driver {
 
     async fn run(mut self, mut timer: Timer, security: Security) {
         let mut denials_revision = 0;
+        let mut watermark = None;
         let mut inputs = Vec::new();
         let mut calls = Vec::new();
         let mut effects = Vec::new();
@@ -108,6 +109,10 @@ impl Driver {
                 security.set_logged_denials(denials.clone());
             }
             self.perform(now, &mut effects);
+            if self.replica.watermark().get() != watermark {
+                watermark = self.replica.watermark().get();
+                self.inbox.publish_watermark(watermark);
+            }
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
             }

@@ -41,6 +41,8 @@ pub struct Machine {
     /// Whether its note of cold starts has gone back to an earlier one, while its superblock has not.
     /// That can make a start wait, but the disk does not count toward the limit on old ones.
     pub has_old_lineage: bool,
+    /// The watermark on the machine's system disk. By default none is kept.
+    pub watermark: mendlog_replica::WatermarkFile,
     /// A digest of the addresses with which the replica runs from its next start.
     pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
@@ -149,6 +151,7 @@ impl Machine {
             forged: false,
             foreign: false,
             has_old_lineage: false,
+            watermark: Default::default(),
             environment: 0,
             offered: Level::NEWEST,
             stalled_lanes: Vec::new(),
@@ -346,6 +349,7 @@ impl World {
             cluster: self.setup.cluster(),
             me,
             expected_founding: None,
+            watermark: self.machine(me).watermark,
             environment: self.machine(me).environment,
             tuning: self.setup.tuning.clone(),
             archive,

@@ -401,6 +401,7 @@ impl World {
         process.caught_up |= effects
             .iter()
             .any(|effect| matches!(effect, Effect::Event(Event::Rejoined(_))));
+        machine.watermark = process.replica.watermark();
         let place = process.replica.place();
         if process.votes() {
             self.truth.observe_caught_up(me, place);

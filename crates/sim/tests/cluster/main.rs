@@ -71,3 +71,4 @@ mod stores;
 mod superblock;
 mod superseded;
 mod view_change;
+mod watermarks;

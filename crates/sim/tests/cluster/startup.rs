@@ -717,6 +717,7 @@ fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
     let config = Config {
         offered: mendlog_base::Level::NEWEST,
         expected_founding: None,
+        watermark: Default::default(),
         environment: 0,
         cluster: setup.cluster(),
         me: ReplicaId(F),

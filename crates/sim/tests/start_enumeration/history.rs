@@ -152,6 +152,7 @@ impl History {
         let config = Config {
             cluster: setup.cluster(),
             expected_founding: None,
+            watermark: Default::default(),
             environment: 0,
             me: ReplicaId(replica),
             tuning: setup.tuning.clone(),

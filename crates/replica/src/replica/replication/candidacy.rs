@@ -194,6 +194,7 @@ impl Candidacy {
         let absentees: Vec<_> = absentees.map(|it| (it.replica, it.report)).collect();
         findings.forks = self.forks(divergence, &absentees, &voters);
         findings.accepted = self.accepted;
+        let watermark = findings.watermark;
         let Some(fetch) = &mut self.fetch else { return };
 
         // Any voter may know of a wait for the log of a replica that is absent now. One that gave no
@@ -216,6 +217,9 @@ impl Candidacy {
         if fetch.is_cold() {
             earlier.add_heads(cx, divergence, own, reports.clone());
         }
+        if let Some(head) = watermark.filter(|_| fetch.is_cold()) {
+            earlier.add(head, divergence.compare_watermark(cx, head, own));
+        }
         if voters.iter().any(|it| divergence.has_diverged(it.0)) {
             return node.give_up(Reason::ForkedLog);
         }
@@ -234,6 +238,7 @@ impl Candidacy {
         divergence.retry_heads();
 
         let points = reports.flat_map(|(_, report)| [report.head, report.commit]);
+        let points = points.chain(watermark);
         let compared = points.filter_map(|point| Some((point, fetch.includes(point)?)));
         let mut examined = Examined {
             head: fetch.head(),
@@ -357,11 +362,15 @@ impl Comparisons {
             if self.includes.iter().any(|it| it.0 == head) {
                 continue;
             }
-            match divergence.compare_head(cx, replica, head, own) {
-                Inclusion::Pending => self.is_pending = true,
-                Inclusion::Known(is_included) => self.includes.push((head, is_included)),
-                Inclusion::Unknown => {}
-            }
+            self.add(head, divergence.compare_head(cx, replica, head, own));
+        }
+    }
+
+    fn add(&mut self, head: Head, inclusion: Inclusion) {
+        match inclusion {
+            Inclusion::Pending => self.is_pending = true,
+            Inclusion::Known(is_included) => self.includes.push((head, is_included)),
+            Inclusion::Unknown => {}
         }
     }
 }

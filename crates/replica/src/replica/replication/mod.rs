@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `protocol` | What `mendlog_vsr` is told about the disk, and what its effects do |
 //! | `candidacy` | The facts from which a candidate chooses a log |
+//! | `watermarks` | Which logs the replicas' machines know to be old |
 //! | `follow` | How a backup gets the primary's log |
 //! | `durability` | What is written next, and what must be on the disk first |
 
@@ -11,8 +12,10 @@ mod candidacy;
 mod durability;
 mod follow;
 mod protocol;
+mod watermarks;
 
 use mendlog_base::{Head, ReplicaId, View};
+use mendlog_datadir::Shortfall;
 use mendlog_datadir::superblock::Remnants;
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{self as vsr, Node, Reason, RoleInfo, Stalemate};
@@ -29,6 +32,7 @@ use crate::repair::Repairer;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{Event, Message};
 use candidacy::Candidacy;
+pub(super) use watermarks::Watermarks;
 
 /// Owns the protocol, the log and the superblock.
 pub(super) struct Replication {
@@ -39,6 +43,7 @@ pub(super) struct Replication {
     relay_picker: RelayPicker,
     puller: LogPuller,
     candidacy: Candidacy,
+    watermarks: Watermarks,
     overflow: Overflow,
     /// What is left of the log, if this replica started as empty.
     remnants: Remnants,
@@ -66,6 +71,7 @@ impl Replication {
         log: Log,
         ledger: LedgerId,
         remnants: Remnants,
+        watermarks: Watermarks,
     ) -> Self {
         let state = *superblock_writer.state();
         let mut replication = Self {
@@ -83,6 +89,7 @@ impl Replication {
             relay_picker: RelayPicker::default(),
             puller: LogPuller::default(),
             candidacy: Candidacy::open(cx, ledger),
+            watermarks,
             overflow: Overflow::default(),
             remnants,
             leadership: None,
@@ -116,6 +123,25 @@ impl Replication {
     /// What the superblock records.
     pub fn superblock_writer(&self) -> &SuperblockWriter {
         &self.superblock_writer
+    }
+
+    /// What the replicas' machines remember apart from their disks.
+    pub fn watermarks(&self) -> &Watermarks {
+        &self.watermarks
+    }
+
+    /// The watermark that keeps a majority from forming a view, and whose it is.
+    pub fn shortfall(&self, cx: &Context, cluster: &Cluster) -> Option<(ReplicaId, Shortfall)> {
+        if cluster.active().is_some() {
+            return None;
+        }
+        let gossip = || cluster.peers().gossip(cx);
+        let heard = gossip().map(|it| it.0).chain([cx.me]).collect();
+        let (_, own) = self.superblock_writer.durable().reported();
+        let lengths = gossip().map(|(_, it)| it.rank.1.max(it.commit.blocks));
+        let longest = lengths.fold(own.max(self.log.head()).blocks, u64::max);
+        let shortfall = self.watermarks.shortfall(cx, longest);
+        shortfall.filter(|_| cx.members.is_majority(heard))
     }
 
     /// The progress of fetching missed batches.
@@ -262,6 +288,7 @@ impl Replication {
     /// Notes what an accepted message says about its sender's record of the commit point.
     pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         self.commit_recorder.hear(from, message);
+        self.watermarks.hear(from, message);
     }
 
     /// Handles a message of the protocol, or one that carries batches.
@@ -389,6 +416,9 @@ impl Replication {
                 }
             }
             Finished::Overflowed(view, result) => self.overflow.on_written(cx, view, result),
+            Finished::NoteWritten(NoteKind::Shortfall, result) => {
+                self.watermarks.on_written(cx, result)
+            }
             Finished::NoteWritten(NoteKind::Wait, result) => self.candidacy.on_written(cx, result),
             _ => unreachable!("a result went to the wrong owner"),
         }

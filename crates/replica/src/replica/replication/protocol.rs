@@ -93,6 +93,27 @@ impl Replication {
         support.fencing.note_verified(cx, verified);
     }
 
+    /// Raises this machine's watermark, or notes on the disk why no view may start.
+    pub fn poll_watermarks(&mut self, cx: &mut Context, support: &mut Support) {
+        let is_serving = support.fencing.is_cleared()
+            && support.cluster.active().is_some()
+            && self.node.is_caught_up()
+            && self.has_been_whole
+            && self.log.is_anchored()
+            && self.is_commit_confirmed(cx);
+        let shortfall = self.shortfall(cx, &support.cluster).map(|it| it.1);
+        self.watermarks.poll_note(cx, shortfall, is_serving);
+        if is_serving {
+            let own = OwnLog {
+                log: &self.log,
+                checkpoints: support.apply.checkpoints(),
+                archiver: support.upkeep.archiver(),
+            };
+            self.watermarks
+                .advance(cx, support.fencing.divergence_mut(), own);
+        }
+    }
+
     /// Adds the current view's cold starts to this disk's (rule 19). Call it only if that view's log
     /// is known to continue this disk's.
     pub(super) fn poll_lineages(&self, cx: &mut Context, fencing: &mut Fencing) {
@@ -105,6 +126,9 @@ impl Replication {
         let report = self.node.report(&self.log_state(cx, support));
         let stalemate = self.candidacy.stalemate_to_share(cx);
         support.fencing.testify(cx, report, stalemate, is_steady);
+        if !is_steady {
+            self.watermarks.announce(cx, cx.peers());
+        }
     }
 
     /// Has commit points recorded before they take effect, where that is needed (rule 17). Returns
@@ -130,6 +154,15 @@ impl Replication {
         }
         if let Some(lineage) = support.fencing.lineage(cx) {
             findings.lineages.insert(cx.boot.0, lineage.clone());
+        }
+        let watermarks = &mut self.watermarks;
+        findings.watermark = watermarks.highest(cx).map(|it| it.1);
+        findings.awaits_watermark = watermarks.awaits_claim(cx, &reports);
+        let are_strangers = watermarks.are_strangers(cx, reports.iter().map(|it| it.0).collect());
+        let unvouched = cx.founding.filter(|_| are_strangers);
+        findings.newest_unvouched_view = unvouched.map(|it| it.first_view());
+        if let Some(is_contradicted) = findings.is_watermark_contradicted() {
+            watermarks.set_contradicted(findings.watermark.filter(|_| is_contradicted));
         }
         let (archiver, repairer) = support.upkeep.for_candidacy();
         let own = OwnLog {
@@ -237,7 +270,12 @@ impl Replication {
             );
             match effect {
                 vsr::Effect::Send(to, message) if to.contains(cx.me) => to_self.push(message),
-                vsr::Effect::Send(to, message) => support.fencing.send(cx, to, message),
+                vsr::Effect::Send(to, message) => {
+                    if matches!(message, vsr::Message::DoViewChange { .. }) {
+                        self.watermarks.announce(cx, to);
+                    }
+                    support.fencing.send(cx, to, message);
+                }
                 vsr::Effect::Fetch { head, is_cold } => {
                     support
                         .upkeep
@@ -282,6 +320,7 @@ impl Replication {
                 }
                 vsr::Effect::CaughtUp(view) => {
                     self.candidacy.on_settled();
+                    self.watermarks.set_contradicted(None);
                     cx.event(Event::Rejoined(view));
                 }
                 vsr::Effect::Stalemate(stalemate) => self.candidacy.on_stalemate(stalemate),

@@ -1,0 +1,122 @@
+//! Machines that keep watermarks do not start cold on disks that are old, a copy's or unknown to them.
+
+use mendlog_replica::WatermarkFile;
+use mendlog_sim::{Cluster, Setup, seconds};
+
+use crate::fixtures::*;
+
+/// Gives these machines system disks with no watermark.
+fn renew(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
+    for replica in whom {
+        let machine = cluster.world.machine(mendlog_base::ReplicaId(replica));
+        machine.watermark = WatermarkFile::Kept(None);
+    }
+    cluster
+}
+
+/// A running cluster whose machines keep watermarks. Every call gives the same one.
+fn running() -> Cluster {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    renew(cluster.crash(ALL), ALL).start(ALL);
+    cluster.assert_serves().assert_converges();
+    cluster
+}
+
+fn assert_objects(cluster: &mut Cluster, replica: u8, text: &str) {
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.leader(), None);
+    let trouble = cluster.status(replica).trouble;
+    assert!(trouble.contains(text), "{trouble}");
+}
+
+#[test]
+fn old_disks_that_start_before_the_holders_wait_for_them() {
+    let mut cluster = running();
+    let old = [A, B].map(|it| cluster.disk_image(it));
+    cluster.crash([E, F]).assert_serves().assert_serves();
+    let paid = cluster.status(A).commit;
+    cluster
+        .crash(ALL)
+        .roll_back(A, &old[0])
+        .roll_back(B, &old[1]);
+
+    assert_objects(cluster.start([A, B, E, F]), E, "no disk in touch has");
+
+    cluster.start([C, D]).assert_serves().assert_converges();
+    assert!(cluster.status(E).commit > paid);
+    assert_eq!(cluster.status(A).warnings, [""; 0]);
+}
+
+#[test]
+fn the_watermark_of_a_machine_with_an_empty_disk_counts_even_once_it_is_down() {
+    let mut cluster = running();
+    let old = ALL.map(|it| cluster.disk_image(it));
+    cluster.assert_serves().assert_converges().crash(ALL);
+    for replica in ALL {
+        cluster.roll_back(replica, &old[replica as usize]);
+    }
+    renew(&mut cluster, [A, B, C, D, E]).wipe([F]);
+    cluster.start([A, B, C, F]).run_for(seconds(5));
+
+    assert_objects(cluster.crash([F]).start([D]), A, "machine of replica 5");
+}
+
+#[test]
+fn a_longer_log_that_has_left_the_watermark_does_not_start() {
+    let mut copy = running();
+    copy.crash(ALL).start(ALL);
+    for _ in 0..5 {
+        copy.assert_serves();
+    }
+    copy.assert_converges().crash(ALL);
+    let mut real = running();
+    real.assert_serves().assert_converges();
+    for replica in ALL.map(mendlog_base::ReplicaId) {
+        copy.world.machine(replica).watermark = real.world.machine(replica).watermark;
+    }
+
+    assert_objects(copy.start(ALL), A, "no disk in touch has");
+}
+
+#[test]
+fn a_machine_whose_watermark_a_running_cluster_lacks_joins_and_says_so_for_good() {
+    for later_payments in [0, 6] {
+        let mut real = running();
+        real.assert_serves().assert_serves().assert_converges();
+        let mut cluster = running();
+        cluster.crash(ALL).start([A, B, C, D, E]).primary();
+        for _ in 0..later_payments {
+            cluster.assert_serves();
+        }
+        let last = mendlog_base::ReplicaId(F);
+        cluster.world.machine(last).watermark = real.world.machine(last).watermark;
+
+        cluster.start([F]).run_for(seconds(5));
+        cluster.crash(ALL).start(ALL).assert_serves();
+
+        let warnings = cluster.status(F).warnings.concat();
+        assert!(warnings.contains("the ledger now lacks"), "{warnings}");
+    }
+}
+
+#[test]
+fn new_machines_start_cold_only_if_every_seat_agrees_on_the_ledger() {
+    let mut cluster = running();
+    renew(cluster.crash(ALL), ALL);
+
+    assert_objects(cluster.start([A, B, C, D]), A, "have no founding files");
+
+    cluster.start([E, F]).assert_serves();
+}
+
+#[test]
+fn watermarks_hold_up_no_power_cut_replaced_machine_or_start_with_a_site_down() {
+    let mut cluster = running();
+    cluster.crash(ALL).start([C, D, E, F]).assert_serves();
+    cluster.crash(ALL).start([A, B, C, D]).assert_serves();
+    cluster.start(ALL).assert_converges().crash(ALL).wipe([A]);
+    cluster.start(ALL).assert_serves().assert_converges();
+    renew(cluster.crash(ALL), [A, B, C]).start([A, B, C, D]);
+    cluster.assert_serves().start(ALL).assert_converges();
+    assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+}
