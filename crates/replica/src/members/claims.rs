@@ -160,6 +160,9 @@ impl Claims {
                 .collect(),
         );
         let has_listened = cx.now - cx.started >= cx.tuning.grace;
+        let is_seated =
+            |member| (known.roster.place_of(member)).is_some_and(|it| known.roster.is_seat(it));
+        let mut hearsay = Vec::new();
 
         for (member, claim) in claims {
             let roster = &claim.standing.roster;
@@ -182,10 +185,7 @@ impl Claims {
             }
             // While a view serves, news of a real change comes from its voters. This also stops a copy
             // whose cold start has no name, because an earlier release made it.
-            let is_voter = known
-                .roster
-                .place_of(member)
-                .is_some_and(|it| known.roster.is_seat(it));
+            let is_voter = is_seated(member);
             if is_in_view && !(is_voter && claim.standing.trust == Trust::Serving) {
                 continue;
             }
@@ -198,6 +198,11 @@ impl Claims {
                     }
                     continue;
                 }
+            }
+            // Standbys that a copy has seated would otherwise retire the first real voter to start.
+            if is_news && is_seated(cx.member) && !is_voter && me.lacks(start_of(roster)) {
+                hearsay.push((member, roster));
+                continue;
             }
             // Several disks of a copy can serve among themselves, so serving alone proves nothing.
             let last_start = claim.lineage.as_ref().and_then(|it| it.names().last());
@@ -218,10 +223,17 @@ impl Claims {
                 verdict.addresses = Some(&claim.addresses);
             }
         }
-        if !is_warm
-            && verdict.effective == known.roster
-            && cx.members.is_witness_set(deniers(&known.roster, witnesses))
+        if let Some((member, _)) = hearsay
+            .iter()
+            .find(|it| !is_warm && is_later(it.1, &verdict.effective))
         {
+            verdict.doubted = Some(*member);
+        }
+        // A copy can be running too. Fewer than all the seats may be snapshots of retired members.
+        let deniers = deniers(&known.roster, witnesses);
+        let is_denied =
+            deniers == cx.members.voters() || !is_warm && cx.members.is_witness_set(deniers);
+        if verdict.effective == known.roster && is_denied {
             verdict.doubted = Some(cx.member);
         }
         verdict

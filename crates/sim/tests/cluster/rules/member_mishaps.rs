@@ -146,6 +146,28 @@ fn a_copys_disk_on_a_standby_holds_up_no_failover() {
 }
 
 #[test]
+fn four_standbys_that_a_rehearsal_seated_retire_no_voter_and_stop_serving() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 4));
+    copy.reboot(0..10).assert_converges();
+    lead_from(&mut copy, 5);
+    for leaver in 0..4 {
+        copy.replace([(leaver, leaver + 6)])
+            .assert_converges()
+            .run_for(seconds(1));
+    }
+    // The copy's world goes on, since only there may its standbys serve.
+    mount(copy.crash(0..6), cluster.crash(0..10), 0..6);
+
+    copy.assert_served_by(6..10).start([0]).run_for(seconds(8));
+    let trouble = copy.status(0).trouble;
+    assert!(trouble.contains("members have changed"), "{trouble}");
+
+    copy.start(1..6).run_until("the standbys to stop", |it| {
+        (6..10).all(|member| it.status(member).trouble.contains("members have changed"))
+    });
+}
+
+#[test]
 fn three_unwiped_machines_from_a_rehearsal_unseat_nobody() {
     let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 4));
     copy.reboot(0..10).assert_converges();
