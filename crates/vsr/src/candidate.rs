@@ -258,7 +258,8 @@ impl Candidate {
             has_every_answer: all_heard && !self.findings.has_silent_peer,
             accepted: self.findings.accepted,
         };
-        self.findings.screen(choose(common.quorums, &evidence))
+        let choice = choose(common.quorums, &evidence);
+        self.findings.screen(choice, common.quorums, &self.reports)
     }
 
     /// Whether the reports that are not set aside are too few to settle the choice by themselves.

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
-use crate::{Availability, BootId, Choice, Doubt, Lineage, Logs, Part, Report, Witness};
+use crate::{
+    Availability, BootId, Cause, Choice, Doubt, Lineage, Logs, Part, Quorums, Report, TrustLevel,
+    Witness,
+};
 
 /// The facts that a candidate needs beside the voters' reports. The caller keeps them up to date
 /// through [`Node::findings`](crate::Node::findings). Each attempt at a view change begins with none.
@@ -29,6 +32,8 @@ pub struct Findings {
     pub watermark: Option<Head>,
     /// Whether a voter has yet to say what its machine remembers.
     pub awaits_watermark: bool,
+    /// Whether every voter's machine has a watermark, so that the furthest also bounds what was committed.
+    pub has_every_watermark: bool,
     /// The last view that may have written the log, if no voter's machine knows the ledger.
     pub newest_unvouched_view: Option<View>,
     examined: Vec<Examined>,
@@ -104,10 +109,28 @@ impl Findings {
     }
 
     /// Withholds a cold start from a log that the replicas' machines speak against.
-    pub(crate) fn screen(&self, choice: Choice) -> Choice {
+    pub(crate) fn screen(
+        &self,
+        choice: Choice,
+        quorums: Quorums,
+        voters: &BTreeMap<ReplicaId, Report>,
+    ) -> Choice {
         match choice {
             Choice::Start { head, is_cold, .. } if is_cold && !self.may_start_cold(head) => {
                 Choice::TooFew
+            }
+            Choice::Start { head, is_cold, .. }
+                if is_cold
+                    && self.accepted != Some(head)
+                    && self.has_unexplained_commit(quorums, voters) =>
+            {
+                let holders = voters.iter().filter(|it| it.1.head == head);
+                Choice::Doubt(Doubt {
+                    cause: Cause::UnknownStart,
+                    suspects: holders.map(|it| *it.0).collect(),
+                    acceptable: Some(head),
+                    is_bare_majority: false,
+                })
             }
             Choice::Doubt(doubt) => Choice::Doubt(Doubt {
                 acceptable: doubt.acceptable.filter(|&it| self.has_watermark(it)),
@@ -123,6 +146,28 @@ impl Findings {
         !self.awaits_watermark
             && self.has_watermark(log)
             && self.newest_unvouched_view.is_none_or(is_unused)
+    }
+
+    /// Whether a disk has committed entries that a witness set lacks, although no machine shows those
+    /// witnesses' disks to be old. This cluster would have committed them on one of those disks.
+    fn has_unexplained_commit(
+        &self,
+        quorums: Quorums,
+        voters: &BTreeMap<ReplicaId, Report>,
+    ) -> bool {
+        let Some(watermark) = self.watermark.filter(|_| self.has_every_watermark) else {
+            return false;
+        };
+        let committed = voters
+            .values()
+            .map(|it| it.commit.blocks)
+            .max()
+            .unwrap_or(0);
+        let lacks_them = |it: &&Report| {
+            matches!(it.trust_level, TrustLevel::Suspect | TrustLevel::CaughtUp)
+                && (watermark.blocks..committed).contains(&it.head.blocks)
+        };
+        voters.values().filter(lacks_them).count() >= quorums.witnesses()
     }
 
     /// Only lengths are compared if the hash at the watermark is pruned or damaged.

@@ -55,3 +55,4 @@ mod transfer_ids;
 mod tutorial;
 mod upgrades;
 mod volatile_storage;
+mod watermarks;

@@ -44,6 +44,8 @@ async fn machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_on
     })
     .await;
     cluster.stop(0..3);
+    let plan = cluster.run("recover --data 0 1 2").assert_ok();
+    assert!(plan.contains("machine saw position"), "{plan}");
     copy("new", "");
     let statement = cluster.start(0..3).run("statement 1").assert_ok();
     assert!(statement.contains("KEPT"), "{statement}");

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use mendlog_base::{Hash, Head, Level, ReplicaId, View};
 use mendlog_datadir::note::{self, KnownEnvironments};
 use mendlog_datadir::superblock::{Superblock, expect_not_superseded, read_own_superblock};
-use mendlog_datadir::{Cluster, Founding};
+use mendlog_datadir::{Cluster, Founding, Shortfall};
 use mendlog_state::raised_level;
 use mendlog_store::{
-    Address, Block, Disk, FileName, Flaw, LogBlock, RepairOverlay, Store, damaged_overflow_blocks,
-    overflowed_blocks,
+    Address, Block, Disk, FileName, Flaw, LogBlock, NoteKind, RepairOverlay, Store,
+    damaged_overflow_blocks, overflowed_blocks,
 };
 use mendlog_vsr::Lineage;
 
@@ -190,6 +190,13 @@ impl Survey {
         let levels = self.evidence.current.state.critical.levels;
         let founded_at = self.founding()?.ledger.founding_level();
         Some(founded_at.max(levels.required).max(levels.in_force))
+    }
+
+    /// The watermark for which the last start on this disk was waiting, if any.
+    pub(super) fn shortfall(&self) -> Option<Shortfall> {
+        let owner = (self.replica(), self.evidence.current.ledger);
+        let (_, noted) = note::read::<Option<Shortfall>>(&*self.disk, owner, NoteKind::Shortfall);
+        noted?.filter(|it| Some(it.founding) == self.evidence.metadata.founding())
     }
 
     /// Whether the disk is a rehearsal's.

@@ -1,14 +1,15 @@
 //! Machines that keep watermarks do not start cold on disks that are old, a copy's or unknown to them.
 
+use mendlog_base::ReplicaId;
 use mendlog_replica::WatermarkFile;
-use mendlog_sim::{Cluster, Setup, seconds};
+use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
 use crate::fixtures::*;
 
 /// Gives these machines system disks with no watermark.
 fn renew(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
     for replica in whom {
-        let machine = cluster.world.machine(mendlog_base::ReplicaId(replica));
+        let machine = cluster.world.machine(ReplicaId(replica));
         machine.watermark = WatermarkFile::Kept(None);
     }
     cluster
@@ -71,11 +72,23 @@ fn a_longer_log_that_has_left_the_watermark_does_not_start() {
     copy.assert_converges().crash(ALL);
     let mut real = running();
     real.assert_serves().assert_converges();
-    for replica in ALL.map(mendlog_base::ReplicaId) {
+    for replica in ALL.map(ReplicaId) {
         copy.world.machine(replica).watermark = real.world.machine(replica).watermark;
     }
 
     assert_objects(copy.start(ALL), A, "no disk in touch has");
+}
+
+#[test]
+fn a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start() {
+    let mut copy = running();
+    copy.commit(transfer(2, 1, 7));
+    copy.assert_converges().crash(ALL);
+    let mut cluster = running();
+    let disk = copy.disk_image(E);
+    cluster.crash(ALL).world.mount_foreign(ReplicaId(E), &disk);
+
+    assert_objects(cluster.start(ALL), A, "either their disks are a copy's");
 }
 
 #[test]
@@ -88,7 +101,7 @@ fn a_machine_whose_watermark_a_running_cluster_lacks_joins_and_says_so_for_good(
         for _ in 0..later_payments {
             cluster.assert_serves();
         }
-        let last = mendlog_base::ReplicaId(F);
+        let last = ReplicaId(F);
         cluster.world.machine(last).watermark = real.world.machine(last).watermark;
 
         cluster.start([F]).run_for(seconds(5));

@@ -108,6 +108,12 @@ impl Watermarks {
         heads.max_by_key(|it| it.1.blocks)
     }
 
+    /// Whether a replica's machine is known to have a watermark.
+    pub fn has_one(&self, cx: &Context, replica: ReplicaId) -> bool {
+        self.all(cx)
+            .any(|it| it.0 == replica && it.1.head.is_some())
+    }
+
     /// Whether one of these voters has yet to say what its machine remembers.
     pub fn awaits_claim(&self, cx: &Context, voters: &[(ReplicaId, Report)]) -> bool {
         let owes = |&(voter, report): &(ReplicaId, Report)| {
