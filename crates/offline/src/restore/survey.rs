@@ -193,10 +193,12 @@ impl Survey {
     }
 
     /// The watermark for which the last start on this disk was waiting, if any.
-    pub(super) fn shortfall(&self) -> Option<Shortfall> {
+    pub(super) fn shortfall(&self) -> io::Result<Option<Shortfall>> {
         let owner = (self.replica(), self.evidence.current.ledger);
-        let (_, noted) = note::read::<Option<Shortfall>>(&*self.disk, owner, NoteKind::Shortfall);
-        noted?.filter(|it| Some(it.founding) == self.evidence.metadata.founding())
+        let notes = note::Notes::load(&*self.disk, owner)?;
+        let (_, noted) = note::read::<Option<Shortfall>>(&notes, owner, NoteKind::Shortfall);
+        let founding = self.evidence.metadata.founding();
+        Ok(noted.flatten().filter(|it| Some(it.founding) == founding))
     }
 
     /// Whether the disk is a rehearsal's.
