@@ -2,6 +2,9 @@
 
 **Status:** open, partly fixed
 
+**Since [watermarks](../watermarks.md).** With TLS, a start also waits if one disk has committed what three current disks lack, whatever its notes say: `a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start`.
+What remains is a cluster with no founding files, or entries that the copy had logged and not yet recorded as committed.
+
 **Since [one rule chooses the log](../log-choice.md).** A copy that starts cold under this release is kept out, at any addresses, because its cold start has a name (rule 19). The argument below
 assumed that the last holder beside three old disks must be served unaided; both now wait. `rule_19_a_copy_that_extends_an_idle_clusters_log_brings_in_no_payment`.
 What remains is a clone of running machines, or a copy on an earlier release: `known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start`.
