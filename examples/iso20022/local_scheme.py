@@ -1,5 +1,6 @@
 """Six replicas with TLS, and two banks with a gateway each, as processes on this machine."""
 
+import json
 import os
 import subprocess
 import time
@@ -98,44 +99,79 @@ class Bank:
             time.sleep(0.005)
 
 
+class Ledger:
+    """The replicas. Calling it runs a `mendlog` command with a holder's certificate, and returns its output."""
+
+    def __init__(self, home: Path) -> None:
+        self.home = home
+        self.clients = [f"{HOST}:{7400 + replica}" for replica in range(6)]
+        self.replicas: list[subprocess.Popen[bytes]] = []
+        self.run(f"certs --dir=certs --cluster=example --replicas=6 --hosts={HOST} --banks=1-2")
+        (home / "archive").mkdir()
+        self.archive = f"--archive={(home / 'archive').as_uri()}"
+        for replica in range(6):
+            self.run(f"format {self.member(replica)} --replicas=6")
+
+    @staticmethod
+    def member(replica: int) -> str:
+        return f"--data=replica-{replica} --cluster=example --replica={replica}"
+
+    @staticmethod
+    def tls(holder: str) -> str:
+        return f"--tls-ca=certs/ca.pem --tls-cert=certs/{holder}.pem --tls-key=certs/{holder}.key"
+
+    def run(self, words: str) -> str:
+        return subprocess.check_output([MENDLOG, *words.split()], cwd=self.home, text=True)
+
+    def __call__(self, holder: str, words: str) -> str:
+        flags = f"--addresses={','.join(self.clients)} --deadline={PATIENCE_SECONDS}s {self.tls(holder)}"
+        return self.run(f"{words} {flags}")
+
+    def start(self) -> None:
+        peers = ",".join(f"{HOST}:{7500 + replica}" for replica in range(6))
+        for replica, address in enumerate(self.clients):
+            start = f"start {self.member(replica)} --peers={peers} --listen={address} {self.tls(f'replica-{replica}')}"
+            arguments = [MENDLOG, *start.split(), "--reserve=32MiB", self.archive]
+            with (self.home / f"replica-{replica}.log").open("a") as log:
+                self.replicas.append(subprocess.Popen(arguments, cwd=self.home, stdout=log, stderr=log))
+
+    def stop(self) -> None:
+        while self.replicas:
+            with self.replicas.pop() as replica:
+                replica.kill()
+
+    def restore(self, position: int) -> None:
+        """Gives up every entry after a position, and opens the ledger again."""
+        self.stop()
+        disks = [f"replica-{replica}" for replica in range(6)]
+        old = [(self.home / disk).rename(self.home / uuid.uuid4().hex).name for disk in disks]
+        restore = f"restore {self.archive} --to-position={position} --gone=0,1,2,3,4,5 --salvage {' '.join(old)}"
+        token = json.loads(self.run(f"{restore} --json"))["token"]
+        self.run(f"{restore} --confirm={token} --data {' '.join(disks)}")
+        self.start()
+        self("operator", "open")
+
+
 class Scheme(NamedTuple):
     payer: Bank
     payee: Bank
-    # Runs a `mendlog` command with a holder's certificate, and returns its output.
-    command: Callable[[str, str], str]
+    command: Ledger
 
 
 @contextmanager
 def running(home: Path, timeout_seconds: int) -> Iterator[Scheme]:
     """Founds a ledger with a settlement account for each bank, and starts both gateways."""
-    clients, peers = ([f"{HOST}:{first + replica}" for replica in range(6)] for first in (7400, 7500))
-
-    def tls(holder: str) -> str:
-        return f"--tls-ca=certs/ca.pem --tls-cert=certs/{holder}.pem --tls-key=certs/{holder}.key"
-
-    def run(words: str) -> str:
-        return subprocess.check_output([MENDLOG, *words.split()], cwd=home, text=True)
-
-    def command(holder: str, words: str) -> str:
-        return run(f"{words} --addresses={','.join(clients)} --deadline={PATIENCE_SECONDS}s {tls(holder)}")
-
+    command = Ledger(home)
     with ExitStack() as stack:
-        run(f"certs --dir=certs --cluster=example --replicas=6 --hosts={HOST} --banks=1-2")
-        (home / "archive").mkdir()
-        for replica, address in enumerate(clients):
-            member = f"--data=replica-{replica} --cluster=example --replica={replica}"
-            run(f"format {member} --replicas=6")
-            start = f"start {member} --peers={','.join(peers)} --listen={address} {tls(f'replica-{replica}')}"
-            arguments = [MENDLOG, *start.split(), "--reserve=32MiB", f"--archive={(home / 'archive').as_uri()}"]
-            log = stack.enter_context((home / f"replica-{replica}.log").open("w"))
-            stack.callback(stack.enter_context(subprocess.Popen(arguments, cwd=home, stdout=log, stderr=log)).kill)
+        stack.callback(command.stop)
+        command.start()
 
         banks = [Bank("Payer", home / "payer"), Bank("Payee", home / "payee")]
         for number, bic, bank in zip((1, 2), ("PAYRDEF0", "PAYENL20"), banks, strict=True):
             command("operator", f"account create {number} --bank={number} --currency=EUR --overdraft-limit=100000000")
             settings = {
                 "bic": bic,
-                "replicas": ",".join(clients),
+                "replicas": ",".join(command.clients),
                 "ca": home / "certs/ca.pem",
                 "cert": home / f"certs/bank-{number}.pem",
                 "key": home / f"certs/bank-{number}.key",

@@ -1,14 +1,20 @@
 """Runs both gateways against six replicas. `make gateways` builds them first."""
 
 import json
+import os
+import shutil
+import signal
 import tempfile
 import unittest
 import uuid
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from datetime import UTC, datetime
 from pathlib import Path
+from unittest import mock
+from xml.etree import ElementTree
 
-from local_scheme import STRANGER, Bank, Message, message, running
+from local_scheme import PATIENCE_SECONDS, STRANGER, Bank, Message, message, running
 
 # No payment times out because the machine is slow. One that must time out is dated in the past.
 TIMEOUT = 1000
@@ -37,6 +43,31 @@ class Gateways(unittest.TestCase):
         name = bank.put(contents)
         bank.wait_for("a bad message", (bank.home / "bad" / name).exists)
         return (bank.home / f"bad/{name}.why").read_text()
+
+    def balance(self, account: int) -> int:
+        return int(json.loads(self.command("operator", f"account show {account} --json"))["balance"])
+
+    def last_position(self) -> int:
+        return int(json.loads(self.command("operator", "log --json").splitlines()[-1])["position"])
+
+    def settle(self, cents: int = 1) -> str:
+        """Feeds are in order, so both gateways have handled all earlier entries when this returns."""
+        uetr = self.payer.pay(cents)
+        self.assertEqual(self.result(uetr), "ACSC")
+        self.payee.receive("pacs.008", uetr)
+        return uetr
+
+    def hold_directly(self, uetr: str, cents: int, attachment: bytes) -> None:
+        (self.home / "attachment").write_bytes(attachment)
+        flags = f"--id={uetr} --created-at={datetime.now(UTC).isoformat()} --attachment=attachment --timeout={TIMEOUT}s"
+        self.command("bank-1", f"hold --firm --from=1 --to=2 --amount={cents} {flags}")
+
+    def assert_stops(self, bank: Bank, why: str) -> None:
+        with suppress(RuntimeError):
+            bank.start()
+        assert bank.process
+        self.assertEqual(bank.process.wait(PATIENCE_SECONDS), 1)
+        self.assertIn(why, (bank.home / "log").read_text())
 
     def test_each_kind_of_message_gets_its_answer(self) -> None:
         payer, payee = self.payer, self.payee
@@ -135,3 +166,212 @@ class Gateways(unittest.TestCase):
         self.assertEqual(told(payer, "pacs.004"), Counter(Message(uetr, "FOCR", 3) for uetr in returns))
         account = json.loads(self.command("operator", "account show 1 --json"))
         self.assertEqual((account["balance"], account["held"]), (3 * len(returns) - sum(amounts.values()), 0))
+
+    def test_an_id_that_the_ledger_has_forgotten_is_not_paid_again(self) -> None:
+        payer, payee = self.payer, self.payee
+        paid = self.settle(500)
+        kept = self.last_position()
+        rejected = payer.pay(100, STRANGER)
+        self.assertEqual(self.result(rejected), "RJCT AC01")
+        returned = message("pacs.004", paid, 25)
+        payee.put(returned)
+        payee.receive("pacs.002", "")
+        reused = payer.pay(7, STRANGER)
+        self.assertEqual(self.result(reused), "RJCT AC01")
+
+        # A restore makes the ledger forget the IDs at once, as the end of its window does in a day.
+        payer.stop()
+        payee.stop()
+        self.command.restore(kept)
+        for bank in (payer, payee):
+            (bank.home / "cursor").write_text(f"{kept} 0\n")
+            shutil.rmtree(bank.home / "out")
+            bank.start()
+        self.assertIn("already used", self.why_bad(payer, message("pacs.008", rejected, 100)))
+        self.assertIn("already used", self.why_bad(payee, returned.replace(b"<MsgId>", b"<MsgId>2")))
+        self.assertEqual(self.balance(2), 500)
+
+        # The bank goes round its gateway. The second result must not take the name of the first.
+        self.hold_directly(reused, 7, message("pacs.008", reused, 7))
+        self.assertEqual(self.result(reused), "ACSC")
+        self.assertEqual([it.name for it in payer.files("pacs.002", reused)], [f"{reused}.2.pacs.002.xml"])
+
+    def test_a_message_that_misdescribes_its_entry_is_not_delivered(self) -> None:
+        payer, payee = self.payer, self.payee
+        for old, new in (
+            (b"<IntrBkSttlmAmt", b'<IntrBkSttlmAmt Ccy="EUR">999.99</IntrBkSttlmAmt><IntrBkSttlmAmt'),
+            (b"<SttlmInf>", b'<TtlIntrBkSttlmAmt Ccy="EUR">999.99</TtlIntrBkSttlmAmt><SttlmInf>'),
+            (b">0.01<", b">999<x/>0.01<"),
+            (b"PAYRDEF0", b"PAYENL20"),
+            (b"PAYENL20", b"PAYRDEF0"),
+        ):
+            uetr = str(uuid.uuid4())
+            self.hold_directly(uetr, 1, message("pacs.008", uetr, 1).replace(old, new))
+        paid = self.settle(500)
+        self.assertEqual(self.command("operator", "log --json").count('"FF01"'), 5)
+
+        payee.stop()
+        uetr = str(uuid.uuid4())
+        self.hold_directly(uetr, 1, message("pacs.008", uetr, 99_999))
+        self.command("operator", f"post {uetr} --sender=1")
+        payee.start()
+        (self.home / "lie.xml").write_bytes(message("pacs.004", paid, 2))
+        self.command("bank-2", f"return {paid} --amount=2 --reason=AC04 --attachment=lie.xml")
+        self.settle()
+        self.assertEqual(payee.files("pacs.008", uetr) + payer.files("pacs.002", uetr) + payee.files("pacs.002"), [])
+        for bank in (payer, payee):
+            self.assertIn("POST of EUR 0.01", next(bank.home.glob(f"bad/{uetr}*.why")).read_text())
+        self.assertEqual(payer.receive("pacs.004", paid), Message(paid, "AC04", 2))
+
+    def test_a_return_is_reported_in_its_own_currency_under_its_payments_uetr(self) -> None:
+        payer, payee = self.payer, self.payee
+        self.command("bank-2", "bank firm-only --off")
+        for bank in (1, 2):
+            self.command("operator", f"account create 1{bank} --bank={bank} --currency=JPY --overdraft-limit=9000")
+        yen = json.loads(self.command("bank-1", "pay --from=11 --to=12 --amount=900 --json"))["id"]
+        self.command("bank-2", f"return {yen} --amount=100 --reason=FOCR")
+        paid = self.settle(500)
+        self.assertEqual(payer.files("pacs.004"), [])
+        self.assertIn("this gateway's account", self.why_bad(payee, message("pacs.004", yen, 100)))
+        self.assertEqual(self.balance(12), 800)
+
+        post = json.loads(self.command("bank-2", f"lookup {paid} --json"))["hold"]["closed_by"]["position"]
+        self.command("bank-2", f"return --position={post} --amount=25 --reason=FOCR")
+        self.assertEqual(payer.receive("pacs.004", paid), Message(paid, "FOCR", 25))
+
+    def test_a_gateway_does_not_start_in_a_currency_that_it_would_misreport(self) -> None:
+        settings = self.payer.home / "gateway.properties"
+        before = settings.read_text()
+        for currency, why in (("XDR", "XDR no minor unit"), ("JPY", "no JPY account 1")):
+            self.payer.stop()
+            settings.write_text(before.replace("=EUR", f"={currency}"))
+            self.assert_stops(self.payer, why)
+
+    def test_a_restore_of_half_a_page_stops_the_gateway(self) -> None:
+        payer, payee = self.payer, self.payee
+        payee.stop()
+        uetrs = [payer.pay(100), payer.pay(100)]
+        payer.wait_for("both holds", lambda: len(list(payer.home.glob("payments/*.xml"))) == 2)
+        payer.stop()
+        kept = self.last_position()
+        for uetr in uetrs:
+            self.command("bank-2", f"post {uetr}")
+        # A directory in the place of a file ends the gateway between the two posts.
+        obstacle = payer.home / f"payments/{self.last_position()}.uetr"
+        obstacle.mkdir()
+        self.assert_stops(payer, obstacle.name)
+        obstacle.rmdir()
+        self.assertEqual([Message.read(it) for it in payer.files("pacs.002")], [Message(uetrs[0], "ACSC", 0)])
+        self.command.restore(kept)
+        self.assert_stops(payer, "StaleCursor")
+
+    def test_no_message_vanishes_in_a_restore(self) -> None:
+        payer = self.payer
+        self.settle()
+        self.command.restore(self.last_position())
+        self.settle()
+        self.payee.stop()
+        payer.stop()
+        kept = self.last_position()
+        (payer.home / "cursor").write_text(f"{kept} {(payer.home / 'cursor').read_text().split()[-1]}")
+
+        # A pipe in the place of a file holds the feed up, while the senders go on.
+        stuck = str(uuid.uuid4())
+        pipe = payer.home / f"sent/{stuck}.xml"
+        os.mkfifo(pipe)
+        self.hold_directly(stuck, 1, message("pacs.008", stuck, 1))
+        kept = self.last_position()
+        payer.start()
+        payer.wait_for("the first hold", lambda: list(payer.home.glob(f"payments/{stuck}*")))
+        uetr = payer.pay(100)
+        payer.wait_for("the second hold", lambda: uetr in self.command("bank-1", "holds --json"))
+        payer.stop()
+        pipe.unlink()
+        self.command.restore(kept)
+        payer.start()
+        self.payee.start()
+        self.assertEqual(self.result(uetr), "ACSC")
+        self.assertEqual(self.result(stuck), "ACSC")
+        self.assertEqual(self.balance(2), 103)
+
+    def test_only_a_sign_off_that_may_be_its_own_is_undone(self) -> None:
+        payee = self.payee
+        self.settle()
+        for replica in self.command.replicas:
+            replica.send_signal(signal.SIGSTOP)
+        payee.stop(kill=False)
+        self.command.stop()
+        self.command.start()
+        payee.start()
+        # This stands for the unanswered sign-off, arriving late.
+        self.command("bank-2", "bank sign-off")
+        payee.wait_for("its sign-on", lambda: not list(payee.home.glob("sign-offs/*")))
+        self.settle()
+        self.command("bank-2", "bank sign-off")
+        self.assertEqual(self.result(self.payer.pay(1)), "RJCT AB08")
+
+    def test_an_answer_quotes_any_text_exactly(self) -> None:
+        for text in ("\U00020bb7\u7530 88", "a\r\nb\tc", "<&>\"']]>", " x ", " ", "\x85\u2028", "&amp;&#65;"):
+            uetr = str(uuid.uuid4())
+            escaped = "".join(f"&#{ord(it)};" for it in text)
+            self.payer.put(message("pacs.008", uetr, 1).replace("Rechnung 88 für März".encode(), escaped.encode()))
+            self.assertEqual(self.result(uetr), "ACSC")
+            answer = ElementTree.parse(self.payer.files("pacs.002", uetr)[0])
+            self.assertEqual(answer.findtext(".//{*}OrgnlEndToEndId"), text)
+
+    def test_a_malformed_message_is_not_paid_and_can_be_mended(self) -> None:
+        uetr = str(uuid.uuid4())
+        right = message("pacs.008", uetr, 12_500)
+        for old, new, why in (
+            (uetr.encode(), uetr[:-1].encode(), "UETR is malformed"),
+            (b"125.00", b"1e2", "IntrBkSttlmAmt"),
+            (b"PAYENL20", b"PAYRDEF0", "must differ"),
+            (b"<NbOfTxs>1", b"<NbOfTxs>2", "NbOfTxs"),
+            (b"<SttlmInf>", b"<CtrlSum>1</CtrlSum><SttlmInf>", "CtrlSum"),
+            (b"<AccptncDtTm>2", b"<AccptncDtTm>9", "out of range"),
+            (b"PAYRDEF0", b"PAYENL20", "DbtrAgt"),
+            (b'version="1.0"', b'version="1.1"', "XML 1.0"),
+            (b"UTF-8", b"none", "malformed"),
+        ):
+            self.assertIn(why, self.why_bad(self.payer, right.replace(old, new)))
+        self.payer.put(right.replace(b"PAYRDEF0", b"PAYRDEF0XXX").replace(b"125.00", b" 1<!-- -->2<![CDATA[5]]>.0 "))
+        self.assertEqual(self.result(uetr), "ACSC")
+        self.assertEqual(self.balance(2), 12_500)
+
+    def test_no_input_ends_the_process(self) -> None:
+        payer = self.payer
+        payer.stop()
+        with mock.patch.dict(os.environ, LC_ALL="C"):
+            payer.start()
+        names = ["März.xml", "März.xml", os.fsdecode(b"\xff %41?#.xml"), "x" * 251 + ".xml"]
+        (payer.home / "in/folder.xml").mkdir()
+        for name in names:
+            (payer.home / "next").write_text("<Document/>")
+            (payer.home / "next").rename(payer.home / "in" / name)
+            payer.wait_for("an empty inbox", lambda: not list(payer.home.glob("in/*")))
+        self.assertEqual([len(list(payer.home.glob(f"bad/*.{it}"))) for it in ("xml", "why")], [5, 5])
+        self.assertIn("not a pacs.008", (payer.home / f"bad/{names[2]}.why").read_text())
+
+        self.payee.stop(kill=False)
+        payer.stop()
+        for nth in range(40):
+            refused = message("pacs.008", str(uuid.uuid4()), 1)
+            for copy in range(4):
+                (payer.home / f"in/{nth}-{copy}.xml").write_bytes(refused)
+        payer.start()
+        payer.wait_for("an empty inbox", lambda: not list(payer.home.glob("in/*")))
+        self.assertEqual([Message.read(it).result for it in payer.files("pacs.002")], ["RJCT AB08"] * 40)
+
+    def test_a_directory_without_sent_keeps_its_payments(self) -> None:
+        payer = self.payer
+        self.payee.stop()
+        payer.stop()
+        uetr = str(uuid.uuid4())
+        original = message("pacs.008", uetr, 100)
+        self.hold_directly(uetr, 100, original)
+        (payer.home / f"payments/{uetr}.xml").write_bytes(original)
+        (payer.home / "cursor").write_text(f"{self.last_position()} 0")
+        payer.start()
+        self.payee.start()
+        self.assertEqual(self.result(uetr), "ACSC")
+        self.assertIn("by another message", self.why_bad(payer, message("pacs.008", uetr, 100)))

@@ -7,17 +7,22 @@ import io.mendlog.client.Entry;
 import io.mendlog.client.Feed;
 import io.mendlog.client.MendlogException;
 import io.mendlog.client.Outcome;
+import io.mendlog.client.Receipt;
 import io.mendlog.client.Transfer;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /**
  * What both gateways do: send the bank's messages from {@code in/} to the ledger, and follow the
@@ -36,17 +41,27 @@ abstract class Gateway {
   final Scheme scheme;
   final Client ledger;
   final Spool home;
-  final Spool out;
+  final Outbox out;
+  final Rejects bad;
 
   /** The pacs.008 of each hold, as the ledger accepted it. */
   final Spool payments;
 
+  /**
+   * The one message that may be sent under each transfer ID. The ledger may forget an ID after its
+   * window, and would then pay it again under a new date.
+   */
+  final Spool sent;
+
   private final Spool in;
-  private final Spool bad;
+  private final Progress progress;
+
+  /** Messages with the same ID take the same lock, and so are sent one at a time. */
+  private final Object[] locks = Stream.generate(Object::new).limit(32 * SENDERS).toArray();
 
   /** A step that is safe to repeat. */
   interface Step {
-    void run() throws IOException;
+    void run() throws IOException, InterruptedException;
   }
 
   Gateway(Path directory) throws IOException {
@@ -54,16 +69,21 @@ abstract class Gateway {
     ledger = scheme.connect();
     home = Spool.open(directory);
     in = Spool.open(home.path("in"));
-    out = Spool.open(home.path("out"));
-    bad = Spool.open(home.path("bad"));
+    out = new Outbox(Spool.open(home.path("out")), Spool.open(home.path("told")));
+    bad = new Rejects(Spool.open(home.path("bad")));
+    sent = Spool.open(home.path("sent"));
+    progress = new Progress(home, ledger);
     payments = Spool.open(home.path("payments"));
   }
 
   /** Sends one of the bank's messages to the ledger. */
-  abstract void send(byte[] message) throws IOException;
+  abstract void send(byte[] message) throws IOException, InterruptedException;
 
   /** Handles some accepted transfers from the feed, in order. */
   abstract void receive(List<Entry> entries) throws IOException;
+
+  /** Does what must be done before the gateway is ready. */
+  void start() throws IOException {}
 
   /** Runs until the process ends. */
   final void run() throws IOException, InterruptedException {
@@ -72,13 +92,17 @@ abstract class Gateway {
           error.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
-    new Thread(() -> persist(this::follow)).start();
+    Messages.load();
+    persist(() -> scheme.checkAgainst(ledger));
+    start();
     System.out.println("ready");
+    persist(progress::check);
+    new Thread(() -> persist(this::follow)).start();
 
     var senders = Executors.newFixedThreadPool(SENDERS);
     Set<Path> inProgress = ConcurrentHashMap.newKeySet();
     while (true) {
-      for (Path file : in.messages()) {
+      for (Path file : in.files(".xml")) {
         if (inProgress.add(file)) {
           senders.execute(
               () -> {
@@ -114,19 +138,89 @@ abstract class Gateway {
   }
 
   /** Makes a transfer. A refusal is reported in a pacs.002, and success is left to the feed. */
-  final void pay(Transfer transfer, Messages.Subject subject) throws IOException {
-    try {
-      Client.await(ledger.pay(transfer));
-    } catch (MendlogException.Refused refused) {
-      long position = refused.receipt().position();
-      String reason = reasonFor(refused.outcome());
-      report(transfer.id(), Messages.writeStatus(subject, position, Instant.now(), reason));
+  final void pay(Transfer transfer, Messages.Subject subject)
+      throws IOException, InterruptedException {
+    BadMessage.require(transfer.amount() >= 1, "the amount must be at least 1 minor unit");
+    UUID id = transfer.id();
+    String name = id + ".xml";
+    synchronized (locks[Math.floorMod(id.hashCode(), locks.length)]) {
+      // These are read in the opposite order to that in which the feed's thread writes them.
+      boolean isAnswered = out.has(id.toString(), "pacs.002");
+      boolean isFirst = !sent.has(name);
+      BadMessage.require(
+          !(isFirst && isAnswered) && sent.putOnce(name, transfer.attachment().toByteArray()),
+          "its UETR or RtrId is already used by another message, which may have been paid");
+      try {
+        Receipt receipt = submit(transfer);
+        if (!receipt.accepted()) {
+          long position = receipt.position();
+          String reason = reasonFor(receipt.outcome());
+          byte[] status = Messages.writeStatus(subject, position, Instant.now(), reason);
+          report(id, position, reason, status);
+        }
+      } catch (MendlogException.Invalid | MendlogException.Precondition neverRan) {
+        // No earlier attempt can have run either, so a corrected message may have the ID.
+        if (isFirst) {
+          Files.delete(sent.path(name));
+        }
+        throw neverRan;
+      }
+    }
+  }
+
+  /** Returns the ledger's decision, once a restore could not give it up unnoticed. */
+  private Receipt submit(Transfer transfer) throws InterruptedException {
+    while (true) {
+      long incarnation = progress.begun().incarnation();
+      Receipt receipt;
+      try {
+        receipt = Client.await(ledger.pay(transfer));
+      } catch (MendlogException.Refused refused) {
+        receipt = refused.receipt();
+      }
+      if (progress.awaitBegun(receipt.position(), incarnation)) {
+        return receipt;
+      }
     }
   }
 
   /** Gives the bank the pacs.002 for one of its own messages. */
-  final void report(UUID id, byte[] status) throws IOException {
-    out.put(id + ".pacs.002.xml", status);
+  final void report(UUID id, long position, String reason, byte[] status) throws IOException {
+    out.deliver(id.toString(), "pacs.002", position + " " + reason, status);
+  }
+
+  /** Gives the bank the message that tells it to credit a customer. */
+  final void deliver(UUID uetr, Entry entry, String kind, byte[] message) throws IOException {
+    Transfer made = entry.transfer().orElseThrow();
+    out.deliver(uetr + "." + entry.position(), kind, made.id() + " " + made.amount(), message);
+  }
+
+  /** Sets aside a message from the feed that cannot be used, with what its entry really did. */
+  final void setAside(Entry entry, byte[] message, BadMessage problem) throws IOException {
+    Transfer made = entry.transfer().orElseThrow();
+    String why =
+        "entry %s is a %s of %s %s from account %s to %s, but its message cannot be used: %s"
+            .formatted(
+                entry.position(),
+                made.kind(),
+                scheme.currency,
+                scheme.decimal(made.amount()),
+                Long.toUnsignedString(made.debitAccount()),
+                Long.toUnsignedString(made.creditAccount()),
+                problem.getMessage());
+    bad.keep(made.holdId().orElse(made.id()) + "." + entry.position() + ".xml", message, why);
+  }
+
+  /** Whether this bank sent an entry. Other senders have IDs of their own. */
+  final boolean isOwn(Entry entry) {
+    return entry.senderBank().equals(OptionalInt.of(scheme.self.bank()));
+  }
+
+  /** A hold's name in {@link #payments}. Only its ID and its accounts together identify it. */
+  final String nameOfHold(Transfer made) {
+    boolean isOutgoing = made.debitAccount() == scheme.self.account();
+    long other = isOutgoing ? made.creditAccount() : made.debitAccount();
+    return made.holdId().orElse(made.id()) + "." + Long.toUnsignedString(other) + ".xml";
   }
 
   private static String reasonFor(Outcome outcome) {
@@ -139,42 +233,41 @@ abstract class Gateway {
     };
   }
 
-  private void take(Path file) throws IOException {
-    // The directory may have been listed just before another thread finished with this file.
-    if (!Files.isRegularFile(file)) {
-      return;
-    }
+  private void take(Path file) throws IOException, InterruptedException {
     try {
-      BadMessage.require(Files.size(file) <= MAX_MESSAGE_BYTES, "it is over 4,096 bytes");
-      send(Files.readAllBytes(file));
-      Files.delete(file);
+      send(read(file));
+      Files.deleteIfExists(file);
     } catch (BadMessage
         | MendlogException.Invalid
         | MendlogException.NotFound
         | MendlogException.Precondition
         | MendlogException.IdConflict
         | MendlogException.TooOld problem) {
-      // An earlier message with this UETR may have been paid, so a rejection could mislead.
-      String name = file.getFileName().toString();
-      bad.put(name + ".why", (problem.getMessage() + "\n").getBytes(UTF_8));
-      Files.move(file, bad.path(name), StandardCopyOption.ATOMIC_MOVE);
+      // The directory may have been listed just before another thread finished with this file.
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+        // An earlier message with this UETR may have been paid, so a rejection could mislead.
+        bad.move(file, problem.getMessage());
+      }
     }
   }
 
-  private void follow() throws IOException {
-    var cursor = Feed.Cursor.START;
-    if (Files.exists(home.path("cursor"))) {
-      String[] stored = Files.readString(home.path("cursor")).split(" ");
-      cursor = new Feed.Cursor(Long.parseLong(stored[0]), Long.parseLong(stored[1]));
+  private static byte[] read(Path file) throws IOException {
+    BadMessage.require(Files.isRegularFile(file), "it is not a regular file");
+    try {
+      BadMessage.require(Files.size(file) <= MAX_MESSAGE_BYTES, "it is over 4,096 bytes");
+      return Files.readAllBytes(file);
+    } catch (AccessDeniedException | NoSuchFileException unreadable) {
+      throw new BadMessage("it cannot be read: " + unreadable);
     }
-    try (Feed feed = ledger.feed(Feed.Query.after(cursor).follow())) {
+  }
+
+  private void follow() throws IOException, InterruptedException {
+    try (Feed feed = ledger.feed(Feed.Query.after(progress.finished()).follow())) {
       for (Feed.Page page : feed) {
+        progress.begin(page.cursor());
         var transfers = page.entries().stream().filter(entry -> entry.transfer().isPresent());
         receive(transfers.filter(Entry::accepted).toList());
-        if (!page.cursor().equals(cursor)) {
-          cursor = page.cursor();
-          home.put("cursor", (cursor.position() + " " + cursor.incarnation()).getBytes(UTF_8));
-        }
+        progress.finish(page.cursor());
       }
     }
   }

@@ -3,19 +3,17 @@ package io.mendlog.examples;
 import static io.mendlog.examples.BadMessage.field;
 import static io.mendlog.examples.BadMessage.require;
 
-import com.prowidesoftware.ProwideException;
-import com.prowidesoftware.swift.model.mx.AbstractMX;
-import com.prowidesoftware.swift.model.mx.JaxbContextCacheImpl;
-import com.prowidesoftware.swift.model.mx.JaxbContextLoader;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import com.prowidesoftware.swift.model.mx.MxPacs00400109;
 import com.prowidesoftware.swift.model.mx.MxPacs00800108;
-import com.prowidesoftware.swift.model.mx.MxWriteConfiguration;
 import com.prowidesoftware.swift.model.mx.dic.ActiveCurrencyAndAmount;
+import com.prowidesoftware.swift.model.mx.dic.ActiveOrHistoricCurrencyAndAmount;
+import com.prowidesoftware.swift.model.mx.dic.FIToFICustomerCreditTransferV08;
 import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader90;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
 import com.prowidesoftware.swift.model.mx.dic.OriginalGroupInformation29;
+import com.prowidesoftware.swift.model.mx.dic.OriginalTransactionReference28;
 import com.prowidesoftware.swift.model.mx.dic.PaymentReturnReason6;
 import com.prowidesoftware.swift.model.mx.dic.PaymentReturnV09;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
@@ -26,96 +24,178 @@ import com.prowidesoftware.swift.model.mx.dic.SettlementMethod1Code;
 import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
 import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
 import io.mendlog.client.Transfer;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.UUID;
-import javax.xml.parsers.DocumentBuilderFactory;
-import javax.xml.parsers.ParserConfigurationException;
-import org.xml.sax.SAXException;
-import org.xml.sax.helpers.DefaultHandler;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Reads and writes the three ISO 20022 messages. No other class knows XML. */
+/** Reads and writes the three ISO 20022 messages, and compares them with the ledger's entries. */
 final class Messages {
-  static {
-    JaxbContextLoader.INSTANCE.setCacheImpl(new JaxbContextCacheImpl());
-  }
+  private static final Xml<MxPacs00800108> PACS_008 =
+      new Xml<>(
+          "pacs.008.001.08",
+          MxPacs00800108.class,
+          "FIToFICstmrCdtTrf",
+          FIToFICustomerCreditTransferV08.class);
+  private static final Xml<MxPacs00400109> PACS_004 =
+      new Xml<>("pacs.004.001.09", MxPacs00400109.class, "PmtRtr", PaymentReturnV09.class);
+  private static final Xml<MxPacs00200110> PACS_002 =
+      new Xml<>(
+          "pacs.002.001.10",
+          MxPacs00200110.class,
+          "FIToFIPmtStsRpt",
+          FIToFIPaymentStatusReportV10.class);
+
+  /** The last time that fits in the ledger's nanoseconds. */
+  private static final Instant LAST_DATE = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
 
   /** What a pacs.002 quotes of the message that it answers. */
   record Subject(String type, String messageId, String endToEndId, UUID uetr) {}
 
   /** The parts of a pacs.008 that the gateways use. */
-  record Payment(Subject subject, Instant date, long amount, String payeeBic, String payeeIban) {}
+  record Payment(
+      Subject subject,
+      Instant date,
+      long amount,
+      Scheme.Member payer,
+      Scheme.Member payee,
+      String payeeIban) {
+    /** Requires that this message describes a hold, or the post of one. */
+    Payment describing(Transfer made) {
+      require(subject.uetr().equals(made.holdId().orElse(made.id())), "UETR is not the hold's");
+      require(amount == made.amount(), "IntrBkSttlmAmt is not the ledger's amount");
+      require(payer.account() == made.debitAccount(), "DbtrAgt is not the bank that pays");
+      require(payee.account() == made.creditAccount(), "CdtrAgt is not the bank that is paid");
+      return this;
+    }
+  }
+
+  /** What a pacs.002 or a pacs.004 says of its payment. Only the UETR is always there. */
+  record Quoted(UUID uetr, List<String> messageIds, List<String> endToEndIds, List<Long> amounts) {
+    void requirePayment(UUID id, long amount) {
+      require(uetr.equals(id), "OrgnlUETR is not the payment's");
+      require(allAre(amounts, amount), "the original amount is not the payment's");
+    }
+
+    /** A bank may find the payment by any of its IDs, so each must be the pacs.008's. */
+    void requireIdsOf(Subject payment) {
+      require(allAre(messageIds, payment.messageId()), "OrgnlMsgId is not the payment's");
+      require(allAre(endToEndIds, payment.endToEndId()), "OrgnlEndToEndId is not the payment's");
+    }
+  }
 
   /** The parts of a pacs.004 that the gateways use. */
   record Return(
       Subject subject,
+      Quoted quoted,
       String id,
       Instant date,
       Instant paymentDate,
       long amount,
       String reason,
-      String payerBic) {}
+      Scheme.Member payer) {
+    /** Requires that this message describes a return of the payment with this UETR. */
+    Return describing(Transfer made, UUID uetr) {
+      quoted.requirePayment(uetr, made.original().orElseThrow().amount());
+      require(amount == made.amount(), "RtrdIntrBkSttlmAmt is not the ledger's amount");
+      require(reason.equals(made.reason()), "RtrRsnInf is not the ledger's reason");
+      require(payer.account() == made.creditAccount(), "InstdAgt's account did not pay this");
+      return this;
+    }
+  }
 
   /** What a pacs.002 says. The reason is empty for a settlement. */
-  record Status(UUID uetr, String reason) {}
+  record Status(Quoted quoted, String reason) {}
 
   private Messages() {}
 
+  /** Makes the schemas now, so that the time does not come out of the first payment's deadline. */
+  static void load() {}
+
   static Payment readPayment(byte[] xml, Scheme scheme) {
-    var message = parse(xml, MxPacs00800108.class, "pacs.008.001.08").getFIToFICstmrCdtTrf();
-    var all = field("CdtTrfTxInf", () -> message.getCdtTrfTxInf());
-    require(all.size() == 1, "a message must have one transaction");
-    var it = all.get(0);
+    var message = PACS_008.parse(xml).getFIToFICstmrCdtTrf();
+    var header = field("GrpHdr", () -> message.getGrpHdr());
+    var it = sole(message.getCdtTrfTxInf());
+    long amount = field("IntrBkSttlmAmt", () -> minorUnits(it.getIntrBkSttlmAmt(), scheme));
+    checkTotals(
+        header.getNbOfTxs(), header.getCtrlSum(), header.getTtlIntrBkSttlmAmt(), amount, scheme);
+    var account = field("CdtrAcct", () -> it.getCdtrAcct().getId());
+    require(account.getOthr() == null, "CdtrAcct must have an IBAN, and no other ID");
     return new Payment(
         new Subject(
-            "pacs.008.001.08",
-            shortText("MsgId", field("MsgId", () -> message.getGrpHdr().getMsgId())),
-            shortText("EndToEndId", field("EndToEndId", () -> it.getPmtId().getEndToEndId())),
-            field("UETR", () -> UUID.fromString(it.getPmtId().getUETR()))),
-        field("AccptncDtTm", () -> it.getAccptncDtTm().toInstant()),
-        field("IntrBkSttlmAmt", () -> minorUnits(it.getIntrBkSttlmAmt(), scheme)),
-        field("CdtrAgt", () -> it.getCdtrAgt().getFinInstnId().getBICFI()),
-        field("CdtrAcct", () -> it.getCdtrAcct().getId().getIBAN()));
+            PACS_008.name,
+            shortText("MsgId", header::getMsgId),
+            shortText("EndToEndId", () -> it.getPmtId().getEndToEndId()),
+            uetr("UETR", () -> it.getPmtId().getUETR())),
+        date("AccptncDtTm", it::getAccptncDtTm),
+        amount,
+        scheme.member(field("DbtrAgt", () -> it.getDbtrAgt().getFinInstnId().getBICFI())),
+        scheme.member(field("CdtrAgt", () -> it.getCdtrAgt().getFinInstnId().getBICFI())),
+        field("CdtrAcct", account::getIBAN));
   }
 
   static Return readReturn(byte[] xml, Scheme scheme) {
-    var message = parse(xml, MxPacs00400109.class, "pacs.004.001.09").getPmtRtr();
-    var all = field("TxInf", () -> message.getTxInf());
-    require(all.size() == 1, "a message must have one transaction");
-    var it = all.get(0);
+    var message = PACS_004.parse(xml).getPmtRtr();
+    var header = field("GrpHdr", () -> message.getGrpHdr());
+    var it = sole(message.getTxInf());
+    long amount = field("RtrdIntrBkSttlmAmt", () -> minorUnits(it.getRtrdIntrBkSttlmAmt(), scheme));
+    var total = header.getTtlRtrdIntrBkSttlmAmt();
+    checkTotals(header.getNbOfTxs(), header.getCtrlSum(), total, amount, scheme);
+    var quoted =
+        new Quoted(
+            uetr("OrgnlUETR", it::getOrgnlUETR),
+            Stream.concat(
+                    Stream.ofNullable(message.getOrgnlGrpInf()).map(group -> group.getOrgnlMsgId()),
+                    Stream.ofNullable(it.getOrgnlGrpInf()).map(group -> group.getOrgnlMsgId()))
+                .toList(),
+            Stream.ofNullable(it.getOrgnlEndToEndId()).toList(),
+            Stream.concat(
+                    Stream.ofNullable(it.getOrgnlIntrBkSttlmAmt()), amountIn(it.getOrgnlTxRef()))
+                .map(original -> minorUnits(original, scheme))
+                .toList());
+    String endToEndId =
+        quoted.endToEndIds().isEmpty() ? null : shortText("OrgnlEndToEndId", it::getOrgnlEndToEndId);
+    var reasons = it.getRtrRsnInf().stream().flatMap(given -> Stream.ofNullable(given.getRsn()));
     return new Return(
-        new Subject(
-            "pacs.004.001.09",
-            field("MsgId", () -> message.getGrpHdr().getMsgId()),
-            it.getOrgnlEndToEndId(),
-            field("OrgnlUETR", () -> UUID.fromString(it.getOrgnlUETR()))),
+        new Subject(PACS_004.name, shortText("MsgId", header::getMsgId), endToEndId, quoted.uetr()),
+        quoted,
         field("RtrId", it::getRtrId),
-        field("CreDtTm", () -> message.getGrpHdr().getCreDtTm().toInstant()),
-        field(
+        date("CreDtTm", header::getCreDtTm),
+        date(
             "OrgnlIntrBkSttlmDt",
-            () -> it.getOrgnlIntrBkSttlmDt().atTime(12, 0).toInstant(ZoneOffset.UTC)),
-        field("RtrdIntrBkSttlmAmt", () -> minorUnits(it.getRtrdIntrBkSttlmAmt(), scheme)),
-        field("RtrRsnInf", () -> it.getRtrRsnInf().get(0).getRsn().getCd()),
-        field("InstdAgt", () -> it.getInstdAgt().getFinInstnId().getBICFI()));
+            () -> it.getOrgnlIntrBkSttlmDt().atTime(12, 0).atOffset(ZoneOffset.UTC)),
+        amount,
+        soleReason("RtrRsnInf", reasons.map(ReturnReason5Choice::getCd)),
+        scheme.member(field("InstdAgt", () -> it.getInstdAgt().getFinInstnId().getBICFI())));
   }
 
-  static Status readStatus(byte[] xml) {
-    var message = parse(xml, MxPacs00200110.class, "pacs.002.001.10").getFIToFIPmtStsRpt();
-    var all = field("TxInfAndSts", () -> message.getTxInfAndSts());
-    require(all.size() == 1, "a message must have one transaction");
-    var it = all.get(0);
-    UUID uetr = field("OrgnlUETR", () -> UUID.fromString(it.getOrgnlUETR()));
-    if ("ACSC".equals(it.getTxSts())) {
-      return new Status(uetr, "");
+  static Status readStatus(byte[] xml, Scheme scheme) {
+    var message = PACS_002.parse(xml).getFIToFIPmtStsRpt();
+    var it = sole(field("TxInfAndSts", () -> message.getTxInfAndSts()));
+    var groups = message.getOrgnlGrpInfAndSts();
+    var ofGroups = groups.stream().flatMap(group -> Stream.ofNullable(group.getGrpSts()));
+    require(allAre(ofGroups.toList(), field("TxSts", it::getTxSts)), "GrpSts differs from TxSts");
+    var quoted =
+        new Quoted(
+            uetr("OrgnlUETR", it::getOrgnlUETR),
+            Stream.concat(
+                    groups.stream().map(group -> group.getOrgnlMsgId()),
+                    Stream.ofNullable(it.getOrgnlGrpInf()).map(group -> group.getOrgnlMsgId()))
+                .toList(),
+            Stream.ofNullable(it.getOrgnlEndToEndId()).toList(),
+            amountIn(it.getOrgnlTxRef()).map(original -> minorUnits(original, scheme)).toList());
+    var reasons = it.getStsRsnInf().stream().flatMap(given -> Stream.ofNullable(given.getRsn()));
+    if (it.getTxSts().equals("ACSC")) {
+      require(reasons.findAny().isEmpty(), "a settlement has no reason");
+      return new Status(quoted, "");
     }
-    String reason = field("StsRsnInf", () -> it.getStsRsnInf().get(0).getRsn().getCd());
-    require("RJCT".equals(it.getTxSts()) && !reason.isEmpty(), "TxSts must be ACSC or RJCT");
-    return new Status(uetr, reason);
+    require(it.getTxSts().equals("RJCT"), "TxSts must be ACSC or RJCT");
+    return new Status(quoted, soleReason("StsRsnInf", reasons.map(StatusReason6Choice::getCd)));
   }
 
   /** A pacs.002 that reports a settlement, or with a reason, a rejection. */
@@ -135,18 +215,18 @@ final class Messages {
     }
     var header = new GroupHeader91().setMsgId("STATUS-" + position).setCreDtTm(utc(time));
     var report = new FIToFIPaymentStatusReportV10().setGrpHdr(header).addTxInfAndSts(status);
-    return write(new MxPacs00200110().setFIToFIPmtStsRpt(report));
+    return Xml.write(new MxPacs00200110().setFIToFIPmtStsRpt(report));
   }
 
   /** A pacs.004 with what the ledger knows of a return. */
-  static byte[] writeReturn(Transfer made, long position, Instant time, Scheme scheme) {
+  static byte[] writeReturn(Transfer made, UUID uetr, long position, Instant time, Scheme scheme) {
     var amount =
         new ActiveCurrencyAndAmount()
             .setCcy(scheme.currency.getCurrencyCode())
             .setValue(scheme.decimal(made.amount()));
     var transaction =
         new PaymentTransaction112()
-            .setOrgnlUETR(made.original().orElseThrow().id().toString())
+            .setOrgnlUETR(uetr.toString())
             .setRtrdIntrBkSttlmAmt(amount);
     if (!made.reason().isEmpty()) {
       transaction.addRtrRsnInf(
@@ -158,14 +238,61 @@ final class Messages {
             .setCreDtTm(utc(time))
             .setNbOfTxs("1")
             .setSttlmInf(new SettlementInstruction7().setSttlmMtd(SettlementMethod1Code.CLRG));
-    return write(
+    return Xml.write(
         new MxPacs00400109()
             .setPmtRtr(new PaymentReturnV09().setGrpHdr(header).addTxInf(transaction)));
   }
 
-  private static String shortText(String name, String text) {
+  private static <T> T sole(List<T> transactions) {
+    require(transactions.size() == 1, "a message must have one transaction");
+    return transactions.get(0);
+  }
+
+  private static <T> boolean allAre(List<T> values, T expected) {
+    return values.stream().allMatch(expected::equals);
+  }
+
+  private static String soleReason(String name, Stream<String> given) {
+    List<String> codes = given.distinct().toList();
+    require(codes.size() == 1, name + " must give one reason");
+    return shortText(name, () -> codes.get(0));
+  }
+
+  /** Requires that a header's figures are those of its one transaction. */
+  private static void checkTotals(
+      String count, BigDecimal sum, ActiveCurrencyAndAmount total, long amount, Scheme scheme) {
+    require(field("NbOfTxs", () -> Long.parseLong(count)) == 1, "NbOfTxs must be 1");
+    require(sum == null || sum.compareTo(scheme.decimal(amount)) == 0, "CtrlSum is not the amount");
+    require(total == null || minorUnits(total, scheme) == amount, "the total is not the amount");
+  }
+
+  private static String shortText(String name, Supplier<String> path) {
+    String text = field(name, path);
+    require(!text.isEmpty(), name + " is empty");
     require(text.codePointCount(0, text.length()) <= 35, name + " is over 35 characters");
     return text;
+  }
+
+  /** {@link UUID#fromString} pads a short group, which would make a UETR that nobody sent. */
+  private static UUID uetr(String name, Supplier<String> path) {
+    UUID uetr = field(name, () -> UUID.fromString(path.get()));
+    require(uetr.toString().equalsIgnoreCase(path.get()), name + " is malformed");
+    return uetr;
+  }
+
+  private static Instant date(String name, Supplier<OffsetDateTime> path) {
+    Instant date = field(name, path).toInstant();
+    require(date.isAfter(Instant.EPOCH) && date.isBefore(LAST_DATE), name + " is out of range");
+    return date;
+  }
+
+  private static Stream<ActiveOrHistoricCurrencyAndAmount> amountIn(
+      OriginalTransactionReference28 reference) {
+    return Stream.ofNullable(reference).flatMap(it -> Stream.ofNullable(it.getIntrBkSttlmAmt()));
+  }
+
+  private static long minorUnits(ActiveOrHistoricCurrencyAndAmount amount, Scheme scheme) {
+    return field("an original amount", () -> scheme.minorUnits(amount.getValue(), amount.getCcy()));
   }
 
   private static long minorUnits(ActiveCurrencyAndAmount amount, Scheme scheme) {
@@ -174,32 +301,5 @@ final class Messages {
 
   private static OffsetDateTime utc(Instant time) {
     return time.truncatedTo(ChronoUnit.MILLIS).atOffset(ZoneOffset.UTC);
-  }
-
-  /** Parses XML in any encoding. It may be another bank's, so it may define no entities. */
-  private static <T extends AbstractMX> T parse(byte[] xml, Class<T> type, String name) {
-    try {
-      var factory = DocumentBuilderFactory.newDefaultNSInstance();
-      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
-      var parser = factory.newDocumentBuilder();
-      parser.setErrorHandler(new DefaultHandler());
-      var root = parser.parse(new ByteArrayInputStream(xml)).getDocumentElement();
-      String namespace = "urn:iso:std:iso:20022:tech:xsd:" + name;
-      require(namespace.equals(root.getNamespaceURI()), "it is not a " + name);
-      AbstractMX message = AbstractMX.parse(root);
-      require(type.isInstance(message), "it is not a " + name);
-      return type.cast(message);
-    } catch (SAXException | IOException | ProwideException malformed) {
-      throw new BadMessage("the XML is malformed: " + malformed.getMessage());
-    } catch (ParserConfigurationException unsupported) {
-      throw new IllegalStateException(unsupported);
-    }
-  }
-
-  private static byte[] write(AbstractMX message) {
-    var style = new MxWriteConfiguration();
-    style.documentPrefix = null;
-    style.useCategoryAsDocumentPrefix = false;
-    return message.message(style).getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -1,7 +1,6 @@
 package io.mendlog.examples;
 
 import io.mendlog.client.Client;
-import io.mendlog.client.Control.SetReceiving;
 import io.mendlog.client.Entry;
 import io.mendlog.client.Sender;
 import io.mendlog.client.Transfer;
@@ -39,15 +38,12 @@ public final class Payee extends Gateway {
 
   /** Runs the gateway in the directory that the one argument names. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    Payee payee = new Payee(Path.of(arguments[0]));
-    persist(() -> payee.choose(SetReceiving.ofFirmOnly(true), SetReceiving.ofSignedOff(false)));
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> payee.choose(SetReceiving.ofSignedOff(true))));
-    payee.run();
+    new Payee(Path.of(arguments[0])).run();
   }
 
-  private void choose(SetReceiving... choices) {
-    Client.await(ledger.applyControls(List.of(choices))).forEach(it -> it.orThrow());
+  @Override
+  void start() throws IOException {
+    new Presence(ledger, Spool.open(home.path("sign-offs"))).start();
   }
 
   @Override
@@ -56,12 +52,16 @@ public final class Payee extends Gateway {
     for (Entry entry : entries) {
       Transfer transfer = entry.transfer().orElseThrow();
       boolean isIncoming = transfer.creditAccount() == scheme.self.account();
-      if (isIncoming && transfer.firm()) {
-        payments.put(nameOf(transfer.id(), transfer), transfer.attachment().toByteArray());
-        answers.add(ledger.submit(List.of(answer(entry, transfer))));
+      boolean isOutgoing = transfer.debitAccount() == scheme.self.account();
+      if (isIncoming && transfer.kind() == Transfer.Kind.HOLD) {
+        // Every hold is recorded, so that its post is not taken for an earlier one's with its ID.
+        payments.put(nameOfHold(transfer), transfer.attachment().toByteArray());
+        if (transfer.firm()) {
+          answers.add(ledger.submit(List.of(answer(entry, transfer))));
+        }
       } else if (isIncoming && transfer.kind() == Transfer.Kind.POST) {
         credit(entry, transfer);
-      } else if (!isIncoming && transfer.kind() == Transfer.Kind.RETURN) {
+      } else if (isOutgoing && isOwn(entry) && transfer.kind() == Transfer.Kind.RETURN) {
         confirmReturn(entry, transfer);
       }
     }
@@ -74,10 +74,8 @@ public final class Payee extends Gateway {
   private Transfer answer(Entry entry, Transfer hold) {
     Transfer answer;
     try {
-      Messages.Payment payment = Messages.readPayment(hold.attachment().toByteArray(), scheme);
-      BadMessage.require(
-          payment.subject().uetr().equals(hold.id()) && payment.amount() == hold.amount(),
-          "the message does not describe its hold");
+      Messages.Payment payment =
+          Messages.readPayment(hold.attachment().toByteArray(), scheme).describing(hold);
       String reason = screen(payment);
       answer =
           (reason.isEmpty() ? hold.post() : hold.voidHold().withReason(reason))
@@ -87,7 +85,7 @@ public final class Payee extends Gateway {
       System.err.println("rejecting " + hold.id() + ": " + problem.getMessage());
       answer = hold.voidHold().withReason("FF01");
     }
-    return answer.withId(idFor("answer " + nameOf(hold.id(), hold) + entry.time()), entry.time());
+    return answer.withId(idFor("answer " + nameOfHold(hold) + entry.time()), entry.time());
   }
 
   /** Why the bank rejects a payment, or nothing. A real bank checks for fraud and sanctions here. */
@@ -95,41 +93,52 @@ public final class Payee extends Gateway {
     return customers.contains(payment.payeeIban()) ? "" : "AC01";
   }
 
+  /** The message is checked again, since the operator may have made the post. */
   private void credit(Entry entry, Transfer post) throws IOException {
-    UUID uetr = post.holdId().orElseThrow();
-    Path payment = payments.path(nameOf(uetr, post));
-    if (Files.exists(payment)) {
-      out.put(uetr + "." + entry.position() + ".pacs.008.xml", Files.readAllBytes(payment));
-    } else {
-      System.err.println("entry " + entry.position() + " posts a hold that was not firm");
+    byte[] message = payments.get(nameOfHold(post)).orElse(new byte[0]);
+    try {
+      Messages.Payment payment = Messages.readPayment(message, scheme).describing(post);
+      deliver(payment.subject().uetr(), entry, "pacs.008", message);
+    } catch (BadMessage problem) {
+      setAside(entry, message, problem);
     }
   }
 
   @Override
-  void send(byte[] message) throws IOException {
+  void send(byte[] message) throws IOException, InterruptedException {
     Messages.Return wanted = Messages.readReturn(message, scheme);
     UUID uetr = wanted.subject().uetr();
-    int payer = scheme.member(wanted.payerBic()).bank();
+    int payer = wanted.payer().bank();
     Transfer transfer =
         Client.await(ledger.returnable(Sender.bank(payer), uetr, wanted.paymentDate()))
             .payBack(wanted.amount())
             .withId(idFor("return " + payer + " " + uetr + " " + wanted.id()), wanted.date())
             .withReason(wanted.reason())
             .withAttachment(message);
-    pay(transfer, wanted.subject());
+    BadMessage.require(
+        transfer.debitAccount() == scheme.self.account(),
+        "that payment was not made to this gateway's account");
+    pay(transfer, wanted.describing(transfer, originalId(transfer)).subject());
   }
 
   private void confirmReturn(Entry entry, Transfer made) throws IOException {
-    try {
-      var subject = Messages.readReturn(made.attachment().toByteArray(), scheme).subject();
-      report(made.id(), Messages.writeStatus(subject, entry.position(), entry.time(), ""));
-    } catch (BadMessage absent) {
+    byte[] message = made.attachment().toByteArray();
+    if (message.length == 0) {
       System.err.println("entry " + entry.position() + " is a return that had no pacs.004");
+      return;
+    }
+    sent.putOnce(made.id() + ".xml", message);
+    try {
+      var subject =
+          Messages.readReturn(message, scheme).describing(made, originalId(made)).subject();
+      byte[] status = Messages.writeStatus(subject, entry.position(), entry.time(), "");
+      report(made.id(), entry.position(), "", status);
+    } catch (BadMessage problem) {
+      setAside(entry, message, problem);
     }
   }
 
-  /** Each payer has its own UETRs, so the name includes the payer's account. */
-  private static String nameOf(UUID uetr, Transfer transfer) {
-    return uetr + "." + Long.toUnsignedString(transfer.debitAccount()) + ".xml";
+  private static UUID originalId(Transfer made) {
+    return made.original().orElseThrow().id();
   }
 }

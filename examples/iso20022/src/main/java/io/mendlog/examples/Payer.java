@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 
 /** The payer's gateway: a pacs.008 goes in, and a pacs.002 comes out, and later any pacs.004. */
 public final class Payer extends Gateway {
@@ -23,76 +22,117 @@ public final class Payer extends Gateway {
     new Payer(Path.of(arguments[0])).run();
   }
 
+  /** Moves each pacs.008 that is stored under its UETR alone, as before {@code sent/} existed. */
   @Override
-  void send(byte[] message) throws IOException {
+  void start() throws IOException {
+    for (Path file : payments.files(".xml")) {
+      String name = file.getFileName().toString();
+      if (name.matches("[^.]+\\.xml")) {
+        sent.putOnce(name, Files.readAllBytes(file));
+        Files.delete(file);
+      }
+    }
+  }
+
+  @Override
+  void send(byte[] message) throws IOException, InterruptedException {
     Messages.Payment payment = Messages.readPayment(message, scheme);
-    long payee = scheme.member(payment.payeeBic()).account();
+    long payee = payment.payee().account();
     Transfer hold =
         Transfer.firmHold(scheme.self.account(), payee, payment.amount(), scheme.timeout)
             .withId(payment.subject().uetr(), payment.date())
             .withReference(payment.subject().endToEndId())
             .withAttachment(message);
-    pay(hold, payment.subject());
+    pay(hold, payment.describing(hold).subject());
   }
 
   @Override
   void receive(List<Entry> entries) throws IOException {
     for (Entry entry : entries) {
       Transfer transfer = entry.transfer().orElseThrow();
-      boolean isOutgoing = transfer.debitAccount() == scheme.self.account();
-      if (isOutgoing && transfer.firm()) {
-        payments.put(transfer.id() + ".xml", transfer.attachment().toByteArray());
-      } else if (isOutgoing && transfer.holdId().isPresent()) {
-        reportResult(entry, transfer);
-      } else if (!isOutgoing && transfer.kind() == Transfer.Kind.RETURN) {
+      if (transfer.debitAccount() == scheme.self.account()) {
+        receiveOutgoing(entry, transfer);
+      } else if (transfer.creditAccount() == scheme.self.account()
+          && transfer.kind() == Transfer.Kind.RETURN) {
         reportReturn(entry, transfer);
       }
     }
   }
 
+  private void receiveOutgoing(Entry entry, Transfer made) throws IOException {
+    UUID uetr = made.holdId().orElse(made.id());
+    if (entry.payment().isPresent()) {
+      payments.put(entry.position() + ".uetr", uetr.toString().getBytes(UTF_8));
+    }
+    if (made.kind() == Transfer.Kind.HOLD) {
+      // Every hold is recorded, so that its result is not taken for an earlier one's with its ID.
+      byte[] message = made.firm() && isOwn(entry) ? made.attachment().toByteArray() : new byte[0];
+      payments.put(nameOfHold(made), message);
+      if (isOwn(entry)) {
+        sent.putOnce(uetr + ".xml", message);
+      }
+    } else if (made.holdId().isPresent()) {
+      reportResult(entry, made, uetr);
+    }
+  }
+
   /** The ledger decides. The payee's pacs.002 is passed on only if it says the same. */
-  private void reportResult(Entry entry, Transfer closing) throws IOException {
-    UUID uetr = closing.holdId().orElseThrow();
-    Path file = payments.path(uetr + ".xml");
-    byte[] payment = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-    if (!passes(() -> Messages.readPayment(payment, scheme).subject().uetr().equals(uetr))) {
+  private void reportResult(Entry entry, Transfer closing, UUID uetr) throws IOException {
+    byte[] ours = payments.get(nameOfHold(closing)).orElse(sentUnder(uetr));
+    if (ours.length == 0) {
       System.err.println("entry " + entry.position() + " closes a hold that had no pacs.008");
       return;
     }
-    payments.put(entry.position() + ".uetr", uetr.toString().getBytes(UTF_8));
-    String reason = closing.kind() == Transfer.Kind.EXPIRE ? "AB05" : closing.reason();
-    byte[] theirs = closing.attachment().toByteArray();
-    if (passes(() -> Messages.readStatus(theirs).equals(new Messages.Status(uetr, reason)))) {
-      report(uetr, theirs);
-    } else {
-      Messages.Subject subject = Messages.readPayment(payment, scheme).subject();
-      report(uetr, Messages.writeStatus(subject, entry.position(), entry.time(), reason));
+    boolean isPaid = closing.kind() == Transfer.Kind.POST;
+    Messages.Subject subject;
+    try {
+      Messages.Payment payment = Messages.readPayment(ours, scheme);
+      subject = (isPaid ? payment.describing(closing) : payment).subject();
+      BadMessage.require(subject.uetr().equals(uetr), "UETR is not the hold's");
+    } catch (BadMessage problem) {
+      setAside(entry, ours, problem);
+      return;
     }
+    String reason = isPaid ? "" : whyRejected(closing);
+    byte[] status = closing.attachment().toByteArray();
+    try {
+      Messages.Status said = Messages.readStatus(status, scheme);
+      said.quoted().requirePayment(uetr, closing.amount());
+      said.quoted().requireIdsOf(subject);
+      BadMessage.require(said.reason().equals(reason), "it is not the ledger's result");
+    } catch (BadMessage untrue) {
+      status = Messages.writeStatus(subject, entry.position(), entry.time(), reason);
+    }
+    report(uetr, entry.position(), reason, status);
+  }
+
+  /** Never empty, which would mean a settlement. */
+  private static String whyRejected(Transfer closing) {
+    if (closing.kind() == Transfer.Kind.EXPIRE) {
+      return "AB05";
+    }
+    return closing.reason().isEmpty() ? "MS03" : closing.reason();
   }
 
   private void reportReturn(Entry entry, Transfer made) throws IOException {
     // A return may quote the ID of the post, which the payee chose. The position cannot mislead.
     Returnable.Original original = made.original().orElseThrow();
-    Path known = payments.path(original.position() + ".uetr");
-    UUID uetr = Files.exists(known) ? UUID.fromString(Files.readString(known)) : original.id();
-    byte[] theirs = made.attachment().toByteArray();
-    boolean isTrue =
-        passes(
-            () -> {
-              Messages.Return said = Messages.readReturn(theirs, scheme);
-              return said.subject().uetr().equals(uetr) && said.amount() == made.amount();
-            });
-    out.put(
-        uetr + "." + entry.position() + ".pacs.004.xml",
-        isTrue ? theirs : Messages.writeReturn(made, entry.position(), entry.time(), scheme));
+    UUID uetr =
+        payments.text(original.position() + ".uetr").map(UUID::fromString).orElse(original.id());
+    byte[] message = made.attachment().toByteArray();
+    try {
+      Messages.Return said = Messages.readReturn(message, scheme).describing(made, uetr);
+      byte[] payment = sentUnder(uetr);
+      if (payment.length > 0) {
+        said.quoted().requireIdsOf(Messages.readPayment(payment, scheme).subject());
+      }
+    } catch (BadMessage untrue) {
+      message = Messages.writeReturn(made, uetr, entry.position(), entry.time(), scheme);
+    }
+    deliver(uetr, entry, "pacs.004", message);
   }
 
-  /** Whether a message can be read, and passes a test. */
-  private static boolean passes(BooleanSupplier test) {
-    try {
-      return test.getAsBoolean();
-    } catch (BadMessage unreadable) {
-      return false;
-    }
+  private byte[] sentUnder(UUID uetr) throws IOException {
+    return sent.get(uetr + ".xml").orElse(new byte[0]);
   }
 }

@@ -1,5 +1,6 @@
 package io.mendlog.examples;
 
+import io.mendlog.client.AccountState;
 import io.mendlog.client.Client;
 import io.mendlog.client.Tls;
 import java.io.IOException;
@@ -25,6 +26,10 @@ final class Scheme {
       settings.load(reader);
     }
     currency = Currency.getInstance(setting("currency"));
+    if (currency.getDefaultFractionDigits() < 0) {
+      throw new IllegalArgumentException(
+          "ISO 4217 gives " + currency + " no minor unit, so its amounts cannot be converted");
+    }
     timeout = Duration.ofSeconds(Long.parseLong(setting("timeout-seconds")));
     self = member(setting("bic"));
   }
@@ -35,9 +40,24 @@ final class Scheme {
     return Client.builder(setting("replicas").split("\\s*,\\s*")).tls(tls).build();
   }
 
+  /** Refuses settings that would make the gateway report one currency's amounts as another's. */
+  void checkAgainst(Client ledger) {
+    Client.await(ledger.account(self.account()))
+        .map(AccountState::account)
+        .filter(it -> it.bank() == self.bank() && it.currency().equals(currency.getCurrencyCode()))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "bank %d has no %s account %d: correct gateway.properties"
+                        .formatted(self.bank(), currency, self.account())));
+  }
+
+  /** The member with a BIC. A branch that has no settings of its own has its head office's. */
   Member member(String bic) {
+    boolean isUnlistedBranch = bic.length() == 11 && !settings.containsKey(bic + ".bank");
+    String key = isUnlistedBranch ? bic.substring(0, 8) : bic;
     return new Member(
-        Integer.parseInt(setting(bic + ".bank")), Long.parseLong(setting(bic + ".account")));
+        Integer.parseInt(setting(key + ".bank")), Long.parseLong(setting(key + ".account")));
   }
 
   long minorUnits(BigDecimal amount, String code) {

@@ -1,0 +1,36 @@
+# The gateways tell their banks only what the ledger did
+
+## The problem
+
+Fourteen scripts made the example gateways misreport amounts, pay twice, lose messages or exit (Q1 to Q9, U3 and U9). Most had one of three causes: a lenient parser,
+trust in the ledger's memory of IDs, and one cursor doing two jobs. The options that lost were reasoned about, and not built. No rate was measured.
+
+## Ambiguous messages
+
+| Option | Verdict |
+|---|---|
+| The official schemas | The library does not ship them, so they would have to be copied into the repository |
+| Deliver a message written from the checked fields | Loses names and remittance data, which the payee's bank needs |
+| Count the elements that the gateway reads | Each new field needs a new check, and `1<x/>2` still passes |
+| **A schema that JAXB generates from the library's model** | Chosen. It has the order, number and type of every element. It lacks patterns, lengths and choices, so the fields that the gateways use have checks of their own |
+
+## One message for each ID
+
+| Option | Verdict |
+|---|---|
+| Store the first date, and send every later message with it | The ledger then decides. But a mended message would inherit a deadline that has passed |
+| Look for an answer in `out/` | The bank may remove those files |
+| Rely on the ledger keeping the ID | That depends on its level and on the operator's choice for the bank |
+| **Store the first message, before sending it** | Chosen. It is also what a bank needs after a restore. It is removed only if its first attempt is known not to have run |
+
+To tell a repeated result from a new one, `told/` compares the entry's position and reason, and not the file's bytes. A refusal's pacs.002 has the time of
+writing in it, and a new release of the library could lay a pacs.004 out differently. Either would have been delivered twice.
+
+## Restores
+
+| Option | Verdict |
+|---|---|
+| Stop whenever the incarnation changes | Stops every gateway after a restore that gave up nothing of theirs |
+| Keep a message until the feed shows it | Cures Q5, but not U9 |
+| Let senders store their receipts' positions | A receipt has no incarnation, so its position cannot be checked later |
+| **Store each page's end before handling it, and have senders wait for that** | Chosen. If the incarnation changes while a sender waits, it sends again, which is harmless |
