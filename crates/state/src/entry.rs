@@ -159,11 +159,15 @@ impl Entry {
     /// the ID may look it up, or it would pay again a file that the operator has imported. A marker
     /// has only hashes in it, and names no real account.
     pub(crate) fn is_operators_import_marker(&self) -> bool {
+        self.sender() == Some(Caller::Operator) && self.is_import_marker()
+    }
+
+    /// Whether the entry is one of the refused voids by which `mendlog import` marks its runs.
+    pub fn is_import_marker(&self) -> bool {
         let Some((Operation::Transfer(transfer), outcome)) = &self.result else {
             return false;
         };
-        self.sender() == Some(Caller::Operator)
-            && *outcome != Outcome::Accepted
+        *outcome != Outcome::Accepted
             && transfer.debit == AccountId(u64::MAX - 1)
             && transfer.credit == AccountId(u64::MAX)
             && transfer.reference.as_str() == "marker of mendlog import"

@@ -24,6 +24,7 @@ mod id_window;
 mod idempotency;
 mod import;
 mod import_again;
+mod import_edits;
 mod limits;
 mod load;
 mod local;

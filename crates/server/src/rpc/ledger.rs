@@ -27,7 +27,8 @@ use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
-    CallerContext, Shared, approvals, controls, decode, encode, enquiries, receipts, settlement,
+    CallerContext, Shared, approvals, controls, decode, encode, enquiries, outdated_import,
+    receipts, settlement,
 };
 use crate::config::OFFLOAD_ITEMS;
 
@@ -338,7 +339,11 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::GetTransfersRequest>,
     ) -> ServiceResult<api::GetTransfersResponse> {
         decode::check_known(request.view())?;
-        let query = decode::transfer_ids(CallerContext::of(&context)?.caller, request.view())?;
+        let caller = CallerContext::of(&context)?.caller;
+        let query = decode::transfer_ids(caller, request.view())?;
+        for read in outdated_import::reads_before(caller, &query) {
+            outdated_import::check(&self.read(&context, read).await?.found)?;
+        }
         let answer = self.read(&context, query).await?;
         if answer.found == Found::TooMany {
             return Err(ConnectError::invalid_argument(format!(

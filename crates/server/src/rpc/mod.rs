@@ -29,6 +29,7 @@ mod members;
 mod metered;
 mod offload_thread;
 mod open_gate;
+mod outdated_import;
 mod page_pacer;
 mod pipeline;
 mod placement;

@@ -10,10 +10,11 @@ use std::collections::HashMap;
 use mendlog_client::{Client, Entry, Outcome, Sender, Transfer, Uuid};
 
 use super::earlier::Comparison;
+use super::repeats::Repeats;
 use super::sheet::report;
 use super::uses::Uses;
 use super::{LINES_PER_REQUEST, markers};
-use crate::error::{Context, Error, Result};
+use crate::error::{Context, Error, Exit, Result};
 use crate::output;
 
 /// One bank's part of a file.
@@ -64,10 +65,13 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
         parts.push(part);
     }
 
-    for entries in entries.chunks(LINES_PER_REQUEST) {
-        let logged = log_once(client, entries).await;
-        logged.context("nothing was imported, for want of the import's marker")?;
+    if let Some(name) = file.name {
+        let trial = try_clock(client, file).await?;
+        if file.derived.iter().any(Option::is_none) {
+            entries.push(markers::of_run(name, trial.client_id));
+        }
     }
+    log_markers(client, &entries).await?;
     for part in &parts {
         let id = [part.claim.id];
         let others = client
@@ -89,6 +93,41 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
         claim_lines(client, file, uses, part).await?;
     }
     Ok(())
+}
+
+/// Logs the sizes of the file's groups of identical lines. Call it once the run has its turn.
+pub async fn count_repeats(client: &Client, file: &Comparison<'_>, repeats: &Repeats) -> Result {
+    let mut records = repeats.new_records(&file.lines.items);
+    for record in &mut records {
+        *record = record.clone().with_id_and_date(record.id, file.started);
+    }
+    log_markers(client, &records).await
+}
+
+async fn log_markers(client: &Client, entries: &[Transfer]) -> Result {
+    for entries in entries.chunks(LINES_PER_REQUEST) {
+        let logged = log_once(client, entries).await;
+        logged.context("nothing was imported, for want of the import's marker")?;
+    }
+    Ok(())
+}
+
+/// Fails if the ledger refuses the date that this run would give its lines, since a refusal would
+/// use up their IDs. Returns the entry that tried it.
+async fn try_clock(client: &Client, file: &Comparison<'_>) -> Result<Entry> {
+    let trial = [markers::trial_of_date(file.started)];
+    let refusals = client.submit(trial.to_vec()).await;
+    let refusals = refusals.context("nothing was imported, for want of the import's marker")?;
+    let is_refused = refusals.outcomes.contains(&Outcome::TooOld);
+    let mut logged = remembered(client, Sender::Own, &trial).await?;
+    logged.remove(&trial[0].id).filter(|_| !is_refused).ok_or_else(|| {
+        Error::new(format!(
+            "nothing was imported, because this machine's clock says {}, which is too far from the cluster's",
+            humantime::format_rfc3339_seconds(file.started)
+        ))
+        .help("correct the clock, and run the same command again")
+        .exit(Exit::Usage)
+    })
 }
 
 /// Claims each unsent line of `part` that gives its own ID. Fails unless every claim is the first,

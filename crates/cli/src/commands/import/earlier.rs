@@ -1,18 +1,19 @@
 //! Compares a file with what earlier runs did under its IDs, before anything is sent.
 //!
-//! A derived ID leaves out the line's date and its chain, and tells identical lines apart only by
-//! their order. So an edit can give a line the ID, and so the outcome, of another. The derivation
+//! A derived ID leaves out the line's date, its chain and whether it is funding, and tells identical
+//! lines apart only by their order.
+//! So an edit can give a line the ID, and so the outcome, of another. The derivation
 //! cannot change, because files that have been imported would then be paid again. Instead, this
 //! module refuses a file if it cannot tell which of its lines have run.
 
-use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
 use mendlog_client::{Client, Period, Sender, Transfer};
 
 use super::derived_id::DerivedId;
 use super::records::Fault;
-use super::resemblance::{History, Suspects};
+use super::repeats::{self, Repeats};
+use super::resemblance::{self, History, Suspects};
 use super::sheet::{Lines, report};
 use super::uses::{Use, Uses, since, start_of_unmarked};
 use super::{LINES_PER_REQUEST, markers};
@@ -54,18 +55,36 @@ fn unchecked(cause: mendlog_client::Error) -> Error {
 impl Comparison<'_> {
     /// Finds what has run. Fails if running the rest could pay a line twice, or report another
     /// line's outcome for it.
-    pub async fn check(&self, client: &Client, uses: &mut Uses) -> Result {
+    pub async fn check(&self, client: &Client, uses: &mut Uses) -> Result<Repeats> {
         let lines = &self.lines.items;
         uses.find(lines, None).await.map_err(unchecked)?;
         let mut began = None;
         if !lines.iter().all(|it| uses.is_accepted(it.id)) {
             began = self.find_older_runs(uses).await.map_err(unchecked)?;
         }
-        let unmarked_until = uses.unmarked_until().filter(|_| !self.never_imported);
         let mut history = History {
             began,
-            unmarked_until,
+            unmarked_until: uses.unmarked_until(),
         };
+        let compared = self.compare(client, uses, history).await;
+        // The user's word counts only where the ledger could not be searched.
+        let is_unchecked = compared.as_ref().is_err_and(|it| it.code() != Exit::Usage);
+        if is_unchecked && self.never_imported && history.unmarked_until.is_some() {
+            history.unmarked_until = None;
+            return self.compare(client, uses, history).await;
+        }
+        compared
+    }
+
+    /// Compares the file with the runs that its name had in `history`.
+    async fn compare(
+        &self,
+        client: &Client,
+        uses: &mut Uses,
+        mut history: History,
+    ) -> Result<Repeats> {
+        let lines = &self.lines.items;
+        let mut began = history.began;
         let suspects = self.suspects(client, uses, history);
         let suspects = self.in_time(history, suspects).await?;
         if let Some(paid_at) = suspects.overlooked {
@@ -84,6 +103,12 @@ impl Comparison<'_> {
                 .help("to finish or repeat that run, keep --created-at and the created_at column as they were")
                 .help("to pay a line that is new or was refused, put only that line in a new file, under a new --name or with a new id"));
         }
+        let swapped = self.swapped_kinds(uses);
+        if !swapped.is_empty() {
+            return Err(report(&swapped)
+                .help("pay and fund lines that otherwise say the same are told apart only by their order")
+                .help("keep those that have run in their first order, and put new ones below them"));
+        }
         let thinned = self.thinned_repeats(uses, period).await?;
         if !thinned.is_empty() {
             return Err(report(&thinned)
@@ -96,12 +121,17 @@ impl Comparison<'_> {
                 .help("give a new file a new --name or new IDs; to finish or repeat the old one, leave out --new")
                 .exit(Exit::Usage));
         }
+        let displaced = resemblance::displaced_lines(uses, self.lines);
+        if !displaced.is_empty() {
+            return Err(report(&displaced)
+                .help("that line's id is now on another line; give each line that has run the id that it had"));
+        }
         if let Some(name) = self.name {
             let altered = suspects.altered_lines(uses, self.lines, name, history);
             let altered = self.in_time(history, altered).await?;
             if !altered.is_empty() {
                 return Err(report(&altered)
-                    .help("a spreadsheet may have rewritten the paid line; if so, put it back as it was, or take it out")
+                    .help("a spreadsheet may have rewritten the paid line, or its id may have changed; if so, put it back as it was, or take it out")
                     .help("if it really is another payment, put only that line in a new file, under a new --name"));
             }
         }
@@ -113,7 +143,15 @@ impl Comparison<'_> {
                 .help("identical lines are told apart only by their order, so put the file back as it was")
                 .help("to pay a chain that is new or was refused, put only that chain in a new file, under a new --name"));
         }
-        Ok(())
+        let repeats = Repeats::read(uses, lines, self.derived, period).await;
+        let repeats = repeats.map_err(unchecked)?;
+        let unsure = repeats.thinned(self.lines);
+        if !unsure.is_empty() {
+            return Err(report(&unsure)
+                .help("put back all the lines that say the same: those that have run will not run again")
+                .help("or take them all out, and put those that are still to be paid in a new file, under a new --name"));
+        }
+        Ok(repeats)
     }
 
     /// The line at `index`, as it is sent. A derived ID is dated, so that the ledger need not keep
@@ -219,6 +257,20 @@ impl Comparison<'_> {
             .collect()
     }
 
+    /// The `pay` lines whose derived IDs ran as funding, and the reverse.
+    fn swapped_kinds(&self, uses: &Uses) -> Vec<(u64, Fault)> {
+        let fault = |(index, line): (usize, &Transfer)| {
+            let was_funding = uses.of(self.derived[index].and(Some(line.id))?)?.funding;
+            (was_funding != line.funding).then(|| {
+                let kind = if was_funding { "fund" } else { "pay" };
+                let fault = format!("it would take the ID of a {kind} line that has run");
+                (self.lines.numbers[index], fault)
+            })
+        };
+        let lines = self.lines.items.iter().enumerate();
+        lines.filter_map(fault).collect()
+    }
+
     /// The chains whose lines did not all fare alike, or were linked differently when they ran. Such
     /// a chain has taken the derived ID of a line from another chain. Sending it would use up the IDs
     /// of its new lines for nothing, or run them outside their chain under the other line's new ID.
@@ -249,13 +301,7 @@ impl Comparison<'_> {
         uses: &mut Uses,
         period: Option<Period>,
     ) -> Result<Vec<(u64, Fault)>> {
-        let mut last_of = HashMap::new();
-        for (index, derived) in self.derived.iter().enumerate() {
-            last_of.extend(derived.map(|derived| (derived.contents, (index, derived))));
-        }
-        let mut groups: Vec<(usize, DerivedId)> = last_of.into_values().collect();
-        groups.sort_unstable_by_key(|&(index, _)| index);
-
+        let groups = repeats::groups(self.derived);
         let lasts = groups
             .iter()
             .map(|&(index, last)| (&self.lines.items[index], last));

@@ -4,7 +4,9 @@
 //! can look up the operator's marker of a name. The operator's claims and turns name an account of
 //! the bank that they are for, which could not see them otherwise. The IDs must never change.
 
-use mendlog_client::{AccountId, Transfer, Uuid};
+use std::time::SystemTime;
+
+use mendlog_client::{AccountId, Transfer, Uuid, new_transfer_id};
 
 use super::derived_id::DerivedId;
 
@@ -19,6 +21,26 @@ const CLAIM_BITS: u128 = 0x1c3a_97e5_52d1_6b4f;
 /// ledger keeps its ID for good.
 pub fn of_name(name: &str) -> Transfer {
     marker(&format!("marker,{name}"))
+}
+
+/// Says that the client with this ID is running the import called `name`. Nothing else connects a
+/// line that gives its own ID with the name.
+pub fn of_run(name: &str, client_id: Uuid) -> Transfer {
+    marker(&format!("run {client_id},{name}"))
+}
+
+/// Says, by its amount, that a file has `last.repeat` lines like `last`. See
+/// [`repeats`](super::repeats).
+pub fn count_of_repeats(last: DerivedId, earlier_records: u64) -> Transfer {
+    Transfer {
+        amount: last.repeat,
+        ..marker(&format!("repeats {earlier_records},{}", last.contents))
+    }
+}
+
+/// Tries a date on the ledger, under a new ID that nothing else needs.
+pub fn trial_of_date(date: SystemTime) -> Transfer {
+    marker("trial of a date").with_id_and_date(new_transfer_id(), date)
 }
 
 fn marker(subject: &str) -> Transfer {

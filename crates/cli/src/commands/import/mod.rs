@@ -4,11 +4,13 @@
 //! It keeps no progress file, which could be lost or stale. Each line has an ID that is the same on
 //! every run, and the ledger knows which IDs it has seen. `docs/design/import.md` has the design.
 
+mod amount_comma;
 mod announce;
 mod derived_id;
 mod earlier;
 mod markers;
 mod records;
+mod repeats;
 mod resemblance;
 mod senders;
 mod sheet;
@@ -73,8 +75,8 @@ pub struct Args {
     /// has stopped for good, and then give the position that the refusal names
     #[arg(long, value_name = "POSITION", requires = "name")]
     take_over: Option<u64>,
-    /// On an upgraded ledger, your word that no earlier release imported a file under this name. The
-    /// statements from below level 4 are then not read. Give the same name as for --name
+    /// On an upgraded ledger, your word that no earlier release imported a file under this name. It
+    /// counts if the statements from below level 4 cannot be read in time. Give the same name as for --name
     #[arg(long, value_name = "NAME", requires = "name")]
     never_imported: Option<String>,
     /// Only check the file's form
@@ -163,9 +165,10 @@ pub async fn run(args: Args) -> Result {
                 turns.take_over(position).await?;
             }
             let mut uses = Uses::new(&client, senders);
-            file.check(&client, &mut uses).await?;
+            let repeats = file.check(&client, &mut uses).await?;
             announce::announce(&client, &file, &uses).await?;
             turns.take(&uses).await?;
+            announce::count_repeats(&client, &file, &repeats).await?;
             let write = async |range| write_transfers(&client, &file, &uses, range).await;
             import(&args, &lines, write, turns.end()).await
         }

@@ -10,6 +10,7 @@ pub type Fault = String;
 const DELIMITERS: [char; 4] = [',', ';', '|', '\t'];
 
 const OPEN_QUOTE: &str = "it opens a quote and does not close it";
+const SWALLOWED_LINE: &str = "it opens a quote that closes only on a later line, which has enough fields to be a line of its own; take out the stray quotes, or the line break";
 const STRAY_QUOTE: &str = "it has quotes that do not enclose a whole field; put no space before an opening quote, and double a quote inside, as in \"6\"\" pipe\"";
 
 /// One field of a record.
@@ -83,8 +84,14 @@ impl<'a> Records<'a> {
     }
 
     fn fields(&self, written: &str) -> Result<Vec<Field>, Fault> {
-        if self.buffer.iter().any(|it| self.swallows_a_line(it)) {
-            return Err(OPEN_QUOTE.to_owned());
+        if self.swallows_a_line(written) {
+            let is_closed = written.matches('"').count().is_multiple_of(2);
+            return Err(if is_closed {
+                SWALLOWED_LINE
+            } else {
+                OPEN_QUOTE
+            }
+            .to_owned());
         }
         let mut fields = Vec::with_capacity(self.buffer.len());
         let mut rest = written;
@@ -106,10 +113,12 @@ impl<'a> Records<'a> {
     }
 
     /// Whether a field seems to run from a stray quote on one line to another on a later line. It
-    /// then has a line break, and the delimiters of a whole line.
-    fn swallows_a_line(&self, field: &str) -> bool {
-        field.contains(['\r', '\n'])
-            && field.matches(self.delimiter).count() + 1 >= self.buffer.len()
+    /// then has a line break and the delimiters of a whole line, and so has one of the later lines.
+    fn swallows_a_line(&self, written: &str) -> bool {
+        let is_long = |text: &str| text.matches(self.delimiter).count() + 1 >= self.buffer.len();
+        let mut fields = self.buffer.iter();
+        fields.any(|it| it.contains(['\r', '\n']) && is_long(it))
+            && mendlog_text::lines(written).skip(1).any(is_long)
     }
 }
 

@@ -6,7 +6,7 @@
 //! line that the file no longer has.
 //!
 //! The accounts' statements show what has been paid. An entry there is this name's if its ID is one
-//! that the name derives from the entry's own contents.
+//! that the name derives from the entry's own contents, or if a run of the name sent it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -15,11 +15,11 @@ use mendlog_client::{
     AccountId, Client, Entry, Error, Period, Result, Transfer, TransferKind, Uuid,
 };
 
-use super::LINES_PER_REQUEST;
 use super::derived_id::DerivedId;
 use super::records::Fault;
 use super::sheet::Lines;
 use super::uses::{Uses, since, time};
+use super::{LINES_PER_REQUEST, markers};
 
 const STATEMENTS_AT_ONCE: usize = 16;
 
@@ -161,13 +161,32 @@ impl<'a> NewLines<'a> {
         }
         groups
     }
+
+    /// A fault for each line that resembles one of `payments`.
+    fn resembling(&self, payments: Vec<&'a Transfer>) -> Vec<(u64, Fault)> {
+        let mut faults = BTreeMap::new();
+        let mut reported = HashSet::new();
+        for paid in payments {
+            for (likeness, numbers) in self.like(paid) {
+                if !reported.insert(likeness) {
+                    continue;
+                }
+                let fault = format!(
+                    "it resembles a paid line that the file no longer has: {} from {} to {}, with the reference {:?}",
+                    paid.amount, paid.debit, paid.credit, paid.reference
+                );
+                faults.extend(numbers.iter().map(|&number| (number, fault.clone())));
+            }
+        }
+        faults.into_iter().collect()
+    }
 }
 
 /// The payments in the statements that may be a file's unsent lines.
 #[derive(Default)]
 pub struct Suspects {
     /// Those that resemble such a line, and that the file lacks.
-    similar: Vec<Transfer>,
+    similar: Vec<Entry>,
     /// The time of the earliest one that has such a line's own ID. A search by ID can overlook a
     /// run that left no marker.
     pub overlooked: Option<u64>,
@@ -185,13 +204,9 @@ impl Suspects {
         let in_file: HashSet<Uuid> = lines.items.iter().map(|it| it.id).collect();
         let unsent = lines.items.iter().filter(|it| uses.of(it.id).is_none());
         let unsent_ids: HashSet<_> = unsent.clone().map(|it| (it.id, it.debit)).collect();
-        let is_suspect = |paid: &Transfer| {
-            let may_be_derived = paid.id.get_version() == Some(uuid::Version::Custom);
-            may_be_derived
-                && match in_file.contains(&paid.id) {
-                    true => unsent_ids.contains(&(paid.id, paid.debit)),
-                    false => !new_lines.like(paid).is_empty(),
-                }
+        let is_suspect = |paid: &Transfer| match in_file.contains(&paid.id) {
+            true => may_be_derived(paid) && unsent_ids.contains(&(paid.id, paid.debit)),
+            false => !new_lines.like(paid).is_empty(),
         };
         let mut accounts: BTreeSet<AccountId> = unsent.map(|it| it.debit).collect();
         let saved = accounts.clone().into_iter();
@@ -213,14 +228,12 @@ impl Suspects {
                 .buffered(STATEMENTS_AT_ONCE)
                 .try_concat()
                 .await?;
-            for (time, paid) in entries
-                .iter()
-                .filter_map(|it| Some((it.time, it.transfer()?)))
-            {
-                if in_file.contains(&paid.id) {
+            for entry in entries {
+                let time = entry.time;
+                if entry.transfer().is_some_and(|it| in_file.contains(&it.id)) {
                     suspects.overlooked = Some(suspects.overlooked.unwrap_or(time).min(time));
                 } else {
-                    suspects.similar.push(paid.clone());
+                    suspects.similar.push(entry);
                 }
             }
         }
@@ -238,9 +251,58 @@ impl Suspects {
         if self.similar.is_empty() {
             return Ok(Vec::new());
         }
-        let new_lines = NewLines::new(lines, uses);
+        let mut of_name = self.derived_from(name, uses, history).await?;
+        of_name.extend(self.sent_under(name, uses, history).await?);
+        Ok(NewLines::new(lines, uses).resembling(of_name))
+    }
+
+    /// The suspects that a run of `name` sent, whatever their IDs.
+    async fn sent_under(
+        &self,
+        name: &str,
+        uses: &mut Uses,
+        history: History,
+    ) -> Result<Vec<&Transfer>> {
+        let is_recent = |entry: &&Entry| history.began.is_some_and(|it| it <= entry.time);
+        let recent = self.similar.iter().filter(is_recent);
+        let marker_of = |entry: &Entry| markers::of_run(name, entry.client_id).id;
+        let wanted = recent
+            .clone()
+            .filter_map(|it| Some((it.transfer()?.debit, marker_of(it))));
+        let period = uses.unkept().and(history.began.map(since));
+        let runs = uses.find_markers(wanted.collect(), period).await?;
+
+        // Earlier releases marked only a name's first run. A bank is not shown the operator's client
+        // IDs, so if the operator has used the name, any ID that it chose may be one of its lines.
+        let is_from_client_of = |entry: &Entry, marker: &Entry| {
+            marker.sender_bank == entry.sender_bank
+                && marker.client_id == entry.client_id
+                && marker.position < entry.position
+                && !(entry.client_id.is_nil() && entry.transfer().is_some_and(may_be_derived))
+        };
+        let is_of_name = |entry: &&Entry| {
+            runs.contains_key(&marker_of(entry))
+                || uses
+                    .name_markers()
+                    .iter()
+                    .any(|it| is_from_client_of(entry, it))
+        };
+        Ok(recent
+            .filter(is_of_name)
+            .filter_map(Entry::transfer)
+            .collect())
+    }
+
+    /// The suspects whose IDs were derived from `name`.
+    async fn derived_from(
+        &self,
+        name: &str,
+        uses: &mut Uses,
+        history: History,
+    ) -> Result<Vec<&Transfer>> {
+        let similar = self.similar.iter().filter_map(Entry::transfer);
         let mut by_contents = HashMap::new();
-        for paid in &self.similar {
+        for paid in similar.clone().filter(|it| may_be_derived(it)) {
             let contents = DerivedId::first(name, paid).contents;
             by_contents.insert(
                 contents,
@@ -263,23 +325,30 @@ impl Suspects {
             let ids = (1..).map(|repeat| DerivedId { contents, repeat }.id());
             of_name.extend(ids.take_while(|&id| uses.of(id).is_some()));
         }
-
-        let mut faults = BTreeMap::new();
-        let mut reported = HashSet::new();
-        for paid in self.similar.iter().filter(|it| of_name.contains(&it.id)) {
-            for (likeness, numbers) in new_lines.like(paid) {
-                if !reported.insert(likeness) {
-                    continue;
-                }
-                let fault = format!(
-                    "it resembles a paid line that the file no longer has: {} from {} to {}, with the reference {:?}",
-                    paid.amount, paid.debit, paid.credit, paid.reference
-                );
-                faults.extend(numbers.iter().map(|&number| (number, fault.clone())));
-            }
-        }
-        Ok(faults.into_iter().collect())
+        Ok(similar.filter(|it| of_name.contains(&it.id)).collect())
     }
+}
+
+fn may_be_derived(transfer: &Transfer) -> bool {
+    transfer.id.get_version() == Some(uuid::Version::Custom)
+}
+
+/// The lines that have not run, and resemble a payment whose ID the file now gives to another line.
+pub fn displaced_lines(uses: &Uses, lines: &Lines<Transfer>) -> Vec<(u64, Fault)> {
+    fn contents(it: &Transfer) -> (AccountId, AccountId, u64, &str) {
+        (it.debit, it.credit, it.amount, &it.reference)
+    }
+    let mut displaced = Vec::new();
+    for line in &lines.items {
+        displaced.extend(
+            uses.accepted(line.id)
+                .filter(|it| contents(it) != contents(line)),
+        );
+    }
+    if displaced.is_empty() {
+        return Vec::new();
+    }
+    NewLines::new(lines, uses).resembling(displaced)
 }
 
 /// The entries in an account's statement for `period` whose transfers are `wanted`.

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
 
+use super::amount_comma::may_be_one_number;
 use super::derived_id::{DerivedId, Ids};
 use super::records::{Fault, Field, Records};
 use crate::error::{Error, Exit, Result};
@@ -340,11 +341,7 @@ fn check_amount_is_whole(row: Row) -> Result<(), Fault> {
     let [amount, next, ..] = &row.fields[index..] else {
         return Ok(());
     };
-    let group = next.text.split_once('.').map_or(&*next.text, |it| it.0);
-    let is_thousands = amount.text.len() <= 3 && group.len() == 3;
-    let is_decimal = next.text.len() == 2;
-    let is_one_number = is_digits(&amount.text) && is_digits(group) && (is_thousands || is_decimal);
-    if !is_one_number || amount.is_quoted || next.is_quoted {
+    if !may_be_one_number(&amount.text, &next.text) || amount.is_quoted || next.is_quoted {
         return Ok(());
     }
     let mut fields = row.fields.to_vec();
@@ -550,6 +547,48 @@ mod tests {
         ] {
             assert_eq!(ids(&text, "may").len(), 1);
         }
+    }
+
+    #[test]
+    fn an_amount_with_a_comma_and_a_unit_is_refused() {
+        let file = |rest: &str| format!("from,to,amount,reference\n1,3,{rest}\n");
+        for amount in [
+            "25,000 GBP",
+            "25,000GBP",
+            "25,000.00 US dollars",
+            "25,000/-",
+            "25,50 €",
+            "25,50€",
+            "25,5\u{a0}zł",
+            "25,5",
+            "2,5k",
+            "25,-",
+            "25,-- EUR",
+            "+25,000",
+        ] {
+            let error = error_of(&file(amount), Some("may"));
+            assert!(error.contains("may be one number"), "{amount}: {error}");
+        }
+        for reference in [
+            "\"12 High Street\"",
+            "2027 rent",
+            "1st instalment",
+            "12b",
+            "02-Jan",
+            "12/2027",
+            "1.2.2027",
+            "GBP",
+        ] {
+            assert_eq!(ids(&file(&format!("25,{reference}")), "may").len(), 1);
+        }
+    }
+
+    #[test]
+    fn a_closed_quote_is_not_called_open() {
+        let file = |reference: &str| format!("from,to,amount,reference\n1,2,70,\"{reference}\"\n");
+        assert_eq!(ids(&file("Inv 11, 12,\n13, 14"), "may").len(), 1);
+        let error = error_of(&file("Rent\n1,2,7,Gas"), Some("may"));
+        assert!(error.contains("closes only on a later line"), "{error}");
     }
 
     #[test]

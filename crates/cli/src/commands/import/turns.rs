@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use mendlog_client::{AccountId, Client, Sender, Transfer, TransferKind, Uuid};
 
+use super::derived_id::DerivedId;
 use super::earlier::Comparison;
 use super::markers;
 use super::senders::Senders;
@@ -29,7 +30,7 @@ struct Queue<'a> {
     /// What the IDs of this queue's entries are made from.
     subject: String,
     senders: Vec<Sender>,
-    /// The lines with derived IDs that debit those accounts.
+    /// The lines that debit those accounts.
     lines: Vec<&'a Transfer>,
     /// The same for any two files with the same lines, in whatever order.
     version: Uuid,
@@ -48,6 +49,22 @@ struct Turn {
     version: Uuid,
 }
 
+/// Combines the IDs of `lines`. Those that are not hashes are hashed first, because IDs that a user
+/// has numbered would cancel each other out.
+fn version_of(lines: &[&Transfer]) -> Uuid {
+    let hash = |id: Uuid| match id.get_version() {
+        Some(uuid::Version::Custom) => id,
+        _ => DerivedId {
+            contents: blake3::hash(id.as_bytes()),
+            repeat: 0,
+        }
+        .id(),
+    };
+    let all = lines.iter().fold(0, |all, it| all ^ hash(it.id).as_u128());
+    // A void cannot name the nil ID.
+    Uuid::from_u128(all.max(1))
+}
+
 impl<'a> Turns<'a> {
     /// Reads which turns have ended. Call it before comparing the file with what has run.
     pub async fn read(
@@ -56,11 +73,9 @@ impl<'a> Turns<'a> {
         senders: &Senders,
     ) -> Result<Self> {
         let mut by_bank = BTreeMap::<Option<u32>, Vec<&Transfer>>::new();
-        for (line, derived) in file.lines.items.iter().zip(file.derived) {
-            if derived.is_some() {
-                let bank = senders.bank_of(line.debit);
-                by_bank.entry(bank).or_default().push(line);
-            }
+        for line in file.lines.items.iter().filter(|_| file.name.is_some()) {
+            let bank = senders.bank_of(line.debit);
+            by_bank.entry(bank).or_default().push(line);
         }
         let mut queues = Vec::new();
         for (bank, lines) in by_bank {
@@ -71,7 +86,7 @@ impl<'a> Turns<'a> {
                 file,
                 subject: format!("{number},{}", file.name.unwrap_or_default()),
                 senders: [Sender::Own].into_iter().chain(other).collect(),
-                version: Uuid::from_u128(lines.iter().fold(0, |all, it| all ^ it.id.as_u128())),
+                version: version_of(&lines),
                 shown_to: (bank.is_some() && !senders.is_bank()).then(|| lines[0].debit),
                 lines,
                 ended: HashSet::new(),

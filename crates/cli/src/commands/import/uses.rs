@@ -4,11 +4,12 @@
 //! payment. A [marker](super::markers) limits it instead: no line is older than its name's marker,
 //! and a name with no marker has no lines, except in the history from below level 4.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    Client, Entry, Error, Found, Outcome, Owners, Period, Receipt, Sender, Transfer, Uuid,
+    AccountId, Client, Entry, Error, Found, Outcome, Owners, Period, Receipt, Sender, Transfer,
+    Uuid,
 };
 
 use super::LINES_PER_REQUEST;
@@ -27,6 +28,8 @@ pub struct Use {
     pub accepted: bool,
     /// Whether it was chained to the next.
     pub linked: bool,
+    /// Whether it was funding.
+    pub funding: bool,
     /// The transfer's date, or the entry's time if it had none.
     pub date: u64,
 }
@@ -37,6 +40,7 @@ pub struct Uses {
     senders: Senders,
     entries: HashMap<Uuid, Vec<Entry>>,
     used_by_others: HashSet<Uuid>,
+    name_markers: Vec<Entry>,
     /// When the ID window began at the last look-up, or 0 if it covered the whole log.
     window_start: u64,
     /// The time after which every marker is found without the archive.
@@ -53,6 +57,7 @@ impl Uses {
             senders,
             entries: HashMap::new(),
             used_by_others: HashSet::new(),
+            name_markers: Vec::new(),
             window_start: 0,
             kept_since: 0,
             level_4_since: None,
@@ -77,6 +82,7 @@ impl Uses {
         Some(Use {
             accepted: is_accepted(entry),
             linked: transfer.linked,
+            funding: transfer.funding,
             date: transfer.created_at.unwrap_or(entry.time),
         })
     }
@@ -84,6 +90,27 @@ impl Uses {
     /// Whether a transfer with `id` was accepted.
     pub fn is_accepted(&self, id: Uuid) -> bool {
         self.of(id).is_some_and(|it| it.accepted)
+    }
+
+    /// The transfers that were accepted under `id`.
+    pub fn accepted(&self, id: Uuid) -> impl Iterator<Item = &Transfer> {
+        let entries = self.entries.get(&id).into_iter().flatten();
+        entries
+            .filter(|it| is_accepted(it))
+            .filter_map(Entry::transfer)
+    }
+
+    /// The name's markers that [`find_marked`](Self::find_marked) has found.
+    pub fn name_markers(&self) -> &[Entry] {
+        &self.name_markers
+    }
+
+    /// The history whose markers may have been forgotten although they had no date.
+    pub fn unkept(&self) -> Option<Period> {
+        (self.kept_since > 0).then(|| Period {
+            since: None,
+            until: Some(time(self.kept_since)),
+        })
     }
 
     /// Whether a sender other than the caller has used `id`.
@@ -173,16 +200,13 @@ impl Uses {
         lines: &[&Transfer],
     ) -> Result<Option<u64>> {
         let mut markers = self.search(sender, &[marker], None).await?;
-        let unkept = Period {
-            since: None,
-            until: Some(time(self.kept_since)),
-        };
-        if self.kept_since > 0 {
+        if let Some(unkept) = self.unkept() {
             markers = self.search(sender, &[marker], Some(unkept)).await?;
             self.find_unmarked(sender, lines, unkept).await?;
         }
 
         let marked = markers.entries.iter().map(|it| it.time).min();
+        self.name_markers.extend(markers.entries);
         let began = match self.earliest(lines.iter().copied()) {
             Some(first) if marked.is_none_or(|marked| first < marked) => {
                 Some(start_of_unmarked(first))
@@ -234,6 +258,31 @@ impl Uses {
             step *= 2;
         }
         Ok(())
+    }
+
+    /// Finds markers by their IDs, from every sender who can debit the account beside each.
+    pub async fn find_markers(
+        &mut self,
+        wanted: BTreeSet<(AccountId, Uuid)>,
+        period: Option<Period>,
+    ) -> Result<HashMap<Uuid, Transfer>> {
+        // `None` stands for the caller, and a bank for whoever else can debit its accounts.
+        let mut by_bank = BTreeMap::<Option<u32>, BTreeSet<Uuid>>::new();
+        for (account, id) in wanted {
+            for bank in [None, self.senders.bank_of(account)] {
+                by_bank.entry(bank).or_default().insert(id);
+            }
+        }
+        let mut markers = HashMap::new();
+        for (bank, ids) in by_bank {
+            let sender = bank.map_or(Sender::Own, |it| self.senders.other(it));
+            for ids in Vec::from_iter(ids).chunks(LINES_PER_REQUEST) {
+                let found = self.search(sender, ids, period).await?.entries;
+                let found = found.iter().filter_map(Entry::transfer);
+                markers.extend(found.map(|it| (it.id, it.clone())));
+            }
+        }
+        Ok(markers)
     }
 
     async fn search(

@@ -1,0 +1,113 @@
+//! Records how many identical lines a run means to send, in case it does not finish.
+//!
+//! Identical lines are told apart only by their order. If the paid ones are taken out of a file whose
+//! run was killed, the unsent ones inherit their IDs, and would be reported as paid.
+
+use std::collections::HashMap;
+
+use mendlog_client::{Period, Result, Transfer};
+
+use super::derived_id::DerivedId;
+use super::records::Fault;
+use super::sheet::Lines;
+use super::uses::Uses;
+use super::{LINES_PER_REQUEST, markers};
+
+/// A file's groups of identical lines, apart from lines that are single and new.
+pub struct Repeats(Vec<Group>);
+
+struct Group {
+    /// The index of the group's last line.
+    index: usize,
+    /// That line's ID, whose `repeat` is the group's size.
+    last: DerivedId,
+    /// How many such lines have run.
+    ran: u64,
+    /// The most that an earlier run has recorded.
+    planned: u64,
+    /// How many records there are. Each has a higher count than the one before.
+    records: u64,
+}
+
+/// The index and the ID of the last line in each group of identical lines, in the file's order.
+pub fn groups(derived: &[Option<DerivedId>]) -> Vec<(usize, DerivedId)> {
+    let mut last_of = HashMap::new();
+    for (index, derived) in derived.iter().enumerate() {
+        last_of.extend(derived.map(|derived| (derived.contents, (index, derived))));
+    }
+    let mut groups: Vec<(usize, DerivedId)> = last_of.into_values().collect();
+    groups.sort_unstable_by_key(|&(index, _)| index);
+    groups
+}
+
+impl Repeats {
+    /// Reads what earlier runs recorded. `uses` must already have every line of each group that ran.
+    pub async fn read(
+        uses: &mut Uses,
+        lines: &[Transfer],
+        derived: &[Option<DerivedId>],
+        period: Option<Period>,
+    ) -> Result<Self> {
+        let group = |(index, last): (usize, DerivedId)| {
+            let ran = (1..).map_while(|repeat| uses.of(DerivedId { repeat, ..last }.id()));
+            Group {
+                index,
+                last,
+                ran: ran.count() as u64,
+                planned: 0,
+                records: 0,
+            }
+        };
+        let all = groups(derived).into_iter().map(group);
+        let mut all: Vec<Group> = all.filter(|it| it.ran > 0 || it.last.repeat > 1).collect();
+
+        // A name that has never run has no records.
+        let may_have_records = |group: &&mut Group| group.ran > 0 || period.is_some();
+        let mut unread: Vec<&mut Group> = all.iter_mut().filter(may_have_records).collect();
+        while !unread.is_empty() {
+            let wanted = unread
+                .iter()
+                .map(|it| (lines[it.index].debit, it.next_record().id));
+            let found = uses.find_markers(wanted.collect(), period).await?;
+            unread.retain_mut(|group| {
+                let Some(record) = found.get(&group.next_record().id) else {
+                    return false;
+                };
+                group.planned = group.planned.max(record.amount);
+                group.records += 1;
+                true
+            });
+        }
+        Ok(Self(all))
+    }
+
+    /// The groups that have shrunk since a run sent only some of their lines.
+    pub fn thinned(&self, lines: &Lines<Transfer>) -> Vec<(u64, Fault)> {
+        let is_thinned = |it: &&Group| it.ran > 0 && it.planned > it.ran.max(it.last.repeat);
+        let fault = |it: &Group| {
+            let fault = format!(
+                "an unfinished run had {} lines that say the same, of which {} ran and {} did not, and it could be either",
+                it.planned,
+                it.ran,
+                it.planned - it.ran
+            );
+            (lines.numbers[it.index], fault)
+        };
+        self.0.iter().filter(is_thinned).map(fault).collect()
+    }
+
+    /// The records to log before the first of `lines`. A new group needs none if the whole file is
+    /// one request, since it cannot then be partly sent.
+    pub fn new_records(&self, lines: &[Transfer]) -> Vec<Transfer> {
+        let can_split = |it: &&Group| it.ran > 0 || lines.len() > LINES_PER_REQUEST;
+        let has_grown = |it: &&Group| it.last.repeat > it.ran.max(it.planned);
+        let groups = self.0.iter().filter(can_split).filter(has_grown);
+        groups.map(Group::next_record).collect()
+    }
+}
+
+impl Group {
+    fn next_record(&self) -> Transfer {
+        markers::count_of_repeats(self.last, self.records)
+    }
+}

@@ -1,0 +1,351 @@
+//! After any edit, kill and rerun, `mendlog import` has paid each line once, or stops and says why.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::fs;
+use std::io::{BufRead, BufReader, Read};
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
+
+use mendlog_client::{AccountId, Error, Outcome, Sender, Transfer, Uuid, new_transfer_id};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Cluster, Ran};
+use crate::id_window::{forget, with_short_window_and_banks, with_short_window_banks_and};
+use crate::import_again::balance;
+use crate::payments::with_accounts;
+use crate::scheme::run_as;
+
+const HEADER: &str = "id,from,to,amount,kind,reference\n";
+
+fn import(cluster: &Cluster, flags: &str, lines: &str) -> Ran {
+    fs::write(cluster.root().join("pay.csv"), format!("{HEADER}{lines}")).unwrap();
+    cluster.run(format!("import pay.csv {flags}").trim())
+}
+
+fn import_as(cluster: &Cluster, holder: &str, flags: &str, lines: &str) -> Ran {
+    fs::write(cluster.root().join("pay.csv"), format!("{HEADER}{lines}")).unwrap();
+    run_as(cluster, holder, &format!("import pay.csv {flags}"))
+}
+
+/// Kills an import when it has sent `head`, and not `tail`. Between them is a request's worth of new
+/// lines whose refusals fill the pipe. Returns the import's message if it stopped by itself.
+fn kill_between(cluster: &Cluster, flags: &str, head: &str, tail: &str) -> Result<(), String> {
+    let refused = format!(",1,99,1,pay,x{}\n", Uuid::new_v4().simple()).repeat(2000);
+    let text = format!("{HEADER}{head}{refused}{tail}");
+    fs::write(cluster.root().join("pay.csv"), text).unwrap();
+    let mut command = cluster.command();
+    command.args(["import", "pay.csv"]).args(flags.split(' '));
+    command.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut run = command.spawn().unwrap();
+    let mut messages = BufReader::with_capacity(1, run.stderr.take().unwrap());
+    let mut said = String::new();
+    messages.read_line(&mut said).unwrap();
+    if said.starts_with("line ") {
+        run.kill().unwrap();
+        run.wait().unwrap();
+        assert!(said.contains("refused: no such"), "{said}");
+        return Ok(());
+    }
+    messages.read_to_string(&mut said).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(2), "{said}");
+    Err(said)
+}
+
+const TAKE_OVER: &str = "--take-over 999999999";
+
+#[tokio::test]
+async fn a_fund_line_does_not_take_the_id_of_a_paid_line() {
+    let cluster = with_accounts(1).await;
+    let [pay, fund] = [",1,2,500,pay,\n", ",1,2,500,fund,\n"];
+    import(&cluster, "--name may", pay).assert_ok();
+    let above = import(&cluster, "--name may", &format!("{fund}{pay}"));
+    assert_eq!(balance(&cluster, 2).await, 500);
+    above.assert_fails(2, "line 2: it would take the ID of a pay line");
+    import(&cluster, "--name may", &format!("{pay}{fund}")).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 1000);
+}
+
+#[tokio::test]
+async fn a_paid_line_whose_id_is_dropped_or_replaced_stops_the_import() {
+    let cluster = with_short_window_and_banks().await;
+    let with_id = |reference: &str| format!("{},1,2,70,,{reference}\n", new_transfer_id());
+    let holders = ["bank-1", "operator"];
+    for first in holders {
+        let run = |lines: &str| import_as(&cluster, first, &format!("--name {first}"), lines);
+        run(",1,3,1,,Fee\n").assert_ok();
+        run(&with_id(first).replace(",70,", &format!(",{},", first.len()))).assert_ok();
+    }
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        for (first, second) in holders
+            .into_iter()
+            .flat_map(|it| holders.map(|by| (it, by)))
+        {
+            for lines in [format!(",1,2,70,,{first}\n"), with_id(first)] {
+                import_as(&cluster, second, &format!("--name {first}"), &lines)
+                    .assert_fails(2, "line 2: it resembles");
+            }
+        }
+    }
+    assert_eq!(balance(&cluster, 2).await, 14);
+
+    // A similar payment that the name did not make is no obstacle.
+    import_as(&cluster, "bank-1", "--name other", &with_id("Gas")).assert_ok();
+    import_as(&cluster, "bank-1", "--name bank-1", &with_id("Gas")).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 154);
+}
+
+#[tokio::test]
+async fn a_column_of_ids_that_has_slipped_by_a_row_stops_the_import() {
+    let cluster = with_accounts(1).await;
+    let [first, second] = [new_transfer_id(), new_transfer_id()];
+    import(&cluster, "", &format!("{first},1,2,70,,Rent\n")).assert_ok();
+    let slipped = format!("{first},1,3,5,,Gas\n{second},1,2,70,,Rent\n");
+    import(&cluster, "", &slipped).assert_fails(2, "line 3: it resembles");
+    assert_eq!(balance(&cluster, 2).await, 70);
+}
+
+#[tokio::test]
+async fn an_unsent_line_is_not_taken_for_an_identical_one_that_a_killed_run_paid() {
+    let cluster = with_accounts(1).await;
+    let flags = format!("--name may {TAKE_OVER}");
+    let fees = |count| ",1,2,900,,Fee\n".repeat(count);
+    for unsent in [1, 2] {
+        kill_between(&cluster, &flags, &fees(1), &fees(unsent)).unwrap();
+        for _ in 0..2 {
+            import(&cluster, &flags, &fees(unsent))
+                .assert_fails(2, &format!("1 ran and {unsent} did not"));
+        }
+    }
+    import(&cluster, &flags, &fees(3)).assert_ok();
+    import(&cluster, &flags, &fees(1)).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 2700);
+}
+
+#[tokio::test]
+async fn a_fast_clock_uses_up_no_line() {
+    let cluster = with_accounts(1).await;
+    let line = ",1,2,70,,Rent\n";
+    import(&cluster, "--name may --dry-run", line).assert_ok();
+    let fast = Command::new("faketime")
+        .args(["--exclude-monotonic", "-f", "+2h"])
+        .arg(env!("CARGO_BIN_EXE_mendlog"))
+        .args(["import", "pay.csv", "--name", "may", "--deadline", "5m"])
+        .args(["--addresses", &cluster.addresses().join(",")])
+        .current_dir(cluster.root())
+        .output()
+        .unwrap();
+    import(&cluster, "--name may", line).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 70);
+    let said = String::from_utf8(fast.stderr).unwrap();
+    assert!(said.contains("this machine's clock"), "{said}");
+}
+
+/// The ID that every release derives for the first line, or the marker, with these contents.
+fn derived_id(contents: &str) -> Uuid {
+    let key = blake3::hash(contents.as_bytes());
+    let hash = blake3::keyed_hash(key.as_bytes(), &1_u64.to_le_bytes());
+    uuid::Builder::from_custom_bytes(*hash.as_bytes().first_chunk().unwrap()).into_uuid()
+}
+
+#[tokio::test]
+async fn the_level_3_command_cannot_run_a_name_again() {
+    let cluster = with_short_window_and_banks().await;
+    let holders = ["bank-1", "operator"];
+    for first in holders {
+        import_as(&cluster, first, &format!("--name {first}"), ",1,2,5,,\n").assert_ok();
+    }
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        for second in holders {
+            // That command makes this call before it sends a line, and stops if it fails.
+            let client = cluster.client_as(&format!("certs/{second}"));
+            let ask = async |name: &str| {
+                let marker = derived_id(&format!("marker,{name}"));
+                client.transfers_from(Sender::Own, &[marker]).await
+            };
+            assert_eq!(ask("new").await.unwrap(), []);
+            for name in holders {
+                let answer = ask(name).await;
+                assert!(
+                    matches!(&answer, Err(Error::Invalid(why)) if why.contains("upgrade the command")),
+                    "{answer:?}"
+                );
+            }
+        }
+    }
+}
+
+/// The line `1,2,5,000417` of "may", as a release before level 3 sends it, with no other call.
+fn unmarked_line() -> Transfer {
+    Transfer::new(AccountId(1), AccountId(2), 5)
+        .with_reference("000417")
+        .with_id_and_date(derived_id("3,may,0,0,1,2,5,000417"), SystemTime::now())
+}
+
+const RESAVED: &str = ",1,2,5,pay,417\n";
+
+#[tokio::test]
+async fn never_imported_is_not_believed_if_the_statements_can_be_read() {
+    let cluster = with_short_window_banks_and(["--max-level=3".to_owned()]).await;
+    cluster.client().pay(unmarked_line()).await.unwrap();
+    import_as(
+        &cluster,
+        "operator",
+        "--name may --never-imported may",
+        RESAVED,
+    )
+    .assert_fails(2, "line 2: it resembles");
+    assert_eq!(balance(&cluster, 2).await, 5);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the line was paid twice")]
+async fn known_bug_k27_a_command_from_before_level_3_pays_no_altered_line() {
+    let cluster = with_accounts(1).await;
+    import(&cluster, "--name may", RESAVED).assert_ok();
+    let _outcome = cluster.client().pay(unmarked_line()).await;
+    assert_eq!(balance(&cluster, 2).await, 5, "the line was paid twice");
+}
+
+/// One payment that the user means to make, whatever becomes of its line.
+#[derive(Clone, Debug)]
+struct Line {
+    id: Option<Uuid>,
+    /// Decides the amount and the reference. Lines often share it.
+    item: u64,
+    is_funding: bool,
+    is_rewritten: bool,
+    is_paid: bool,
+}
+
+fn text_of(lines: &[Line], account: u64) -> String {
+    let mut text = String::new();
+    for line in lines {
+        let id = line.id.map(|it| it.to_string()).unwrap_or_default();
+        let kind = if line.is_funding { "fund" } else { "pay" };
+        let zeros = if line.is_rewritten { "" } else { "000" };
+        writeln!(text, "{id},1,{account},{0},{kind},{zeros}{0}", line.item).unwrap();
+    }
+    text
+}
+
+/// Makes one edit. The paid lines that it takes out go to `removed`.
+fn edit(file: &mut Vec<Line>, removed: &mut Vec<Line>, with_ids: f64, random: &mut StdRng) {
+    let kind = match file.iter().all(|it| it.is_paid) {
+        _ if file.is_empty() => 9,
+        false if random.random_bool(0.5) => 0,
+        _ => random.random_range(0..10),
+    };
+    match kind {
+        0 => removed.extend(file.extract_if(.., |it| it.is_paid)),
+        1 => file.shuffle(random),
+        2 => file.iter_mut().for_each(|it| it.id = None),
+        3 => file
+            .iter_mut()
+            .for_each(|it| it.id = Some(new_transfer_id())),
+        4 => {
+            let index = random.random_range(0..file.len());
+            removed.extend(Some(file.remove(index)).filter(|it| it.is_paid));
+        }
+        5 => file
+            .iter_mut()
+            .for_each(|it| it.is_rewritten |= it.id.is_none()),
+        _ => {
+            for _ in 0..random.random_range(1..=4) {
+                // To put back a paid line is not to ask for another payment.
+                let mut items = random.random_range(1..=3)..;
+                let item = items.find(|&item| removed.iter().all(|it| it.item != item));
+                let line = Line {
+                    id: random.random_bool(with_ids).then(new_transfer_id),
+                    item: item.unwrap(),
+                    is_funding: random.random_bool(0.2),
+                    is_rewritten: false,
+                    is_paid: false,
+                };
+                file.insert(random.random_range(0..=file.len()), line);
+            }
+        }
+    }
+}
+
+/// Nothing tells identical lines apart, so a run that is killed among them has paid the first ones.
+fn put_paid_first(file: &mut [Line]) {
+    let text = |line: &Line| text_of(std::slice::from_ref(line), 0);
+    for index in 0..file.len() {
+        let is_unpaid_twin = |it: &Line| !it.is_paid && text(it) == text(&file[index]);
+        if let Some(twin) = file[..index].iter().position(is_unpaid_twin) {
+            file.swap(twin, index);
+        }
+    }
+}
+
+/// Each step edits the file, and runs it to its end or kills it. An edit that stops the import is
+/// undone. The last step runs the file unchanged, which must finish it. `IMPORT_SEEDS` runs more seeds.
+#[tokio::test]
+async fn after_any_edit_kill_and_rerun_each_line_is_paid_once_or_the_import_says_why_not() {
+    const STEPS: usize = 8;
+    let seeds = std::env::var("IMPORT_SEEDS").map_or(18, |it| it.parse().unwrap());
+    let cluster = with_accounts(1).await;
+    let client = cluster.client();
+    let mut endings = BTreeSet::new();
+    for seed in 0..seeds {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let with_ids = [0.0, 0.3, 1.0][seed as usize % 3];
+        let account = 100 + seed;
+        let open = format!("account create {account} --bank 2 --currency GBP");
+        cluster.run(&open).assert_ok();
+        let flags = format!("--name {seed} {TAKE_OVER}");
+        let mut file = Vec::new();
+        let mut removed = Vec::new();
+        let mut story = format!("seed {seed}\n");
+        for step in 1..=STEPS {
+            let before = (file.clone(), removed.clone());
+            if step < STEPS {
+                edit(&mut file, &mut removed, with_ids, random);
+            }
+            put_paid_first(&mut file);
+            let is_killed = step < STEPS && random.random_bool(0.35);
+            let mut reached = file.len();
+            let ended = if is_killed {
+                reached = random.random_range(0..=file.len());
+                let [head, tail] =
+                    [&file[..reached], &file[reached..]].map(|it| text_of(it, account));
+                kill_between(&cluster, &flags, &head, &tail)
+            } else {
+                let ran = import(&cluster, &flags, &text_of(&file, account));
+                assert!(matches!(ran.code, Some(0 | 2)), "{story}{}", ran.stderr);
+                (ran.code == Some(0)).then_some(()).ok_or(ran.stderr)
+            };
+            let text = text_of(&file, account);
+            writeln!(story, "{text}up to line {reached}: {ended:?}\n").unwrap();
+            endings.insert((is_killed, ended.is_ok()));
+            match ended {
+                Ok(()) => file[..reached].iter_mut().for_each(|it| it.is_paid = true),
+                Err(said) => {
+                    assert!(said.contains("\n  line ") && step < STEPS, "{story}");
+                    (file, removed) = before;
+                }
+            }
+
+            let statement = client.statement(AccountId(account), None, 1000).await;
+            let mut entries = statement.unwrap().entries;
+            entries.retain(|it| it.outcome == Some(Outcome::Accepted));
+            let transfers = entries.iter().filter_map(|it| it.transfer());
+            let mut paid: Vec<_> = transfers.map(|it| (it.amount, it.funding)).collect();
+            let lines = file.iter().chain(&removed).filter(|it| it.is_paid);
+            let mut meant: Vec<_> = lines.map(|it| (it.item, it.is_funding)).collect();
+            paid.sort_unstable();
+            meant.sort_unstable();
+            assert_eq!(paid, meant, "{story}");
+        }
+    }
+    assert_eq!(endings.len(), 4, "{endings:?}");
+}
