@@ -77,6 +77,8 @@ class Gateways(unittest.TestCase):
         self.assertEqual(self.result(paid), "ACSC")
         payee.receive("pacs.008", paid)
         self.assertEqual(payee.files("pacs.008", paid)[0].read_bytes(), original)
+        post = json.loads(self.command("bank-2", f"lookup {paid} --json"))["hold"]["closed_by"]
+        self.assertEqual(uuid.UUID(post["transfer"]["id"]).version, 7)
         self.assertEqual(self.result(payer.pay(900, STRANGER)), "RJCT AC01")
         self.assertEqual(self.result(payer.pay(10**12)), "RJCT AM23")
         self.assertEqual(self.result(payer.pay(5, age_seconds=TIMEOUT + 5)), "RJCT TM01")

@@ -85,7 +85,14 @@ public final class Payee extends Gateway {
       System.err.println("rejecting " + hold.id() + ": " + problem.getMessage());
       answer = hold.voidHold().withReason("FF01");
     }
-    return answer.withId(idFor("answer " + nameOfHold(hold) + entry.time()), entry.time());
+    return answer.withId(answerId(entry, hold), entry.time());
+  }
+
+  /** A version 7 ID with the hold's time in it, so that the ledger need not keep it for good. */
+  private UUID answerId(Entry entry, Transfer hold) {
+    UUID hash = idFor("answer " + nameOfHold(hold) + entry.time());
+    long high = entry.time().toEpochMilli() << 16 | 0x7000 | hash.getMostSignificantBits() & 0xfff;
+    return new UUID(high, hash.getLeastSignificantBits());
   }
 
   /** Why the bank rejects a payment, or nothing. A real bank checks for fraud and sanctions here. */
