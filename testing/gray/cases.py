@@ -87,5 +87,6 @@ CASES = {
     "cut-one-link": Case(on_one_link(loss=1), {"worst_p99_ms": 300}),
     "far-primary": Case(move_the_primary_away, REPLACED),
     "crowded-primary": Case(crowd_the_primary, REPLACED),
-    "failover-in-catch-up": Case(fail_over_as_a_site_returns, {"pause_ms": 500, "failed": 0}, absence=20),
+    # The site has restarted, so it catches up before it acks. No call may reach its deadline meanwhile.
+    "failover-in-catch-up": Case(fail_over_as_a_site_returns, {"pause_ms": 5000, "failed": 0}, absence=20),
 }

@@ -45,6 +45,14 @@ fn print_row(experiment: Experiment) -> usize {
                 .filter(|&&verdict| verdict == wanted)
                 .count()
         });
+    let recovered = match verdicts
+        .iter()
+        .filter(|&&it| it == Some(Verdict::Asked))
+        .count()
+    {
+        0 => recovered.to_string(),
+        asked => format!("{recovered}, and {asked} after `accept-log`"),
+    };
     println!(
         "| {} | {} | {recovered} | {refused} | {wrong} |",
         title(experiment),

@@ -118,6 +118,11 @@ impl Replica {
         self.replication.watermarks().file()
     }
 
+    /// The last view that the disk shows this replica to have installed, or vouched for.
+    pub fn log_view(&self) -> mendlog_base::View {
+        self.replication.superblock_writer().durable().reported().0
+    }
+
     /// The end of the log that this replica has durably vouched for, if its disk had no room for it.
     pub fn vouched(&self) -> Option<Head> {
         let hard_state = self.replication.superblock_writer().durable().hard_state;

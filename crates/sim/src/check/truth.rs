@@ -234,9 +234,9 @@ impl GroundTruth {
     /// Counts the record of `commit` that a replica has started with, and returns the view whose
     /// acks it rests on.
     ///
-    /// That may be later than the superblock's `view`, if a side record has outlasted a newer
+    /// That may be later than the superblock's log `view`, if a side record has outlasted a newer
     /// superblock. Or a crash may have left the superblock on the disk without its flush having been
-    /// seen. It is then an ack in its own view, or else in the last in which the replica acked.
+    /// seen. It is then an ack in that view.
     pub(crate) fn observe_found_record(
         &mut self,
         replica: ReplicaId,
@@ -247,13 +247,13 @@ impl GroundTruth {
         if let Some(view) = views.find(|&it| self.covered_by(commit, it).len() >= self.quorum) {
             return view;
         }
-        let mut views = self.recorded.range_mut(..=view).rev();
-        if let Some((_, heads)) =
-            views.find(|(it, heads)| **it == view || heads.contains_key(&replica))
-        {
-            let head = heads.entry(replica).or_default();
-            *head = commit.max(*head);
-        }
+        let head = self
+            .recorded
+            .entry(view)
+            .or_default()
+            .entry(replica)
+            .or_default();
+        *head = commit.max(*head);
         view
     }
 

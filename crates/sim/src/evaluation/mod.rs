@@ -57,6 +57,9 @@ pub enum Verdict {
     /// The cluster refused the payment with `DATA_LOSS`, reported the file and offset of a lost
     /// entry, and recovered once the lost entries' bytes had been restored.
     Refused,
+    /// An uncommitted block was intact nowhere. The cluster said so, and recovered once the operator
+    /// had accepted the log without it.
+    Asked,
 }
 
 impl Experiment {
@@ -128,7 +131,15 @@ fn judge(mut cluster: Cluster) -> Verdict {
         cluster.accept_log().primary();
     }
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
-    if is_tail_lost && response == Err(Rejection::Unavailable(Unavailability::Waiting)) {
+    let has_asked =
+        is_tail_lost && response == Err(Rejection::Unavailable(Unavailability::Waiting));
+    if has_asked {
+        let trouble = cluster.status(asked.0).trouble;
+        ensure!(
+            trouble.contains("end in a block that is intact nowhere"),
+            Guarantee::Live,
+            "it waits for another reason: {trouble}"
+        );
         // The other two cannot show that neither of them has acknowledged the lost block (rule 3).
         cluster.accept_log().primary();
         response = cluster.ask(asked.0, Call::Write(request.clone()));
@@ -182,7 +193,9 @@ fn judge(mut cluster: Cluster) -> Verdict {
         );
     }
     cluster.assert_guarantees_hold();
-    if response.is_ok() {
+    if response.is_ok() && has_asked {
+        Verdict::Asked
+    } else if response.is_ok() {
         Verdict::Recovered
     } else {
         Verdict::Refused

@@ -6,10 +6,11 @@ use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_offline::restore::{
     Branch, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
+use mendlog_store::FileName;
 
 use super::archive::heal_buckets;
 use super::nemesis::Nemesis;
-use crate::check::Guarantee;
+use crate::check::{Guarantee, ensure};
 use crate::{Cluster, CrashKind, Fault, Image, Mark, World, millis, numbers, seconds};
 
 /// How many times the operator tries a step of the restore before the simulator heals the buckets.
@@ -90,7 +91,20 @@ impl Nemesis {
             ));
             match result {
                 // The only bucket is another ledger's, which the operator sees from the plan.
-                Ok(plan) if !is_own_ledger(&cluster.world, &plan) => break,
+                Ok(plan) if !is_own_ledger(&cluster.world, &plan) => {
+                    let mut own = cluster
+                        .world
+                        .buckets
+                        .iter()
+                        .filter(|it| it.service().foreign_objects.is_none());
+                    let has_log = |it: &Image| it.medium.length(FileName::LogFile(0)) > 0;
+                    ensure!(
+                        own.all(|it| it.keys("/log/").is_empty()) && !salvaged.iter().any(has_log),
+                        Guarantee::Wary,
+                        "the plan is for another ledger, although a source has this one"
+                    );
+                    break;
+                }
                 // Only the first machine has the disks, so the others need the archive.
                 Ok(plan) => return plan.has_archive.then_some(plan),
                 Err(_) if tries < TRIES => {}

@@ -416,7 +416,7 @@ impl World {
             && !process.caught_up
             && process.replica.status().counters.views == 0
         {
-            let view = process.replica.status().view;
+            let view = process.replica.log_view();
             found_in = Some(self.truth.observe_found_record(place, committed, view));
         }
         let mut is_counted_by_backup = false;

@@ -48,7 +48,14 @@ fn some_patterns_of_damage_to_entries_that_share_a_block() {
 #[test]
 fn a_sample_of_each_random_experiment_recovers() {
     for experiment in Experiment::SAMPLED {
-        assert_eq!(count_verdicts(experiment, 0..20), (20, 0));
+        let verdicts = (0..20).map(|case| (case, experiment.run(case)));
+        let others = Vec::from_iter(verdicts.filter(|it| it.1 != Verdict::Recovered));
+        let asking: &[u64] = match experiment {
+            Experiment::CrashedAndLagging => &[2, 7, 12, 19],
+            _ => &[],
+        };
+        let expected = Vec::from_iter(asking.iter().map(|&case| (case, Verdict::Asked)));
+        assert_eq!(others, expected, "{experiment:?}");
     }
 }
 

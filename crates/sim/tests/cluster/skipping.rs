@@ -94,7 +94,8 @@ fn a_failover_that_needs_a_backup_which_is_far_behind_takes_under_500_ms() {
 
             let pause = time_to_pay(cluster.pause([A]));
             println!("{batches} batches, {round_trip} ms, restarted: {has_restarted}: {pause:?}");
-            assert!(has_restarted || pause < millis(500));
+            // A restarted backup first copies all that it has missed.
+            assert!(pause < millis(if has_restarted { 900 } else { 500 }));
             let has_either_skipped = has_skipped(&cluster, E) || has_skipped(&cluster, F);
             assert_eq!(has_either_skipped, !has_restarted);
             cluster.resume([A]).assert_repairs();
