@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use mendlog_archive::{Archive, MetadataError, Roster};
 use mendlog_base::{MemberId, ReplicaId};
-use mendlog_ledger::{Control, Operation, StoreName, StoreRecord, StoreSet, StoreState};
+use mendlog_ledger::{Control, Operation, StoreName, StoreRecord, StoreSet};
 use mendlog_state::{Checkpoint, operations};
 use mendlog_store::{FileName, LogBlock};
 
@@ -89,9 +89,9 @@ impl Names {
         (self.incarnations).extend(named.into_iter().filter(|it| it & REHEARSAL_BIT == 0));
     }
 
+    /// A dropped store counts while it has a record, since replicas may still upload to it.
     fn add_records<'a>(&mut self, records: impl IntoIterator<Item = &'a StoreRecord>) {
-        let in_use = (records.into_iter()).filter(|it| it.state != StoreState::Dropped);
-        self.stores.extend(in_use.map(|it| (it.name, Some(it.id))));
+        (self.stores).extend(records.into_iter().map(|it| (it.name, Some(it.id))));
     }
 
     fn add_control(&mut self, control: Control) {

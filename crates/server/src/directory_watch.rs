@@ -2,17 +2,15 @@
 //!
 //! A replica uses the directory that it opened at the start. If its disk is mounted later, the mount
 //! hides that directory, and the replica would never see the disk. So this thread checks what the
-//! path names. It also removes the files of earlier releases that are unsafe to keep, and stamps
-//! the directory as the replica's home.
+//! path names. It also removes the files of earlier releases that are unsafe to keep.
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, thread};
 
 use futures::executor::block_on;
 use mendlog_base::Level;
-use mendlog_replica::{Role, Status};
+use mendlog_replica::Role;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, unlinkat};
 
@@ -25,8 +23,6 @@ use crate::receipt_key::ReceiptKeyFile;
 #[derive(Clone)]
 pub struct DirectoryWatch {
     found: Arc<Mutex<AtPath>>,
-    disk: Arc<FileDisk>,
-    is_stamped: Arc<AtomicBool>,
 }
 
 impl DirectoryWatch {
@@ -39,8 +35,6 @@ impl DirectoryWatch {
     ) -> io::Result<Self> {
         let watch = Self {
             found: Arc::new(Mutex::new(AtPath::Same)),
-            disk: disk.clone(),
-            is_stamped: Arc::default(),
         };
         let own = watch.clone();
         let directory = disk.directory()?;
@@ -55,7 +49,6 @@ impl DirectoryWatch {
             // Until the replica has joined a view, the disk may be another ledger's. After a
             // failure to remove a file, the next round tries again.
             let status = block_on(replica.status());
-            own.stamp_if_serving(&status);
             if !matches!(status.role, Role::Primary | Role::Backup) {
                 continue;
             }
@@ -71,17 +64,6 @@ impl DirectoryWatch {
             .name("directory".into())
             .spawn(watch_forever)?;
         Ok(watch)
-    }
-
-    /// Stamps the directory as the replica's home once it serves. A copy that is only tried never does.
-    pub fn stamp_if_serving(&self, status: &Status) {
-        let serves =
-            matches!(status.role, Role::Primary | Role::Backup) && status.trouble.is_empty();
-        if serves && !self.is_stamped.load(Relaxed) {
-            // Without the stamp, a restore only needs the operator's word that this replica has stopped.
-            self.disk.stamp_home().ok();
-            self.is_stamped.store(true, Relaxed);
-        }
     }
 
     /// A warning for the operator, if the path does not name the replica's directory.

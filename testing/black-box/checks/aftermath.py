@@ -75,9 +75,10 @@ def recover():
     for i in (0, 2, 4):
         shutil.rmtree(c.data[i])
         os.mkdir(c.data[i])
-    r = ["recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--gone", "0,2,4"]
+    r = ["recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--gone", "0,1,2,3,4,5"]
     assert (x := c.cli(*r, "--confirm", re.search(r"--confirm (\w+)", c.cli(*r)[1])[1]))[0] == 0, x
     c.start(*ALL)
+    c.cli("open", "--deadline", "30s")
     c.cli("status", "--wait", "40s")
 
 

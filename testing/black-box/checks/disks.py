@@ -175,9 +175,10 @@ code, text = c.cli("recover", "--data", *c.data, "--replica", "0,1,2,3,4,5")
 token = re.search(r"--confirm (\w+)", text)
 print("   ", [l for l in text.splitlines() if "witnesses" in l])
 code, text = c.cli("recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--confirm", token[1])
-check("P162", "recover refuses until the replicas whose disks are lost are named", code != 0 and "--gone 0,2,4" in text, text)
-c.cli("recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--gone", "0,2,4", "--confirm", token[1])
+check("P162", "recover refuses until the old replicas are named as gone", code != 0 and "--gone 0,1,2,3,4,5" in text, text)
+c.cli("recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--gone", "0,1,2,3,4,5", "--confirm", token[1])
 c.start(*ALL)
+c.cli("open", "--deadline", "30s")
 check(
     "P45",
     "recover from three disks keeps all",

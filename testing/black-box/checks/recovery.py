@@ -22,8 +22,8 @@ def unread(plan):
     return [int(it["source"].split()[1]) for it in listed(plan, "gone")]
 
 
-def apply(c, replicas, plan, *more):
-    code, text = recover(c, replicas, "--confirm", plan["token"], *more)
+def apply(c, replicas, plan):
+    code, text = recover(c, replicas, "--confirm", plan["token"], "--gone", "0,1,2,3,4,5")
     if code:
         set_up_failed(text)
 
@@ -63,9 +63,10 @@ check("P126", "NOT READ names that disk if it is not given", unread(plan) == [0,
 is_short = plan["kept"]["position"] == last_position(early) and plan["old_disks_tolerated"] is None
 check("P126", "KEPT is then shorter, and payments may be lost", is_short and plan["may_lose_entries"], plan)
 code, text = recover(c, [0, 1, 2, 4, 5], "--confirm", plan["token"])
-check("P126", "the replicas that were not read must be declared gone", code != 0 and "--gone 0,1,2,3" in text, text)
-apply(c, [0, 1, 2, 4, 5], plan, "--gone", "0,1,2,3")
+check("P126", "the old replicas must be declared gone", code != 0 and "--gone 0,1,2,3,4,5" in text, text)
+apply(c, [0, 1, 2, 4, 5], plan)
 c.start(0, 1, 2, 4, 5)
+check("P126", "the ledger is closed until it is opened", "Opened" in (text := c.cli("open", "--deadline", "30s")[1]), text)
 pay_batches(c, 1, 1)
 log = json.dumps(log_of(c)[1])
 check("P126", "the log is as KEPT said", not missing(c, early) and late[0][0]["transfers"][0]["id"] not in log)
@@ -110,6 +111,7 @@ for later in (0, 2):
     backup = f"{c.data[primary]}/recovery-{plan['incarnation']:x}"
     check("P126", "the dropped bytes are saved", doomed in open(backup, "rb").read())
     c.start(*ALL)
+    c.cli("open", "--deadline", "30s")
     c.await_spare()
     log = json.dumps(log_of(c)[1])
     check("P126", "they are gone", alone["transfers"][0]["id"] not in log)

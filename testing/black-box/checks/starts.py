@@ -83,13 +83,14 @@ plan = lambda: re.search(r"--confirm (\w+)", c.cli(*recover)[1])[1]
 plan()
 check("P45", "recover changes nothing until it is confirmed", fingerprint(c.dir) == before)
 code, text = c.cli(*recover, "--confirm", plan())
-check("P45", "with three old disks, the others must be declared gone", code != 0 and "--gone 0,1,5" in text, text)
-recover += ["--gone", "0,1,5"]
+check("P45", "with three old disks, the replicas must be declared gone", code != 0 and "--gone 0,1,2,3,4,5" in text, text)
+recover += ["--gone", "0,1,2,3,4,5"]
 for seconds in (0.005, 0.01, 0.02, 0.04):
     with contextlib.suppress(subprocess.TimeoutExpired):
         c.cli(*recover, "--confirm", plan(), timeout=seconds)
 code, text = c.cli(*recover, "--confirm", plan())
 c.start(*range(5))
+c.cli("open", "--deadline", "30s")
 check(
     "P46",
     "recover is killed four times, run again, and keeps everything",

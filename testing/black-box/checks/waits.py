@@ -44,7 +44,7 @@ c.await_spare()
 
 c.kill(*ALL)
 salvage, c.data = c.data[:4], [f"{directory}.new" for directory in c.data]
-restore = ["restore", *c.flags[:2], "--salvage", *salvage, "--data", *c.data]
+restore = ["restore", *c.flags[:2], "--salvage", *salvage, "--gone", "0,1,2,3,4,5", "--data", *c.data]
 hide_store()
 plan = lambda: re.search(r"TOKEN: (\w+)", c.cli(*restore)[1])[1]
 code, text = c.cli(*restore, "--yes")

@@ -392,7 +392,7 @@ fn apply(
         paths.push(path);
     }
     plan.claim_members(&members).map_err(explain)?;
-    planning.close_salvaged(plan, &sources)?;
+    planning.close_salvaged(plan)?;
     plan.publish(&sources, &Progress::default())
         .map_err(explain)?;
     for (path, member) in paths.iter().zip(&members) {

@@ -260,13 +260,13 @@ async fn a_replica_that_lacks_one_of_the_clusters_stores_does_not_open_the_ledge
     .assert_ok();
     let open = format!("open --addresses {}", cluster.address(0));
 
-    for stores in [
-        ["", "store", "store"],
-        ["store", "store more", "store more"],
+    for (stores, reason) in [
+        (["", "store", "store"], "relies on the store"),
+        (["store", "store more", "store more"], "same --archive"),
     ] {
         start_with_stores(&mut cluster, stores);
         until_closed(&cluster, 0).await;
-        cluster.run(&open).assert_fails(1, "same --archive");
+        cluster.run(&open).assert_fails(1, reason);
         cluster.kill(0..3);
     }
 

@@ -423,7 +423,7 @@ async fn a_recovery_keeps_the_members_and_gives_no_seat_to_a_retired_disk() {
         .run(&format!("recover --data 1 2 3 4 5 {}", archive(&cluster)))
         .assert_fails(1, "member 4 has no seat");
 
-    let recover = "recover --data 0 1 2 3 6 7 --replica 0,1,2,3,6,7";
+    let recover = "recover --data 0 1 2 3 6 7 --replica 0,1,2,3,6,7 --gone 0,1,2,3,4,5";
     assert_eq!(plan(&cluster, recover)["witnesses"], json!([1, 2, 3, 4]));
     confirm(&cluster, recover).assert_ok();
     cluster.start([0, 1, 2, 3, 6, 7]);
@@ -447,7 +447,7 @@ async fn a_restore_takes_no_retired_disk_for_a_stopped_replica_and_begins_with_f
         refused.code != Some(0) && refused.stderr.contains("--gone"),
         "{refused:?}"
     );
-    confirm(&cluster, &format!("{restore} 0 1 4 5 6 7")).assert_ok();
+    confirm(&cluster, &format!("{restore} 0 1 4 5 6 7 --gone 0,1,4,5")).assert_ok();
 
     for member in 0..7 {
         fs::remove_dir_all(cluster.data(member)).unwrap();

@@ -280,7 +280,9 @@ async fn a_directory_that_has_run_since_its_restore_does_not_bring_back_that_pla
     cluster.stop([0]);
     std::fs::rename(cluster.data(0), cluster.root().join("old")).unwrap();
     let restore = format!("restore {flag} --data 0 --yes");
-    cluster.run(&format!("{restore} --salvage old")).assert_ok();
+    cluster
+        .run(&format!("{restore} --salvage old --gone 0"))
+        .assert_ok();
     cluster.run(&restore).assert_ok();
 
     cluster.start([0]);
@@ -389,7 +391,7 @@ async fn stopped_with_archive(archive: &std::path::Path) -> (Cluster, String) {
 async fn an_undo_into_the_mistaken_restores_directory_is_refused() {
     let archive = tempfile::tempdir().unwrap();
     let (cluster, flag) = stopped_with_archive(archive.path()).await;
-    let restore = format!("restore {flag} --salvage 0 --data new");
+    let restore = format!("restore {flag} --salvage 0 --gone 0 --data new");
     let mistaken = format!("{restore} --to-position 12");
     let number = incarnation(&cluster, &mistaken);
     cluster
@@ -466,7 +468,7 @@ async fn an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped(
     // This cluster records no address, just like one that runs and cannot write to the store.
     confirm("--data mistaken --gone 0").assert_ok();
 
-    let undo = confirm("--salvage 0 --from-incarnation 0 --data new");
+    let undo = confirm("--salvage 0 --from-incarnation 0 --data new --gone 0");
 
     assert_ne!(
         undo.code,
@@ -477,7 +479,7 @@ async fn an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped(
     undo.assert_fails(1, "--gone 0@");
     let undo = "--salvage 0 --from-incarnation 0 --data new";
     confirm(&format!("{undo} --gone 0")).assert_fails(1, "--gone 0@");
-    confirm(&format!("{undo} {gone}")).assert_ok();
+    confirm(&format!("{undo} --gone 0 {gone}")).assert_ok();
 }
 
 #[tokio::test]
@@ -546,7 +548,7 @@ async fn a_restore_from_a_mirror_at_the_stores_url_keeps_the_old_cluster_from_st
     let without_disks = confirmed(&cluster, &format!("restore {flag} --data new"));
     cluster.run(&without_disks).assert_fails(1, "add --gone 0");
 
-    let restore = format!("restore {flag} --salvage 0 --data new");
+    let restore = format!("restore {flag} --salvage 0 --gone 0 --data new");
     cluster.run(&confirmed(&cluster, &restore)).assert_ok();
 
     std::fs::remove_dir_all(archive.path()).unwrap();
@@ -556,7 +558,7 @@ async fn a_restore_from_a_mirror_at_the_stores_url_keeps_the_old_cluster_from_st
 }
 
 #[tokio::test]
-async fn only_the_directory_in_which_a_replica_ran_shows_that_it_has_stopped() {
+async fn not_even_the_directory_in_which_a_replica_ran_shows_that_it_has_stopped() {
     let archive = tempfile::tempdir().unwrap();
     let (cluster, flag) = stopped_with_archive(archive.path()).await;
     copy(&cluster.data(0), &cluster.root().join("copy"));
@@ -564,14 +566,16 @@ async fn only_the_directory_in_which_a_replica_ran_shows_that_it_has_stopped() {
 
     confirm("restore --salvage copy --data new").assert_fails(1, "add --gone 0");
     confirm("recover --data copy").assert_fails(1, "add --gone 0");
+    confirm("restore --salvage 0 --data new").assert_fails(1, "add --gone 0");
+    confirm("recover --data 0").assert_fails(1, "add --gone 0");
 
-    confirm("recover --data 0").assert_ok();
+    confirm("recover --data 0 --gone 0").assert_ok();
 }
 
 #[tokio::test]
 async fn without_an_archive_a_closed_directory_still_gives_the_plan_that_closed_it() {
     let mut cluster = running(&[]).await;
-    let restore = "restore --salvage 0 --replicas 3 --never-started";
+    let restore = "restore --salvage 0 --gone 0 --replicas 3 --never-started";
     let first = incarnation(cluster.stop([0]), restore);
 
     for replica in 0..2 {
@@ -593,7 +597,7 @@ async fn a_recovery_is_not_repeated_on_a_copy_while_the_recovered_cluster_runs()
     cluster.run("recover --data 0 --save survey").assert_ok();
     let recover = confirmed(&cluster, "recover --survey survey --gone 0");
     cluster.run(&format!("{recover} --data 0")).assert_ok();
-    cluster.start([0]).settle().await;
+    cluster.start([0]).run("open").assert_ok();
     pay(&cluster, 1).await;
 
     let again = cluster.run(&format!("{recover} --data copy"));
@@ -606,7 +610,7 @@ async fn without_an_archive_a_restore_is_repeated_into_other_directories_only_on
  {
     let mut cluster = running(&[]).await;
     std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
-    let restore = confirmed(&cluster, "restore --salvage old");
+    let restore = confirmed(&cluster, "restore --salvage old --gone 0");
     for _ in 0..2 {
         cluster.run(&format!("{restore} --data 0")).assert_ok();
     }
@@ -657,7 +661,7 @@ async fn a_copy_in_a_directory_that_once_served_does_not_show_that_its_cluster_h
 async fn without_an_archive_a_restore_is_resumed_only_on_the_operators_word() {
     let mut cluster = running(&[]).await;
     std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
-    let restore = confirmed(&cluster, "restore --salvage old");
+    let restore = confirmed(&cluster, "restore --salvage old --gone 0");
     let first = format!("{restore} --data first");
     cluster.run(&first).assert_ok();
     // Leave only the plan, with no flag, as an interrupted run does.

@@ -5,10 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use mendlog_archive::{Identity, MetadataError};
 use mendlog_base::{Head, Position};
 use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
-use mendlog_ledger::{Control, IncarnationFlags, Operation, Request, Restored, Restores};
+use mendlog_ledger::{
+    Control, IncarnationFlags, Operation, RecordStore, Request, Restored, Restores, StoreName,
+    StoreRecord, StoreSet, StoreState,
+};
 use mendlog_state::operations;
 use mendlog_store::{Batch, FileName};
 
@@ -191,4 +195,55 @@ pub(super) fn seal(founding: Founding, kept: Head, controls: Vec<Control>) -> Ba
         &[request],
         &[],
     )
+}
+
+/// The changes that put the stores which the plan has read back on the record that `Restored` clears.
+/// Without them, the new cluster could start with none of those stores, and so never learn that it has
+/// been replaced or that its disks are old.
+pub(super) fn store_records(
+    pool: &Pool,
+    chosen: &Chosen,
+    kept: Head,
+) -> Result<Vec<RecordStore>, RestoreError> {
+    let manifest = chosen.base.map(|it| pool.source.manifest(it)).transpose()?;
+    let mut old =
+        (manifest.flatten()).map_or_else(StoreSet::default, |it| StoreSet::clone(&it.stores));
+    let oldest_first = chosen.controls.iter().rev();
+    for (_, control) in oldest_first.filter(|it| it.0 <= kept.position) {
+        old.apply(control);
+    }
+    let cleared_at = (old.revision()).wrapping_add(u32::from(!old.records().is_empty()));
+
+    let mut records = BTreeMap::new();
+    for bucket in &pool.sources.buckets {
+        // A store that has lost its identity gets a new ID, which the primary records.
+        let Some(identity) = MetadataError::allow_lost(Identity::read(&**bucket))? else {
+            continue;
+        };
+        let (id, name) = (identity.bucket.0, StoreName::of(bucket.name()));
+        let before = old.records().iter().filter(|it| it.id == id);
+        let before = before.max_by_key(|it| it.name == name);
+        if before.is_none_or(|it| it.state != StoreState::Dropped) {
+            let record = StoreRecord {
+                id,
+                name,
+                state: StoreState::InUse,
+                is_incomplete: before.is_some_and(|it| it.is_incomplete),
+            };
+            records.insert(name, record);
+        }
+    }
+    let change = |(record, index): (StoreRecord, u8)| RecordStore {
+        revision: cleared_at.wrapping_add(index.into()),
+        index,
+        record: Some(record),
+    };
+    Ok(records.into_values().zip(0..=u8::MAX).map(change).collect())
+}
+
+/// Builds the batch of one of [`store_records`], which no request may hold.
+pub(super) fn seal_record(founding: Founding, parent: Head, record: RecordStore) -> Batch {
+    let view = founding.first_view();
+    let control = Control::RecordStore(record);
+    mendlog_state::seal_control(founding.ledger, parent, view, parent.time, control)
 }

@@ -3,10 +3,9 @@
 //!
 //! An old cluster that is running goes on acknowledging payments until it next reaches a store, and
 //! the new ledger would lack them. Silence never shows that a replica has stopped, whether at an
-//! address or in a store. Only two things do: the plan closes the directory in which the replica ran,
-//! or the operator says so.
+//! address or in a store. Nor does a locked directory, which the replica may have left for a copy.
+//! Only the operator can say so.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,7 +20,6 @@ use mendlog_vsr::Quorums;
 use super::contents::Contents;
 use super::marker::Marker;
 use super::pool::Pool;
-use super::seating::seat_among;
 use super::source::Sources;
 use super::{DiskReport, Plan, RestoreError, Survey, SurveyError, unless_missing};
 
@@ -68,43 +66,6 @@ impl Plan {
         Ok(own.into_iter().map(|it| (it, survey.replica())).collect())
     }
 
-    /// The replicas whose [homes](Sources::homes) the plan will close or take over. If a store is ahead
-    /// of every disk, the cluster has gone on in other directories, so there are none. Each comes
-    /// with the member that has its seat.
-    fn held(&self, sources: &Sources) -> Result<BTreeMap<OldReplica, OldReplica>, RestoreError> {
-        let report = self.report();
-        let mut held = BTreeMap::new();
-        if (report.disks.iter()).any(|it| it.last.blocks >= report.committed.blocks) {
-            let homes = sources
-                .homes
-                .iter()
-                .map(survey)
-                .filter_map(Result::transpose);
-            let homes = homes.collect::<Result<Vec<_>, _>>()?;
-            let others: Vec<_> = sources
-                .disks
-                .iter()
-                .filter_map(|it| survey(it).ok()?)
-                .collect();
-            for home in &homes {
-                let seat = seat_among(homes.iter().chain(&others).chain(&sources.surveys), home);
-                for member in self.replaced_on(home)? {
-                    held.extend(seat.map(|seat| ((member.0, seat), member)));
-                }
-            }
-        }
-        // A retired member's directory may not know that it has no seat. Only a witness set is sure to
-        // include one that does know.
-        for cluster in &report.census.clusters {
-            held.retain(|it, _| it.0 != cluster.incarnation || cluster.read.contains(it.1));
-            let seats = held.keys().filter(|it| it.0 == cluster.incarnation);
-            if seats.count() < Quorums::of(cluster.replicas).witnesses() {
-                held.retain(|it, _| it.0 != cluster.incarnation);
-            }
-        }
-        Ok(held)
-    }
-
     /// Keeps any replica from starting on a salvaged disk, if this plan replaces its cluster. Call this
     /// before the plan is published. The mark holds the plan, since it changes the plan that the same
     /// sources would give.
@@ -137,25 +98,11 @@ impl Plan {
         Ok(false)
     }
 
-    /// Fails unless a majority of each cluster on the list have stopped. Half are not enough, since the
+    /// Fails unless a majority of each cluster on the list are gone. Half are not enough, since the
     /// other half could go on with one that starts on an empty disk.
-    ///
-    /// `has_stopped` is true for a replica that the operator declares gone, and false for one that may
-    /// have left its home. Any other counts only if this process holds its home.
-    pub fn expect_stopped(
-        &self,
-        sources: &Sources,
-        has_stopped: impl Fn(OldReplica) -> Option<bool>,
-    ) -> Result<(), RestoreError> {
-        let held = self.held(sources)?;
+    pub fn expect_stopped(&self, is_gone: impl Fn(OldReplica) -> bool) -> Result<(), RestoreError> {
         for cluster in &self.report().census.clusters {
-            let may_run = |&replica: &ReplicaId| {
-                let it = (cluster.incarnation, replica);
-                let is_held = held
-                    .get(&it)
-                    .is_some_and(|&member| has_stopped(member) != Some(false));
-                !is_held && has_stopped(it) != Some(true)
-            };
+            let may_run = |&replica: &ReplicaId| !is_gone((cluster.incarnation, replica));
             let quorums = Quorums::of(cluster.replicas);
             let unknown: ReplicaSet = quorums.everyone().iter().filter(may_run).collect();
             if quorums.everyone().len() - unknown.len() < quorums.majority() {

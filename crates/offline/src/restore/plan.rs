@@ -2,7 +2,7 @@
 //! machines, so that the machines agree even if the sources change meanwhile.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, Level, ReplicaId};
+use mendlog_base::{Hash, Head, Level, ReplicaId, View};
 use mendlog_checker::KeptLog;
 use mendlog_datadir::{Cluster, Founding};
 use mendlog_ledger::{Control, Operation, Restored};
@@ -31,6 +31,8 @@ pub struct Settings {
     /// Whether to make only a copy for a drill. If so, nothing is written to the archive, and the
     /// real cluster keeps running.
     pub is_rehearsal: bool,
+    /// Whether the new disks get all the history, so that the cluster need not have the same stores.
+    pub is_self_contained: bool,
 }
 
 impl Settings {
@@ -74,7 +76,8 @@ pub struct Plan {
     /// The whole batches after the base checkpoint that are kept.
     pub(super) chain: Chain,
     /// The batches that the plan creates after `chain`. If the target is inside a batch, the first
-    /// holds that batch's requests up to the target. The last holds the `Restored` entry.
+    /// holds that batch's requests up to the target. The next holds the `Restored` entry, and each
+    /// of the rest records a store.
     pub(super) new_batches: Vec<Batch>,
     /// This is stored beside the plan. Only an earlier release's plan has none.
     #[borsh(skip)]
@@ -130,7 +133,7 @@ impl Plan {
         is_same_log && settings.target == self.target
     }
 
-    /// The end of the restored log, whose last entry is the `Restored` one.
+    /// The end of the restored log, with the entries that the plan adds.
     pub fn head(&self) -> Head {
         self.new_batches.last().map_or(self.kept, Batch::head)
     }
@@ -170,4 +173,10 @@ pub(super) fn restored_entry(block: &LogBlock) -> Option<Restored> {
         Operation::Control(Control::Restored(restored)) => Some(restored),
         _ => None,
     }
+}
+
+/// Whether a plan added a block after its `Restored` entry. No primary has an incarnation's first view.
+pub(super) fn is_planned(block: &LogBlock) -> bool {
+    let view = block.stamp().view;
+    Founding::generation_of(view) > Founding::generation_of(View(view.0.saturating_sub(1)))
 }

@@ -1,7 +1,7 @@
 //! Makes a [`Plan`]: chooses a log, cuts it, lists what that gives up, and adds the `Restored` entry.
 
 use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
-use mendlog_checker::{Census, KeptLog, LossList, Token};
+use mendlog_checker::{Census, KeptLog, LossList, Token, Unknown};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{Control, CursorLimits, IncarnationFlags, Operation, Restored};
 use mendlog_state::Checkpoint;
@@ -143,11 +143,7 @@ impl Plan {
         let claimed = chosen.claims.iter().map(|it| it.head);
         // A store that holds two logs claims only the longer, but both were committed.
         let is_archived_branch = settings.branch.is_some() && pool.has_in_a_store(chosen.tip)?;
-        // `mendlog open` compares the log with the stores, which a store that was not read needs.
-        let stays_open = settings.is_in_place
-            && census.unread_stores.is_empty()
-            && entry::is_open(pool, self.kept)?;
-        Ok(Report {
+        let mut report = Report {
             token: Token(Hash::ZERO),
             losses,
             cautions: cautions::find(pool, settings, chosen, self.kept, self.is_proven(), host)?,
@@ -162,7 +158,7 @@ impl Plan {
                 false => chosen.tip,
             },
             witnesses,
-            leaves_closed: !stays_open,
+            leaves_closed: true,
             steps: match settings.is_in_place {
                 true => in_place::steps(pool, chosen)?,
                 false => Vec::new(),
@@ -172,7 +168,11 @@ impl Plan {
                 .iter()
                 .map(|it| it.block().bytes().to_vec())
                 .collect(),
-        })
+        };
+        report.leaves_closed = !(settings.is_in_place
+            && is_like_a_cold_start(&report)
+            && entry::is_open(pool, self.kept)?);
+        Ok(report)
     }
 
     /// Works out the token, and from that the new incarnation and its `Restored` entry.
@@ -211,6 +211,11 @@ impl Plan {
             slots.for_each(|(slot, shared)| *slot = shared);
         }
         let parent_hash = parent_block(&pool.source, &chosen.chain, kept)?;
+        let needs_stores = !self.is_rehearsal && !settings.is_self_contained;
+        let records = match self.level >= Level::FINALITY && needs_stores {
+            true => entry::store_records(pool, chosen, kept)?,
+            false => Vec::new(),
+        };
 
         // One incarnation must never have two different entries, so the token covers all of this. The
         // stores' names are in it, so two sites that each restore from their own get two numbers.
@@ -227,7 +232,7 @@ impl Plan {
             kept,
             losses: report.losses.clone(),
         };
-        report.token = list.token(&borsh::to_vec(&(new, old, &report))?);
+        report.token = list.token(&borsh::to_vec(&(new, old, &report, &records))?);
         self.founding = Founding::recovered(
             pool.ledger,
             generation,
@@ -248,6 +253,10 @@ impl Plan {
         controls.extend((!report.leaves_closed).then_some(Control::Open { incarnation }));
         self.new_batches
             .push(entry::seal(self.founding, kept, controls));
+        for record in records {
+            let batch = entry::seal_record(self.founding, self.head(), record);
+            self.new_batches.push(batch);
+        }
         self.report = Some(report);
         Ok(())
     }
@@ -275,6 +284,16 @@ impl Plan {
         source.add(self.kept_log().blocks);
         Ok(source)
     }
+}
+
+/// Whether the replicas could have started from these sources by themselves, with the same log. Otherwise
+/// lost money could be spent again before its bank has sent the payment again. Unlike `--yes`, a cold
+/// start needs no archive.
+fn is_like_a_cold_start(report: &Report) -> bool {
+    let mut report = report.clone();
+    let unknowns = &mut report.census.unknowns;
+    unknowns.retain(|it| !matches!(it, Unknown::NoStore | Unknown::OtherStores));
+    !report.may_lose_entries()
 }
 
 fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> DiskReport {

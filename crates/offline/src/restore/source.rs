@@ -53,9 +53,6 @@ pub struct Sources {
     pub disks: Vec<Arc<dyn Disk>>,
     /// The disks that a recovery in place takes over, which are sources too.
     pub surveys: Vec<Survey>,
-    /// Those of all these disks that are known to be no copies: each is the very directory in which its
-    /// replica last ran, and this process holds its lock.
-    pub homes: Vec<Arc<dyn Disk>>,
     /// The names of the stores that the operator has declared gone.
     pub gone: Vec<String>,
 }

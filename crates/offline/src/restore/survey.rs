@@ -21,7 +21,7 @@ use mendlog_vsr::Lineage;
 
 use super::marker::{self, Marker};
 use super::metadata::Metadata;
-use super::plan::restored_entry;
+use super::plan::{is_planned, restored_entry};
 use super::sparse::STRIDE;
 use super::{Assignment, SuperblockStatus, SurveyError};
 
@@ -339,7 +339,10 @@ impl Link {
         Self {
             head: block.head(),
             parent: block.block().parent(),
-            view: restored_entry(block).map_or(block.stamp().view, |_| View(0)),
+            view: match restored_entry(block).is_some() || is_planned(block) {
+                true => View(0),
+                false => block.stamp().view,
+            },
             ends_batch: block.ends_batch(),
             is_raise: raised_level(block).is_some(),
         }

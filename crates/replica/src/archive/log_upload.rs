@@ -35,6 +35,8 @@ pub(super) struct LogUpload {
     /// The uploads in flight, in block order. A finished upload stays here until all earlier ones
     /// have finished too.
     puts: Vec<Put>,
+    /// Whether this replica's last upload succeeded.
+    has_succeeded: bool,
     /// An estimate of how long an upload takes. It is set to the duration of this replica's last
     /// upload, and is halved at each later probe of the bucket so that an old measurement fades.
     latency: Duration,
@@ -165,6 +167,9 @@ impl LogUpload {
         }
         let upload = Upload::find(replica, free.start..limit.min(commit.blocks))?;
         let blocks = upload.blocks();
+        if self.may_leave_a_hole(&blocks) {
+            return None;
+        }
         let is_catching_up = commit.blocks - blocks.end > part * MAX_LOG_UPLOADS as u64;
         if is_catching_up && !pacer.try_spend(cx.now, blocks.end - blocks.start, replica.rate) {
             return None;
@@ -176,6 +181,14 @@ impl LogUpload {
         });
         self.puts.sort_by_key(|put| put.blocks.start);
         Some(upload)
+    }
+
+    /// Whether a bucket that is nearly full might take these blocks, and refuse an earlier object that
+    /// is still in flight. The hole would last until there was room, and would look like a loss.
+    fn may_leave_a_hole(&self, blocks: &Range<u64>) -> bool {
+        let size = |it: &Range<u64>| it.end - it.start;
+        let mut earlier = (self.puts.iter()).filter(|it| it.blocks.start < blocks.start);
+        earlier.any(|it| !self.has_succeeded || size(&it.blocks) > size(blocks))
     }
 
     /// The first range of log blocks that the bucket lacks, and that no upload in `puts` covers.
@@ -197,6 +210,7 @@ impl LogUpload {
         let Some(nth) = self.puts.iter().position(|put| put.blocks.start == first) else {
             return;
         };
+        self.has_succeeded = end.is_some();
         if end.is_none() {
             self.puts.remove(nth);
             return;

@@ -8,7 +8,6 @@
 mod ballast;
 mod directory;
 mod file;
-mod home;
 mod overflow;
 mod page_cache;
 mod prezero;

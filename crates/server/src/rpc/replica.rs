@@ -48,8 +48,6 @@ impl api::ReplicaService for Replica {
     ) -> ServiceResult<api::GetStatusResponse> {
         super::decode::check_known(request.view())?;
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
-        // Whoever has been told that the replica serves can rely on the stamp.
-        self.shared.directory.stamp_if_serving(&fresh);
         let mut denied = Vec::new();
         let may_watch = Right::Watch.is_held_by(CallerContext::of(&context)?.holder);
         if !may_watch {

@@ -75,6 +75,7 @@ impl Cluster {
     #[track_caller]
     pub fn assert_converges(&mut self) -> &mut Self {
         let running = self.running();
+        self.open_if_due(running);
         let deadline = self.world.now() + Self::RECOVERY * 2;
         loop {
             let level = self.wait(

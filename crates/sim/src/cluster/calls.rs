@@ -103,6 +103,9 @@ impl Cluster {
     #[track_caller]
     pub fn call_until_answered(&mut self, among: ReplicaSet, call: &Call) -> Reply {
         const SILENCE: Duration = millis(300);
+        if matches!(call, Call::Write(_)) {
+            self.open_if_due(among);
+        }
         let deadline = self.world.now() + Self::RECOVERY;
         let mut tokens = Vec::new();
         let first = self.world.rng.below(among.len().max(1));

@@ -172,6 +172,8 @@ impl Cluster {
 /// The waits that the operator ends unasked, and when the operator next looks for them.
 #[derive(Default)]
 pub(super) struct Operator {
+    /// The incarnation that a recovery has left closed, because it may have lost entries.
+    pub to_open: Option<u64>,
     kinds: Vec<WaitKind>,
     due: std::time::Duration,
     /// When some disk was last seen that could cause a doubt about the log.

@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_base::{Hash, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
     Applied, Assignment, Member, Plan, RestoreError, Sequential, Settings, Sources, Survey,
-    SurveyError,
+    SurveyError, Unknown,
 };
+use mendlog_replica::{Call, Founding};
 use mendlog_store::{Address, Block, FileName, LogBlock, OVERFLOW_BLOCKS, overflowed_blocks};
 
 use super::Cluster;
@@ -37,7 +38,6 @@ impl Cluster {
         let surveys = whom.into_iter().map(|replica| self.survey(replica));
         let surveys: Vec<Survey> = surveys.collect::<Result<_, _>>()?;
         Ok(Sources {
-            homes: surveys.iter().map(Survey::disk).collect(),
             surveys,
             ..self.restore_sources([])
         })
@@ -104,7 +104,7 @@ impl Cluster {
             .and_then(|()| plan.apply(sources, &member[0]));
         self.world.ignore_operators_calls();
         // The plan may have replaced blocks, which `check_dropped` will then not find.
-        for before in before.iter().filter(|it| plan_of(it).is_none()) {
+        for before in before.iter().filter(|it| !is_planned(it)) {
             let place = self.world.setup.geometry.place(before.block().address());
             let after = self.world.block_in_place(plan, id, place);
             if after.is_none_or(|it| it.head() != before.head()) {
@@ -128,6 +128,34 @@ impl Cluster {
             plan.report().losses
         ));
         self.world.accept_recovery(plan);
+        let is_due = self.operator.to_open.is_some() || self.may_have_lost(plan);
+        self.operator.to_open = is_due.then_some(plan.founding.incarnation);
+        ensure!(
+            plan.report().leaves_closed || !self.may_have_lost(plan),
+            Guarantee::Durable,
+            "a recovery that may have lost payments takes new ones at once"
+        );
+    }
+
+    /// Whether a recovery's report leaves it possible that an acknowledged entry is lost.
+    pub fn may_have_lost(&self, plan: &Plan) -> bool {
+        let report = plan.report();
+        let census = &report.census;
+        report.witnesses.len() < self.world.setup.cold_start_quorum()
+            || report.given_up().next().is_some()
+            || !report.cautions.is_empty()
+            || !census.unread_stores.is_empty()
+            || census.clusters.len() > 1
+            || (census.unknowns.iter()).any(|it| matches!(it, Unknown::Plan(_)))
+    }
+
+    /// If a recovery that may have lost entries has left the ledger closed, the operator opens it.
+    #[track_caller]
+    pub(super) fn open_if_due(&mut self, among: ReplicaSet) {
+        if let Some(incarnation) = self.operator.to_open.take() {
+            let open = self.request_all([Operation::Control(Control::Open { incarnation })]);
+            self.call_until_answered(among, &Call::Write(open));
+        }
     }
 
     /// Plans a recovery from these stopped replicas, and carries it out on all of them. The operator
@@ -325,7 +353,7 @@ impl World {
             for block in in_log.chain(self.blocks_in_overflow(plan, replica)) {
                 let in_kept_log = kept.get(block.index() as usize);
                 let is_kept = in_kept_log.is_some_and(|it| it.head() == block.head());
-                let is_entry = plan_of(&block) == Some(plan.founding.incarnation);
+                let is_entry = block.stamp().view == plan.founding.first_view();
                 if !is_kept && !is_entry && block.index() >= committed {
                     self.check_saved(plan, replica, &block);
                 }
@@ -398,10 +426,8 @@ impl World {
     }
 }
 
-/// The incarnation whose `Restored` entry begins this block, if one does.
-fn plan_of(block: &LogBlock) -> Option<u64> {
-    match mendlog_state::operations(block).next()? {
-        Operation::Control(Control::Restored(restored)) => Some(restored.incarnation),
-        _ => None,
-    }
+/// Whether a plan made this block, which then has the first view of a later incarnation.
+fn is_planned(block: &LogBlock) -> bool {
+    let view = block.stamp().view;
+    Founding::generation_of(view) > Founding::generation_of(View(view.0.saturating_sub(1)))
 }

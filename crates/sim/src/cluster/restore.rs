@@ -95,6 +95,7 @@ impl Cluster {
         members
             .iter()
             .for_each(|member| self.world.end(member, CrashKind::PowerCut));
+        self.operator.to_open = None;
         let unchanged = self.world.accept_restore(plan, members, salvaged);
         self.subscribers.rewind(&mut self.world, unchanged);
     }
@@ -133,6 +134,7 @@ impl Cluster {
     /// Lets the restored ledger accept writes again, as `mendlog open` does.
     #[track_caller]
     pub fn open(&mut self, plan: &Plan) -> &mut Self {
+        self.operator.to_open = None;
         let open = Control::Open {
             incarnation: plan.founding.incarnation,
         };

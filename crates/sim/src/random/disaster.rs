@@ -286,9 +286,8 @@ impl Nemesis {
         let began = start_after_disaster(cluster).world.now();
         let serve = |cluster: &mut Cluster| {
             if plan.report().leaves_closed {
-                let has_reason = plan.founding.generation() > 1
-                    || !plan.report().census.unread_stores.is_empty();
-                assert!(has_reason, "a first recovery closed the ledger");
+                let has_reason = plan.founding.generation() > 1 || cluster.may_have_lost(plan);
+                assert!(has_reason, "a recovery that lost nothing closed the ledger");
                 cluster.open(plan);
             }
             cluster.assert_served_by(numbers(members)).world.now() - began

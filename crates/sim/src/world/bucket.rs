@@ -55,6 +55,8 @@ pub struct Service {
     /// If set, calls fail for this reason without waiting for the timeout. [`OutageCause::Full`]
     /// fails only puts.
     pub outage: Option<OutageCause>,
+    /// If set, the bucket has no room for an object of more bytes than this.
+    pub room: Option<usize>,
     /// The kinds of wrong result that the bucket returns, each with its probability for a call of
     /// the matching type.
     pub lies: Vec<(BucketLie, f64)>,
@@ -100,6 +102,7 @@ impl SimulatedBucket {
             hangs_for: ReplicaSet::NONE,
             timeout: seconds(10),
             outage: None,
+            room: None,
             lies: Vec::new(),
             unreadable: BTreeSet::new(),
             puts: Vec::new(),
@@ -311,6 +314,9 @@ impl Bucket for BucketLink {
             return other.put(key, bytes, mode);
         }
         let mut service = self.begin(true)?;
+        if service.room.is_some_and(|it| bytes.len() > it) {
+            return Err(Outage::new(OutageCause::Full, "no space is left").into());
+        }
         service.transfer(bytes.len());
         service
             .puts

@@ -1331,7 +1331,7 @@ fn an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superb
 }
 
 #[test]
-fn a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_was() {
+fn a_recovery_without_a_proof_leaves_a_restored_ledger_closed() {
     for (is_opened, loses_superblocks) in
         [(false, false), (false, true), (true, false), (true, true)]
     {
@@ -1349,10 +1349,10 @@ fn a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_w
                 true => cluster.lose_superblocks(ALL),
                 false => cluster.wipe([A, B, C, D]),
             };
-            assert_eq!(cluster.recover(ALL).report().leaves_closed, !is_opened);
+            assert!(cluster.recover(ALL).report().leaves_closed);
             let restores = cluster.start(ALL).read(Query::Restores);
-            assert!(matches!(restores, Found::Restores(it) if it.is_closed() != is_opened));
-            assert_eq!(cluster.run_for(seconds(1)).status(A).closed, !is_opened);
+            assert!(matches!(restores, Found::Restores(it) if it.is_closed()));
+            assert!(cluster.run_for(seconds(1)).status(A).closed);
         }
     }
 }
@@ -1373,7 +1373,7 @@ fn a_ledger_that_has_logged_only_controls_since_a_proven_recovery_stays_as_open_
         let control = mendlog_ledger::Control::Open { incarnation: 1 };
         cluster.start(ALL).commit_all([Operation::Control(control)]);
 
-        cluster.run_for(seconds(1)).crash(ALL).wipe([A, B, C, D]);
+        cluster.run_for(seconds(1)).crash(ALL);
         assert_eq!(cluster.recover(ALL).report().leaves_closed, !is_opened);
     }
 }
@@ -1543,7 +1543,7 @@ fn saved_surveys_show_neither_where_the_log_ended_nor_that_a_replica_has_stopped
             .contains(&Caution::SavedSurveys(replicas([E, F])))
     );
     assert!(matches!(
-        plan.expect_stopped(&sources, |_| None),
+        plan.expect_stopped(|_| false),
         Err(RestoreError::NotStopped(..))
     ));
 }
@@ -2065,4 +2065,36 @@ fn a_store_is_required_although_the_disks_are_from_just_after_a_recovery() {
         losses.any(|it| it.source == "sim://0"),
         "the store is not listed"
     );
+}
+
+#[test]
+fn a_recovery_that_may_have_lost_a_payment_takes_none_until_it_is_opened() {
+    let mut cluster = six();
+    cluster.crash([E, F]).commit(transfer(1, 2, 1));
+
+    let plan = cluster.crash(ALL).wipe([A, B, C, D]).recover(ALL);
+
+    cluster.start(ALL).balance(2);
+    cluster.assert_refuses_writes().open(&plan).assert_serves();
+}
+
+#[test]
+fn a_plans_disks_do_not_start_without_the_stores_that_it_read() {
+    for is_in_place in [true, false] {
+        let mut cluster = six_archived();
+        cluster.run_for(seconds(10)).assert_archived().stop(ALL);
+        if is_in_place {
+            cluster.recover(ALL);
+        } else {
+            cluster.destroy_all_disks();
+            cluster.restore(&restore::Settings::default(), &[]);
+        }
+
+        cluster.world.buckets.clear();
+
+        cluster
+            .start(ALL)
+            .run_for(seconds(5))
+            .assert_refuses_reads();
+    }
 }

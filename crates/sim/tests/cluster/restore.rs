@@ -751,7 +751,7 @@ fn disks_from_before_a_restore_do_not_stand_for_the_restored_cluster() {
     assert_eq!(plan.kept.position, cluster.world.truth.commit_position());
     assert!(plan.report().witnesses.is_empty() && plan.report().losses.len() == 6);
     assert!(matches!(
-        plan.expect_stopped(&cluster.restore_sources(&old), |it| Some(it.0 == 0)),
+        plan.expect_stopped(|it| it.0 == 0),
         Err(RestoreError::NotStopped(..))
     ));
 }

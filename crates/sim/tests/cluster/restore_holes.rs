@@ -5,7 +5,7 @@ use mendlog_archive::{Bucket, PutMode};
 use mendlog_base::Position;
 use mendlog_offline::restore::{ArchiveCheck, History, Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
-use mendlog_store::{Address, LogBlock};
+use mendlog_store::{Address, BLOCK_SIZE, LogBlock};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -234,4 +234,19 @@ fn verify_passes_over_the_checkpoint_of_a_branch_that_was_given_up() {
     let (checked, head) = check.check_newest(&Sequential).unwrap();
     assert!(checked.is_intact() && head == plan.head());
     assert_eq!(check.review(&Sequential).unwrap().unrecorded, []);
+}
+
+#[test]
+fn a_store_that_refuses_a_large_object_is_not_given_the_small_one_after_it() {
+    let mut cluster = with_bucket();
+    let bucket = cluster.assert_archived().bucket(0);
+    bucket.service().room = Some(20 * BLOCK_SIZE);
+    bucket.service().latency = seconds(2);
+
+    cluster.commit_blocks(40);
+
+    for _ in 0..30 {
+        cluster.run_for(seconds(1)).commit(transfer(1, 2, 1));
+        assert_eq!(cluster.verify_archive(0), []);
+    }
 }

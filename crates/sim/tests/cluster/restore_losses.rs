@@ -282,9 +282,7 @@ fn a_script_may_confirm_only_a_plan_from_a_majority_of_the_disks_and_the_rest_ar
         assert_eq!(report.old_disks_tolerated(), count.checked_sub(3));
         assert_eq!(report.may_lose_entries(), count < 4);
         // A salvaged disk may be a snapshot, so it shows no replica to have stopped.
-        let sources = cluster.restore_sources(&old[..count]);
-        let gone_from =
-            |first| plan.expect_stopped(&sources, |it| (it.1.0 >= first).then_some(true));
+        let gone_from = |first| plan.expect_stopped(|it| it.1.0 >= first);
         assert!(gone_from(D).is_err() && gone_from(C).is_ok());
     }
 }

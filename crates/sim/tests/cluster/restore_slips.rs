@@ -36,11 +36,7 @@ pub fn assert_lists_and_fences(plan: &Plan, incarnation: u64) {
     });
     assert_eq!(own.count(), 6, "{report:?}");
     assert!(report.witnesses.is_empty() && report.may_lose_entries());
-    let stopped_to = |last| {
-        plan.expect_stopped(&Sources::default(), |it| {
-            Some(it.0 != incarnation || it.1.0 <= last)
-        })
-    };
+    let stopped_to = |last| plan.expect_stopped(|it| it.0 != incarnation || it.1.0 <= last);
     assert!(stopped_to(C).is_err() && stopped_to(D).is_ok());
 }
 
@@ -507,7 +503,7 @@ fn a_replaced_cluster_is_listed_again_if_one_of_its_disks_has_gone_on() {
 
     assert_eq!(next.report().old_disks_tolerated(), None);
     assert!(matches!(
-        next.expect_stopped(&Sources::default(), |it| Some(it.0 != 0)),
+        next.expect_stopped(|it| it.0 != 0),
         Err(RestoreError::NotStopped(0, _))
     ));
 }
@@ -590,25 +586,7 @@ fn a_replaced_cluster_is_always_named_and_is_fenced_again_if_any_of_its_disks_tu
 
     assert_eq!(next.report().old_disks_tolerated(), None);
     assert!(matches!(
-        next.expect_stopped(&Sources::default(), |it| Some(it.0 != 0)),
+        next.expect_stopped(|it| it.0 != 0),
         Err(RestoreError::NotStopped(0, _))
     ));
-}
-
-#[test]
-fn directories_that_are_behind_a_store_do_not_show_that_their_cluster_has_stopped() {
-    let mut cluster = with_buckets(1);
-    cluster.stop(ALL);
-    let left = ALL.map(|it| cluster.disk_image(it));
-    let is_stopped = |cluster: &Cluster| {
-        let mut sources = cluster.restore_sources(&left);
-        sources.homes = sources.disks.clone();
-        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-        plan.expect_stopped(&sources, |_| None).is_ok()
-    };
-    assert!(is_stopped(&cluster));
-
-    cluster.start(ALL).assert_serves().assert_archived();
-
-    assert!(!is_stopped(&cluster));
 }

@@ -410,7 +410,7 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
     // A plan that is made afterwards does not take these disks for the restored cluster's.
     let later = cluster
         .plan_recovery(ALL)
-        .and_then(|it| it.expect_stopped(&cluster.recovery_sources(ALL)?, |_| None));
+        .and_then(|it| it.expect_stopped(|it| it.0 == 0));
     assert!(
         matches!(later, Err(RestoreError::NotStopped(..))),
         "{later:?}"
@@ -512,9 +512,8 @@ fn a_cluster_that_cannot_be_reached_and_cannot_write_is_not_taken_for_stopped() 
 
     assert!(!call.is_answered().unwrap() && plan.report().may_lose_entries());
     assert!(matches!(
-        plan.expect_stopped(&sources, |it| Some(it.1.0 <= C)),
+        plan.expect_stopped(|it| it.1.0 <= C),
         Err(RestoreError::NotStopped(..))
     ));
-    plan.expect_stopped(&sources, |it| Some(it.1.0 <= D))
-        .unwrap();
+    plan.expect_stopped(|it| it.1.0 <= D).unwrap();
 }

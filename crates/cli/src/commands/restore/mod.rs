@@ -176,7 +176,7 @@ pub fn run(args: Args) -> Result {
         ));
     }
     plan.claim(&sources, &destinations).map_err(explain)?;
-    planning.close_salvaged(&plan, &sources)?;
+    planning.close_salvaged(&plan)?;
     plan.publish(&sources, &progress).map_err(explain)?;
     let history = match (args.history, plan.is_rehearsal) {
         (Some(HistoryFlag::All), _) | (None, true) => History::All,
@@ -259,6 +259,7 @@ impl Args {
             name: self.cluster.clone(),
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
+            is_self_contained: matches!(self.history, Some(HistoryFlag::All)),
             ..self.planning.settings()
         }
     }

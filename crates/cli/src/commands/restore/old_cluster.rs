@@ -12,10 +12,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use mendlog_archive::Addresses;
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::ReplicaSet;
 use mendlog_client::api::GetStatusResponse;
 use mendlog_client::{Options, Replica, Tls};
-use mendlog_offline::restore::OldReplica;
 use mendlog_replica::Founding;
 use mendlog_server::{Listening, knock};
 
@@ -58,15 +57,14 @@ fn still_running(place: String) -> Error {
 }
 
 impl OldCluster {
-    /// The replicas that may have left their homes, since they have `recorded` several addresses, or one
-    /// that cannot be reached. Fails if a replica that `new` would replace is running, or one of `new`
-    /// itself that is among `members`, which would then have two disks.
-    pub fn elsewhere(
+    /// Asks at the `recorded` and configured addresses. Fails if a replica that `new` would replace is
+    /// running, or one of `new` itself that is among `members`, which would then have two disks.
+    pub fn expect_silent(
         &self,
         new: Founding,
         members: ReplicaSet,
         recorded: &[(u64, Addresses)],
-    ) -> Result<BTreeSet<OldReplica>> {
+    ) -> Result {
         let all = recorded.iter().map(|it| it.1.clone());
         let all: Vec<Addresses> = all.chain(self.configured()).collect();
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -75,15 +73,7 @@ impl OldCluster {
         let found = runtime.block_on(self.ask_all(new, members, &all));
         // Do not wait for a look-up of a name that hangs.
         runtime.shutdown_background();
-
-        let found = found?;
-        let owner = |(incarnation, it): &(u64, Addresses)| (*incarnation, ReplicaId(it.replica));
-        let is_in_doubt = |it: &&(u64, Addresses)| {
-            found[&it.1.peer] == Listening::Unreachable
-                || (recorded.iter())
-                    .any(|other| owner(other) == owner(it) && other.1.peer != it.1.peer)
-        };
-        Ok(recorded.iter().filter(is_in_doubt).map(owner).collect())
+        found
     }
 
     /// The addresses of `--peers`. Each is guessed to serve clients on this machine's port for them.
@@ -100,13 +90,13 @@ impl OldCluster {
         })
     }
 
-    /// What listens at each address. Fails if that may be a replica that `new` would replace.
+    /// Fails if what listens at any address may be a replica that `new` would replace.
     async fn ask_all<'a>(
         &'a self,
         new: Founding,
         members: ReplicaSet,
         replicas: &'a [Addresses],
-    ) -> Result<BTreeMap<&'a String, Listening>> {
+    ) -> Result {
         let clients = replicas.iter().filter_map(|it| it.client.as_ref());
         let clients: BTreeSet<&String> = clients.chain(&self.addresses).collect();
         let peers = replicas.iter().map(|it| &it.peer);
@@ -152,7 +142,7 @@ impl OldCluster {
         if let Some((&address, _)) = listeners.find(|it| !harmless.contains(it.0)) {
             return Err(still_running(format!("unless what listens at {address} is not one")).help("it did not say which ledger it holds; if that is another, or none, stop it, or give the operator's --tls-cert and --tls-key"));
         }
-        Ok(found)
+        Ok(())
     }
 
     /// The status of the replica at a client address, asked for with and without TLS.

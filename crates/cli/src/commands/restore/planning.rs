@@ -85,7 +85,6 @@ impl Planning {
                 .iter()
                 .map(|it| open_salvage(it))
                 .collect::<Result<_>>()?,
-            homes: homes(directories.iter().chain(&self.salvage)),
             gone: names.map(name_of).collect(),
             ..Sources::default()
         };
@@ -228,36 +227,23 @@ impl Planning {
             ));
         }
         let addresses = call.addresses().map_err(explain)?;
-        let elsewhere = (self.old_cluster).elsewhere(plan.founding, members, &addresses)?;
+        (self.old_cluster).expect_silent(plan.founding, members, &addresses)?;
         plan.expect_current(sources).map_err(explain)?;
         let kept = plan.kept_incarnation();
-        let has_stopped = |replica| {
-            let is_gone = self.is_gone(replica, kept);
-            (is_gone || elsewhere.contains(&replica)).then_some(is_gone)
-        };
-        plan.expect_stopped(sources, has_stopped)
+        plan.expect_stopped(|it| self.is_gone(it, kept))
             .map_err(|error| explain_running(error, kept))
     }
 
-    /// Closes the salvaged directories. If a home cannot be closed, only the operator's word shows that
-    /// the old cluster has stopped.
-    pub fn close_salvaged(&self, plan: &Plan, sources: &Sources) -> Result {
-        let mut left_open = None;
+    /// Closes the salvaged directories, as far as they can be written to.
+    pub fn close_salvaged(&self, plan: &Plan) -> Result {
         for path in &self.salvage {
             let disk = FileDisk::reopen_stopped(path)?.keeping_open(OPEN_FILES_PER_DIRECTORY);
-            let is_home = disk.is_home();
             if let Err(error) = plan.close(&(Arc::new(disk) as Arc<dyn Disk>)) {
-                let failure = format!("cannot close {}: {error}", path.display());
-                eprintln!("warning: {failure}; never start a replica on it");
-                left_open = left_open.or(is_home.then_some(failure));
+                let path = path.display();
+                eprintln!("warning: cannot close {path}: {error}; never start a replica on it");
             }
         }
-        let Some(failure) = left_open else {
-            return Ok(());
-        };
-        let kept = plan.kept_incarnation();
-        plan.expect_stopped(sources, |it| Some(self.is_gone(it, kept)))
-            .map_err(|error| explain_running(error, kept).during(failure))
+        Ok(())
     }
 
     /// Puts in the archive any history that it should have, and that only the salvaged disks do.
@@ -316,13 +302,6 @@ fn explain_running(error: RestoreError, kept: u64) -> Error {
         "check on their machines that they have stopped and will not be started as they are, and then add --gone {}",
         Vec::from_iter(replicas.iter().map(name)).join(",")
     ))
-}
-
-/// Those of the directories in which a replica last ran. The caller holds their locks.
-fn homes<'a>(paths: impl Iterator<Item = &'a PathBuf>) -> Vec<Arc<dyn Disk>> {
-    let disks = paths.filter_map(|it| FileDisk::peek(it).ok());
-    let share = |it: FileDisk| Arc::new(it.keeping_open(1)) as Arc<dyn Disk>;
-    disks.filter(FileDisk::is_home).map(share).collect()
 }
 
 fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
