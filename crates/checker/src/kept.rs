@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_archive::part_blocks;
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Roster};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Damage, LogBlock, MemoryDisk, Store};
 use parking_lot::Mutex;
@@ -174,6 +174,13 @@ impl Kept {
     /// The manifest of a checkpoint of any log, if some source has it.
     pub fn manifest(&self, checkpoint: Checkpoint) -> Result<Option<Manifest>, CheckError> {
         self.unless_damaged(Manifest::read_listing(&self.tables, checkpoint))
+    }
+
+    /// The roster in a checkpoint of any log, if it has one and some source has its snapshot.
+    pub fn roster(&self, manifest: &Manifest) -> Result<Option<Roster>, CheckError> {
+        Ok(self
+            .unless_damaged(manifest.roster(&self.tables))?
+            .flatten())
     }
 
     /// The manifest of the candidate that ends with `expected`, or below a hole, of the only one.

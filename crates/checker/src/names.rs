@@ -141,6 +141,9 @@ impl Names {
         let kept = Kept::follow_and(sources, log, |block| {
             newest_first.extend(Vec::from_iter(controls(block)).into_iter().rev());
         })?;
+        if let Some(base) = kept.base() {
+            self.rosters.extend(kept.roster(base)?);
+        }
         let base = kept.base().map(|it| StoreSet::clone(&it.stores));
         let mut recorded = base.unwrap_or_default();
         for control in newest_first.into_iter().rev() {
@@ -162,6 +165,7 @@ impl Names {
         while let Some(checkpoint) = all.pop() {
             if let Some(manifest) = kept.manifest(checkpoint)? {
                 self.add_records(manifest.stores.records());
+                self.rosters.extend(kept.roster(&manifest)?);
                 return Ok(checkpoint.head.blocks);
             }
         }

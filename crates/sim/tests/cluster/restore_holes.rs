@@ -2,7 +2,7 @@
 //! its sources lacks some of the log.
 
 use mendlog_archive::{Bucket, PutMode};
-use mendlog_base::Position;
+use mendlog_base::{Position, ReplicaId};
 use mendlog_offline::restore::{ArchiveCheck, History, Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
 use mendlog_store::{Address, BLOCK_SIZE, LogBlock};
@@ -249,4 +249,21 @@ fn a_store_that_refuses_a_large_object_is_not_given_the_small_one_after_it() {
         cluster.run_for(seconds(1)).commit(transfer(1, 2, 1));
         assert_eq!(cluster.verify_archive(0), []);
     }
+}
+
+#[test]
+fn a_plan_lists_a_standby_that_only_a_checkpoints_roster_names() {
+    let setup = Setup {
+        spares: 1,
+        ..archived(6, seconds(100_000))
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    pass_epochs(cluster.add_standbys([6]), 2).assert_archived();
+    for nth in 0..2 {
+        cluster.bucket(nth).remove("-at-");
+    }
+
+    let plan = plan(&cluster, &Settings::default());
+
+    assert_eq!(plan.report().census.unread_members, [(0, ReplicaId(6))]);
 }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use mendlog_base::{Level, Roster};
 use mendlog_ledger::parts::parse;
 use mendlog_ledger::{ClientLimits, ClientsLoader};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
@@ -112,5 +113,23 @@ impl Unparsed {
         };
         parsed.map_err(|_| unparsable(self.snapshot.table()))?;
         Ok(bytes.len())
+    }
+}
+
+impl Manifest {
+    /// The last roster that was logged before this checkpoint. It reads no balance and no hold.
+    pub fn roster(&self, store: &Store) -> Result<Option<Roster>, Damage> {
+        if self.level < Level::FINALITY {
+            return Ok(None);
+        }
+        let snapshot = Snapshot::open(store, self)?;
+        let directory = &snapshot.directory;
+        let mut bytes = Vec::new();
+        snapshot.read(
+            store,
+            directory.streams.ledger.iter().map(|it| &it.1),
+            &mut bytes,
+        )?;
+        parse::roster(&bytes, directory.accounts).map_err(|_| unparsable(snapshot.table()))
     }
 }

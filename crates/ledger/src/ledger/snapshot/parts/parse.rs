@@ -28,7 +28,12 @@ pub fn holds(patches: &[u8], count: u32) -> Result<(), BadSnapshot> {
 
 /// Reads the [`Rest`](super::Rest) of a ledger that has this many accounts.
 pub fn rest(bytes: &[u8], accounts: u32) -> Result<(), BadSnapshot> {
+    roster(bytes, accounts).map(drop)
+}
+
+/// Like [`rest`], and returns the last roster that the ledger had logged.
+pub fn roster(bytes: &[u8], accounts: u32) -> Result<Option<mendlog_base::Roster>, BadSnapshot> {
     let mut loader = SnapshotLoader::without_accounts(accounts);
     loader.feed(bytes)?;
-    loader.finish().map(drop)
+    Ok(loader.finish()?.members().roster)
 }
