@@ -570,7 +570,11 @@ fn restored_with_a_forgotten_request() -> (Cluster, mendlog_offline::restore::Pl
     forget(&mut cluster);
     cluster.assert_archived().destroy_all_disks();
     let sources = cluster.restore_sources([]);
-    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let settings = Settings {
+        is_self_contained: true,
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
     (cluster.carry_out_restore(&plan, &sources, [A, B, C], History::All)).unwrap();
     cluster.accept_restore(&plan, replicas([A, B, C]), &[]);
     (cluster, plan, request, receipt)
