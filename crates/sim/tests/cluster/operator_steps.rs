@@ -373,7 +373,8 @@ impl Operator {
         self.cluster.accept_recovery(&report);
         let last = self.acknowledged.last();
         assert!(last.is_none_or(|&it| it <= report.kept.position));
-        assert!(!report.report().leaves_closed, "the ledger was open");
+        let may_have_lost = self.cluster.may_have_lost(&report);
+        assert_eq!(report.report().leaves_closed, may_have_lost);
         self.run_cluster();
     }
 
