@@ -145,6 +145,11 @@ impl Archive {
         &*self.bucket
     }
 
+    /// Another handle on that bucket.
+    pub fn shared_bucket(&self) -> Arc<dyn Bucket> {
+        self.bucket.clone()
+    }
+
     /// The size of a *part*, in blocks. Parts are aligned ranges of blocks, and no object spans two
     /// of them.
     pub fn part_blocks(&self) -> u64 {

@@ -11,7 +11,8 @@
 //! incarnations/L-I-at-HASH                     where one of its replicas listens
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/filled-R                                 the restore has made a directory for replica R
-//! L-I/twin-N                                   shows whether two URLs lead to one bucket
+//! L-I/twin-N                                   shows whether two URLs lead to one bucket, or listings lag
+//! L-I/compared                                 the earlier incarnations here have been compared with it
 //! L-I/log/GROUP/PART/FIRST-END-HASH[.packed]   log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
@@ -87,6 +88,11 @@ impl Prefix {
     /// The key of an object that is written to one bucket, and looked for in the other.
     pub fn twin(self, number: u64) -> String {
         format!("{}/twin-{number}", self.name())
+    }
+
+    /// The key of the object that says that the earlier incarnations have been compared with this one.
+    pub fn compared(self) -> String {
+        format!("{}/compared", self.name())
     }
 
     /// The key of the plan of the restore that made this incarnation.

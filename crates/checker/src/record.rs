@@ -33,6 +33,8 @@ pub struct Review {
     pub unrecorded: Vec<Loss>,
     /// Where the logs in the stores fork from the ledger's, whether or not they were given up.
     pub forks: Vec<Fork>,
+    /// The sources that the plan gave up unread, with whatever they hold. Empty if there is no loss.
+    pub declared_gone: Vec<String>,
 }
 
 impl Review {
@@ -53,6 +55,7 @@ impl Review {
             recorded,
             unrecorded,
             forks,
+            declared_gone: declared_gone(kept, incarnation)?,
         })
     }
 
@@ -158,6 +161,22 @@ impl Record {
         self.ids.contains(&loss.id)
             || superseded.any(|it| it.0 == loss.source && Some(it.1) == loss.incarnation)
     }
+}
+
+/// The sources that an incarnation's plan lists as gone, by any copy of its report.
+fn declared_gone(kept: &Kept, incarnation: u64) -> Result<Vec<String>, CheckError> {
+    let stores = kept.prefixes().chunk_by(|a, b| a.store() == b.store());
+    for prefix in stores.map(|it| &it[0]) {
+        match prefix.archive_of(incarnation).report::<StoredList>() {
+            Ok(StoredList(losses)) => {
+                let gone = losses.into_iter().filter(|it| it.kind == list::LossKind::Gone);
+                return Ok(gone.map(|it| it.source).collect());
+            }
+            Err(MetadataError::Unavailable(outage)) => prefix.allow_damage(outage)?,
+            Err(_) => {}
+        }
+    }
+    Ok(Vec::new())
 }
 
 /// The losses in a plan's stored report, which begins with its token and them.

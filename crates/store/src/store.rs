@@ -237,6 +237,11 @@ impl Store {
         &*self.0.disk
     }
 
+    /// Returns another handle on the underlying disk.
+    pub fn shared_disk(&self) -> Arc<dyn Disk> {
+        self.0.disk.clone()
+    }
+
     /// Returns the ledger ID that every block must carry.
     pub fn ledger(&self) -> LedgerId {
         self.0.ledger

@@ -57,6 +57,43 @@ impl Archive {
         Ok(found.is_some())
     }
 
+    /// Whether the bucket's listings show what [`Self::put_twin`] wrote.
+    pub fn lists_twin(&self, number: u64) -> Result<bool, Outage> {
+        let key = self.prefix.twin(number);
+        let directory = self.prefix.name() + "/";
+        // Only the keys that differ from it in its last digit or later can come first.
+        let listed = self.bucket.list(&directory, &key[..key.len() - 1], 16);
+        Ok(listed.map_err(crate::BucketError::into_outage)?.contains(&key))
+    }
+
+    /// Records that this incarnation has compared its log with the earlier ones in this bucket.
+    pub fn put_compared(&self) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.prefix.compared(), &0u64).map(drop)
+    }
+
+    /// Whether the bucket has what [`Self::put_compared`] writes.
+    pub fn has_compared(&self) -> Result<bool, Outage> {
+        let found = metadata::read::<u64>(self.bucket(), &self.prefix.compared());
+        Ok(MetadataError::allow_lost(found)?.is_some())
+    }
+
+    /// The ledger's incarnations that have any object under their own prefixes.
+    pub fn incarnations_with_objects(&self) -> Result<Vec<u64>, Outage> {
+        let ours = format!("{}-", self.prefix.ledger);
+        let mut after = ours.clone();
+        let mut found = Vec::new();
+        loop {
+            let keys = self.bucket.list("", &after, 1);
+            let key = keys.map_err(crate::BucketError::into_outage)?.pop();
+            let Some(key) = key.filter(|it| it.starts_with(&ours) && *it > after) else {
+                return Ok(found);
+            };
+            let prefix = crate::key::Prefix::of_object(&key).filter(|it| key.starts_with(&it.name()));
+            found.extend(prefix.map(|it| it.incarnation));
+            after = prefix.map_or(key, |it| it.end());
+        }
+    }
+
     /// The log objects that have blocks at or after index `from`, in order of their first blocks.
     pub fn list_log(&self, from: u64) -> Result<Vec<ListedLog>, Outage> {
         let mut listed = Vec::new();

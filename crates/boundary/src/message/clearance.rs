@@ -21,18 +21,20 @@ pub struct Clearance {
     pub is_cleared: bool,
     /// Whether this process has ever been caught up in a cleared view.
     pub has_served: bool,
-    /// How often a waived store has turned out to contradict the log. Each time, every process
+    /// How often an unchecked store has turned out to contradict the log. Each time, every process
     /// forgets that it has served.
     pub revocations: u32,
     /// The length in blocks of the longest log that a store is known to have contradicted.
     pub halted_at: Option<u64>,
     /// Whether the operator has accepted the view's log in spite of that.
     pub are_disks_accepted: bool,
-    /// The name of each store in the sender's settings, and its answer about the view's log.
+    /// The name of each store in the sender's settings, and its answer about the view's log. Once the
+    /// view is cleared, `Agrees` marks each store that any replica has checked since the cold start.
     pub stores: Vec<(String, Verdict)>,
     /// The names of the stores that the operator has waived for this cold start.
     pub waived: Vec<String>,
-    /// The names of the stores that were waived at the last one, and have not answered since.
+    /// In a cleared view, the names of the sender's unchecked stores. Otherwise, those that it has
+    /// found to contradict the log, and has not compared with a later view's.
     pub owed: Vec<String>,
 }
 
@@ -56,4 +58,17 @@ pub enum Verdict {
     Contradicts(Option<BucketId>),
     /// The store agrees, but the replica has moved, and could not record its new addresses there.
     Unrecorded,
+    /// The replica has not moved, but cannot compare the log. Wire version 12 has `Asking` for this.
+    Uncompared,
+}
+
+impl Verdict {
+    /// The ID of a store that has been compared with the log.
+    pub fn id(self) -> Option<BucketId> {
+        match self {
+            Self::Agrees(id) => Some(id),
+            Self::Contradicts(id) => id,
+            _ => None,
+        }
+    }
 }

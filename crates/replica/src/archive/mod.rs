@@ -16,7 +16,8 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
-//! | `start_check` | Asks the buckets, after a cold start, whether they contradict its log |
+//! | `start_check` | Decides when a bucket is compared with the log: at a cold start, or while it is unchecked |
+//! | `comparison` | Finds out whether a bucket holds entries that the log lacks |
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `succession` | Finds out whether a restore has replaced this cluster |
 //! | `log_upload` | Uploads the committed log, a few times a second |
@@ -39,6 +40,7 @@
 
 mod backlog;
 mod base_finder;
+mod comparison;
 mod epoch_markers;
 mod inventory;
 mod log_audit;
@@ -72,7 +74,8 @@ pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
 use removal::Removal;
-pub(crate) use start_check::Subject;
+pub(crate) use comparison::Subject;
+pub(crate) use start_check::Finding;
 use start_check::{Checked, StartCheck};
 use succession::Lineage;
 use target::{Outcome, Target};
@@ -101,7 +104,7 @@ pub(crate) struct Archiver {
     /// block is found or the operator accepts the loss, whatever becomes of the buckets and peers.
     lost_block: Option<u64>,
     lineage: Lineage,
-    start_checks: [StartCheck; ArchiveConfig::MAX_BUCKETS],
+    start_checks: Vec<StartCheck>,
     base_finder: BaseFinder,
     recorded: Recorded,
     /// What this replica would log about the stores, if it is the primary, and the marks on which
@@ -222,6 +225,7 @@ impl Archiver {
     pub fn new(config: ArchiveConfig, cluster: Cluster) -> Self {
         assert!(config.buckets.len() <= ArchiveConfig::MAX_BUCKETS);
         Self {
+            start_checks: Vec::from_iter(config.buckets.iter().map(|it| StartCheck::new(it.name()))),
             config,
             cluster,
             connected: None,
@@ -231,7 +235,6 @@ impl Archiver {
             recompute: Recompute::default(),
             lost_block: None,
             lineage: Lineage::default(),
-            start_checks: Default::default(),
             base_finder: BaseFinder::default(),
             recorded: Recorded::default(),
             store_change: None,
@@ -240,13 +243,17 @@ impl Archiver {
         }
     }
 
-    /// Says which buckets are to be compared with the log even in a view that is cleared.
-    pub fn keep_asking(&mut self, names: &[String]) {
-        for (check, bucket) in self.start_checks.iter_mut().zip(&self.config.buckets) {
-            check.is_owed = names
-                .iter()
-                .any(|it| it == StoreName::of(bucket.name()).as_str());
+    /// Takes note of the stores that the cluster has checked since its cold start. Any other bucket
+    /// is compared with the log even in a view that is cleared.
+    pub fn set_checked(&mut self, checked: &[(StoreName, BucketId)]) {
+        for check in &mut self.start_checks {
+            check.set_checked(checked);
         }
+    }
+
+    /// What this process has found out about each bucket.
+    pub fn findings(&self) -> impl Iterator<Item = Finding> + Clone {
+        self.start_checks.iter().map(StartCheck::finding)
     }
 
     /// The name of each bucket, with its answer about a log.
@@ -452,9 +459,10 @@ impl Archiver {
         replica.is_up_to_date = progress.is_some_and(|(applied, from)| applied.blocks >= from);
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(founding, replica);
-        let targets = self.connected.iter().flat_map(|it| &it.targets);
-        for (nth, (check, target)) in self.start_checks.iter_mut().zip(targets).enumerate() {
-            check.poll(cx, replica, nth, target, &self.lineage);
+        if let Some(connected) = &self.connected {
+            for (nth, check) in self.start_checks.iter_mut().enumerate() {
+                check.poll(cx, replica, nth, connected, &self.lineage);
+            }
         }
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
             return;
@@ -472,6 +480,7 @@ impl Archiver {
         }
         self.recorded = Recorded::new(replica.stores(), &connected.targets);
         for (nth, target) in connected.targets.iter_mut().enumerate() {
+            target.is_admitted = target.id().is_some_and(|id| self.start_checks[nth].admits(id));
             target.set_record(replica, self.recorded.record_of(nth));
         }
         let lost_block = connected.review(cx, replica, &self.recompute);
@@ -569,7 +578,7 @@ impl Archiver {
             JobResult::Target(target, outcome) => (target, outcome),
             JobResult::Checked(nth, checked) => {
                 return self.start_checks[nth]
-                    .on_checked(checked)
+                    .on_checked(cx, checked)
                     .map(Discovery::Superseded);
             }
             JobResult::Base(search, result) => {

@@ -53,6 +53,8 @@ pub(super) struct Target {
     has_old_addresses: bool,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
+    /// Whether it has been compared with the log, and so may take uploads and be recorded.
+    pub is_admitted: bool,
     probe: Probing,
     /// This replica's lineage, once it is known. See [`succession`](super::succession).
     pub lineage: Option<u64>,
@@ -206,6 +208,7 @@ impl Target {
             addresses: None,
             has_old_addresses: false,
             id: None,
+            is_admitted: false,
             probe: Probing::default(),
             lineage: None,
             unlogged_ancestor: None,
@@ -376,7 +379,7 @@ impl Target {
         self.update_health(cx);
         self.epoch_markers.match_with(cx, replica.epochs());
         self.review_wholeness(cx, replica);
-        let may_write = replica.is_trusted && self.probes.outage().is_none();
+        let may_write = replica.is_trusted && self.is_admitted && self.probes.outage().is_none();
         self.is_fit = may_write
             && cx.is_voter()
             && replica.checkpoints.gap.is_none()

@@ -4,10 +4,12 @@
 //! |---|---|---|
 //! | Is this disk of the cluster's ledger? | [`Founder`] | The peers' announcements, and the expected founding |
 //! | Are all our disks old, or has a restore replaced us? | `start` | The archive's stores, at a cold start |
+//! | Does a store that turns up later hold entries that we lack? | `checked` | Which stores have been compared since then |
 //! | Is this peer's log ours? | `divergence`, `parting` | Hashes of the two logs at the same block |
 //! | Was a disk last used in a copy of the cluster? | `environment`, `lineage` | Where it has run, and the cold starts that it has seen |
 //! | Are all the blocks on this disk our log's? | `unknown_log` | What was there when its superblock was lost |
 
+mod checked;
 mod divergence;
 mod environment;
 mod forks;
@@ -19,7 +21,8 @@ mod unknown_log;
 
 use mendlog_base::{Head, Level, ReplicaId, Timestamp, View};
 use mendlog_datadir::superblock::UsedBlocks;
-use mendlog_ledger::Control;
+use mendlog_archive::BucketId;
+use mendlog_ledger::{Control, StoreName};
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
 
@@ -33,7 +36,9 @@ use unknown_log::UnknownLogNote;
 
 use crate::cluster::founder::{self, Founder};
 use crate::context::Context;
-use crate::message::{Body, Verdict};
+use crate::archive::Finding;
+use crate::cluster::gossip::Peers;
+use crate::message::Body;
 use crate::permits::Permit;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{ArchiveConfig, Decision, Message, StopReason};
@@ -100,6 +105,7 @@ impl Fencing {
     /// Records what an accepted message says about clearance, environments and lineages.
     pub fn hear(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
         self.lineages.hear(from, message);
+        self.start.set_upgraded(from, message.levels.offered.min(cx.offered) >= Level::EVIDENCE);
         match &message.body {
             Body::Environment(claim) => self.environments.on_claim(cx, from, message.boot, **claim),
             Body::Testimony(testimony) => self.lineages.on_testimony(from, message.boot, testimony),
@@ -131,12 +137,13 @@ impl Fencing {
 
     /// Clears the view if it can be, and tells the peers. `facts` must be given while there is an
     /// [uncleared start](Self::uncleared_start).
-    pub fn poll(&mut self, cx: &mut Context, is_caught_up: bool, facts: Option<StartFacts>) {
+    pub fn poll(&mut self, cx: &mut Context, is_caught_up: bool, facts: Option<StartFacts>, peers: &Peers, findings: impl Iterator<Item = Finding> + Clone) {
         assert_eq!(facts.is_some(), self.uncleared_start().is_some());
         if let Some(facts) = &facts {
             self.start.review(cx, facts);
         }
-        if facts.is_some() || self.start.has_news() {
+        self.start.review_stores(cx, peers, findings);
+        if facts.is_some() || self.start.has_news(cx) {
             self.start.announce(cx, is_caught_up, facts);
         }
         assert!(
@@ -151,14 +158,9 @@ impl Fencing {
         self.start.is_cleared()
     }
 
-    /// The stores that were waived, and have not answered this replica since.
-    pub fn owed_answers(&self) -> &[String] {
-        self.start.owed()
-    }
-
-    /// Takes those stores' answers. A contradiction revokes the cluster's clearance.
-    pub fn on_late_answers(&mut self, answers: &[(String, Verdict)]) {
-        self.start.on_late_answers(answers);
+    /// The URL and ID of each store that has been checked since the last cold start.
+    pub fn checked_stores(&self) -> &[(StoreName, BucketId)] {
+        self.start.checked()
     }
 
     /// Whether the latest view has lost its clearance, so that its primary must resign.

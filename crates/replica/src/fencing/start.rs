@@ -9,15 +9,21 @@
 //!   that none has contradicted the log. Unless one is waived, the stores must also know where a
 //!   majority listens, since a restore looks for running replicas there.
 //!
-//! A waived store is still asked. If it turns out to contradict the log, the clearance is *revoked*:
+//! A store that is not [checked](super::checked), such as one that was waived or added later, is compared
+//! while the cluster runs. If it turns out to contradict the log, the clearance is *revoked*:
 //! every process forgets that it has served, so the next view is a cold start.
 //!
 //! Nothing that clears a view is kept on a disk, since an old disk would bring it back. Only the halt
 //! after a contradiction is.
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_archive::BucketId;
+use mendlog_ledger::StoreName;
 use mendlog_vsr::BootId;
 
+use super::checked::CheckedStores;
+use crate::archive::Finding;
+use crate::cluster::gossip::Peers;
 use super::stores::{self, Awaited, Recorded};
 use crate::cluster::failure_detector::is_recent;
 use crate::config::START_CHECK_PATIENCE;
@@ -56,7 +62,13 @@ pub(super) struct Start {
     accepted: Option<Head>,
     /// The stores that the operator has waived for this cold start.
     waived: Vec<String>,
-    owed: Vec<String>,
+    checked: CheckedStores,
+    /// The stores for which this process has revoked the clearance, until it has compared them again.
+    suspects: Vec<String>,
+    /// Whether a peer's account has come since the checked stores were last taken from them.
+    has_new_accounts: bool,
+    /// The peers that can decode [`Verdict::Uncompared`].
+    upgraded: ReplicaSet,
     awaited: Vec<Awaited>,
     wait: Option<Wait>,
     is_acceptance_due: bool,
@@ -138,9 +150,14 @@ impl Start {
         self.is_acceptance_due
     }
 
-    /// The stores that have been waived, and have not answered this replica since.
-    pub fn owed(&self) -> &[String] {
-        &self.owed
+    /// The stores that have been checked since the last cold start.
+    pub fn checked(&self) -> &[(StoreName, BucketId)] {
+        self.checked.all()
+    }
+
+    /// Notes whether a peer runs this release.
+    pub fn set_upgraded(&mut self, peer: ReplicaId, is_upgraded: bool) {
+        self.upgraded = if is_upgraded { self.upgraded.with(peer) } else { self.upgraded.without(peer) };
     }
 
     /// Whether the latest view has lost its clearance, so that its primary must resign.
@@ -148,32 +165,50 @@ impl Start {
         self.election.as_ref().is_some_and(|it| it.is_revoked)
     }
 
-    /// In a cleared view, takes the answers of the stores that were waived.
-    pub fn on_late_answers(&mut self, answers: &[(String, Verdict)]) {
-        let mut late = answers.iter().filter(|it| self.owed.contains(&it.0));
-        if late.any(|it| matches!(it.1, Verdict::Contradicts(_))) {
-            return self.revoke(self.revocations.saturating_add(1));
+    /// Takes this process's findings about its stores. In a cleared view, a contradiction from an
+    /// unchecked store revokes the clearance.
+    pub fn review_stores(&mut self, cx: &Context, peers: &Peers, findings: impl Iterator<Item = Finding> + Clone) {
+        self.checked.observe(findings);
+        let Some(election) = self.election.as_ref().filter(|it| it.is_cleared) else {
+            return;
+        };
+        let has_news = std::mem::take(&mut self.has_new_accounts) || self.checked.has_changed;
+        if !has_news && self.checked.unchecked().next().is_none() {
+            return;
         }
-        let silent = answers
-            .iter()
-            .filter(|it| !matches!(it.1, Verdict::Agrees(_)));
-        self.owed
-            .retain(|name| silent.clone().any(|it| it.0 == *name));
+        let cleared = self.select(cx, |it| {
+            it.is_in(election) && it.said.is_cleared && it.said.revocations == self.revocations
+        });
+        self.checked.add_own();
+        for from in cleared.iter() {
+            let gossip = peers.gossip(cx).filter(|it| it.0 == from);
+            let buckets = gossip.flat_map(|it| it.1.archive.buckets).flatten();
+            if let Some(peer) = &self.peers[from.index()] {
+                self.checked.adopt(&peer.said, |id| buckets.clone().any(|it| it.id == id));
+            }
+        }
+        // A process that has just started may not have heard yet that the store is checked.
+        if cx.is_voter() && cx.members.is_majority(cleared.with(cx.me)) {
+            self.suspects = self.checked.contradicting().map(|it| it.to_string()).collect();
+            if !self.suspects.is_empty() {
+                self.revoke(self.revocations.saturating_add(1));
+            }
+        }
     }
 
     fn revoke(&mut self, revocations: u32) {
         self.revocations = revocations;
         self.has_served = false;
+        self.checked.forget(|_| true);
         if let Some(election) = self.election.as_mut().filter(|it| it.is_cleared) {
             election.is_cleared = false;
             election.is_revoked = true;
-            self.owed.clear();
         }
     }
 
-    /// Whether the peers have yet to be told of a change in a cleared view.
-    pub fn has_news(&self) -> bool {
-        !self.told.has_served || self.told.owed.len() != self.owed.len()
+    /// Whether the peers may have to be told something in a cleared view.
+    pub fn has_news(&self, cx: &Context) -> bool {
+        !self.told.has_served || self.checked.has_changed || !self.told.owed.is_empty() && cx.now >= self.repeat_at
     }
 
     /// Records that this replica has begun to install a view.
@@ -201,7 +236,8 @@ impl Start {
         self.is_acceptance_due = false;
     }
 
-    /// Records a peer's account. A peer that is not cleared is told at once if this replica is.
+    /// Records a peer's account. A peer that is not cleared is told at once if this replica is. So is
+    /// one that has an unchecked store, if this replica has none.
     pub fn on_clearance(
         &mut self,
         cx: &mut Context,
@@ -214,8 +250,10 @@ impl Start {
         if is_voter && said.revocations > self.revocations {
             self.revoke(said.revocations);
         }
-        if self.told.is_cleared && !said.is_cleared || said.revocations < self.told.revocations {
-            cx.send(from, self.message());
+        self.has_new_accounts = true;
+        let knows_less = !said.is_cleared || !said.owed.is_empty() && self.told.owed.is_empty();
+        if self.told.is_cleared && knows_less || said.revocations < self.told.revocations {
+            self.tell(cx, ReplicaSet::NONE.with(from));
         }
         let peer = &mut self.peers[from.index()];
         if is_voter
@@ -290,34 +328,42 @@ impl Start {
         self.adopt_findings(&election, facts);
         if self.is_running(cx, &election, facts) {
             election.is_cleared = true;
+            // A view that was elected and cleared without this process may have been a cold start.
+            let cleared = self.select(cx, |it| it.is_in(&election) && it.said.is_cleared);
+            let has_missed = !election.voters.contains(&cx.boot) && !cleared.is_empty();
+            self.checked.forget(|name| has_missed || self.waived.iter().any(|it| it == name));
         } else if self.review_cold_start(cx, &election, facts) {
             election.is_cleared = true;
+            self.checked.forget(|_| true);
             cx.event(Event::ColdStartCleared(election.start.position));
         }
         if election.is_cleared {
+            if self.accepted == Some(election.start) {
+                self.checked.accept(&facts.answers);
+            }
             self.halted_at = None;
             self.accepted = None;
             self.awaited.clear();
-            self.owed.append(&mut self.waived);
-            if !self.has_served {
-                let peers = self.peers.iter().flatten().filter(|it| it.is_in(&election));
-                self.owed
-                    .extend(peers.flat_map(|it| &it.said.owed).cloned());
-            }
-            self.owed.sort();
-            self.owed.dedup();
+            self.waived.clear();
+            self.suspects.clear();
         }
         self.election = Some(election);
     }
 
-    /// Tells the peers of any change, and repeats it while the view is not cleared. `facts` are
-    /// needed only then.
+    /// Tells the peers of any change, and repeats it while the view is not cleared or a store is
+    /// unchecked. `facts` are needed only in the first case.
     pub fn announce(&mut self, cx: &mut Context, is_caught_up: bool, facts: Option<StartFacts>) {
         let is_cleared = self.is_cleared();
         self.has_served |= is_cleared && is_caught_up;
         let facts = facts.filter(|_| !is_cleared);
         let is_member = is_cleared || facts.as_ref().is_some_and(|it| it.is_anchored);
         let election = self.election.as_ref().filter(|_| is_member);
+        self.checked.has_changed = false;
+        let (stores, owed) = match is_cleared {
+            true => (self.checked.account(), self.checked.unchecked().map(|it| it.to_string()).collect()),
+            false => (facts.map(|it| it.answers).unwrap_or_default(), self.suspects.clone()),
+        };
+        let is_repeated = self.uncleared_start().is_some() || !owed.is_empty();
         let account = Clearance {
             election: election.map(|it| it.id),
             is_cleared,
@@ -325,32 +371,39 @@ impl Start {
             revocations: self.revocations,
             halted_at: self.halted_at,
             are_disks_accepted: election.is_some_and(|it| self.accepted == Some(it.start)),
-            stores: facts.map(|it| it.answers).unwrap_or_default(),
+            stores,
             waived: self.waived.clone(),
-            owed: self.owed.clone(),
+            owed,
         };
         if account != self.told {
             self.told = account;
             self.changes += 1;
-        } else if self.uncleared_start().is_none() || !cx.due(self.repeat_at) {
+        } else if !is_repeated || !cx.due(self.repeat_at) {
             return;
         }
         self.repeat_at = cx.now + cx.tuning.gossip_period();
-        cx.broadcast(cx.audience(), self.message());
+        self.tell(cx, cx.audience());
     }
 
     /// Tells a candidate that this process has served, ahead of its vote. A candidate that has just
     /// restarted would otherwise never learn that, if this process ended before the view began.
     pub fn on_vote(&self, cx: &mut Context, candidate: ReplicaSet) {
         if self.told.has_served {
-            cx.broadcast(candidate, self.message());
+            self.tell(cx, candidate);
         }
     }
 
-    fn message(&self) -> Body {
-        Body::Clearance {
-            changes: self.changes,
-            account: Box::new(self.told.clone()),
+    /// Sends the latest account, to each replica in a form that it can decode.
+    fn tell(&self, cx: &mut Context, to: ReplicaSet) {
+        for peer in to.iter() {
+            let mut account = Box::new(self.told.clone());
+            for (_, verdict) in &mut account.stores {
+                if *verdict == Verdict::Uncompared && !self.upgraded.contains(peer) {
+                    *verdict = Verdict::Asking;
+                }
+            }
+            let changes = self.changes;
+            cx.broadcast(ReplicaSet::NONE.with(peer), Body::Clearance { changes, account });
         }
     }
 
@@ -405,6 +458,14 @@ impl Start {
         };
         let recorded = facts.recorded.as_ref().unwrap_or(&unknown);
         self.awaited = stores::awaited(&answers, recorded, &self.waived);
+        // Only the replica that revoked the last clearance may have the store that contradicted it.
+        let finders = self.peers.iter().flatten().filter(|it| {
+            !it.said.is_cleared && it.said.revocations > 0 && is_recent(cx, it.heard_at)
+        });
+        let suspects = finders.flat_map(|it| &it.said.owed).chain(&self.suspects);
+        for name in suspects.filter(|it| !self.waived.contains(it)) {
+            self.awaited.push(Awaited { name: name.clone(), verdict: Some(Verdict::Asking) });
+        }
         if self.has_addresses && has_majority && self.awaited.is_empty() && self.waived.is_empty() {
             let is_located = |it: &[(String, Verdict)]| stores::unaware(it, &answers).is_none();
             let mut located = self.select(cx, |it| is_member(it) && is_located(&it.said.stores));
@@ -448,6 +509,8 @@ impl Start {
         if facts.answers.iter().any(contradicts) {
             self.halted_at = self.halted_at.max(Some(election.start.blocks));
         }
+        let is_compared = |it: &(String, Verdict)| it.1.id().is_some() || contradicts(it);
+        self.suspects.retain(|name| !facts.answers.iter().any(|it| it.0 == *name && is_compared(it)));
         for peer in self.peers.iter().flatten().filter(|it| it.is_in(election)) {
             self.halted_at = self.halted_at.max(peer.said.halted_at);
             if peer.said.are_disks_accepted {

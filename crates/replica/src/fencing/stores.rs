@@ -28,7 +28,7 @@ impl Awaited {
             None => {
                 "is recorded in the log, but no replica was started with it; add it to --archive"
             }
-            Some(Verdict::Asking | Verdict::Failing) => {
+            Some(Verdict::Asking | Verdict::Uncompared | Verdict::Failing) => {
                 "has not answered, or cannot be read; bring it back"
             }
             Some(Verdict::Empty) => {
@@ -72,7 +72,7 @@ pub(super) fn awaited(
                 .iter()
                 .all(|it| matches!(it, Verdict::Empty | Verdict::Failing));
         waived.contains(name)
-            || verdicts.iter().any(|&it| id_of(it).is_some())
+            || verdicts.iter().any(|&it| it.id().is_some())
             || is_only_empty && recorded.is_complete
     };
     let most = answers.iter().map(|it| it.len()).max().unwrap_or(0);
@@ -92,7 +92,7 @@ pub(super) fn awaited(
                     .iter()
                     .any(|it| (&it.0, it.1) == (other, *id))
         };
-        let has_answered = all().any(|it| id_of(it.1) == Some(*id) && !is_twin(&it.0));
+        let has_answered = all().any(|it| it.1.id() == Some(*id) && !is_twin(&it.0));
         if !has_answered && !waived.contains(name) && !names.contains(&name) {
             names.push(name);
         }
@@ -100,7 +100,7 @@ pub(super) fn awaited(
     let describe = |name: &String| Awaited {
         name: name.clone(),
         verdict: verdicts(name).into_iter().max_by_key(|it| match it {
-            Verdict::Asking => 0,
+            Verdict::Asking | Verdict::Uncompared => 0,
             Verdict::Failing => 1,
             _ => 2,
         }),
@@ -111,23 +111,15 @@ pub(super) fn awaited(
 /// A store that may know a replica only by addresses that it has left, given that replica's `own`
 /// answers. That is one that would not record a move, or else any, if only other replicas are answered.
 pub(super) fn unaware(own: &[(String, Verdict)], all: &[&[(String, Verdict)]]) -> Option<Awaited> {
-    let is_answered = |it: &[(String, Verdict)]| it.iter().any(|it| id_of(it.1).is_some());
-    let is_left_out = !is_answered(own) && all.iter().any(|it| is_answered(it));
+    let is_answered = |it: &[(String, Verdict)]| it.iter().any(|it| it.1.id().is_some());
+    let is_located = is_answered(own) || own.iter().any(|it| it.1 == Verdict::Uncompared);
+    let is_left_out = !is_located && all.iter().any(|it| is_answered(it));
     let refusal = own.iter().find(|it| it.1 == Verdict::Unrecorded);
     let (name, _) = refusal.or(own.first().filter(|_| is_left_out))?;
     Some(Awaited {
         name: name.clone(),
         verdict: Some(Verdict::Unrecorded),
     })
-}
-
-/// The ID of a store that has been compared with the log.
-fn id_of(verdict: Verdict) -> Option<BucketId> {
-    match verdict {
-        Verdict::Agrees(id) => Some(id),
-        Verdict::Contradicts(id) => id,
-        _ => None,
-    }
 }
 
 #[cfg(test)]
@@ -156,7 +148,7 @@ mod tests {
         let stores = parse(recorded.unwrap_or_default()).into_iter();
         let recorded = Recorded {
             stores: stores
-                .map(|(name, it)| (name, id_of(it).unwrap()))
+                .map(|(name, it)| (name, it.id().unwrap()))
                 .collect(),
             is_complete: recorded.is_some(),
         };

@@ -105,14 +105,6 @@ impl Replica {
 
     /// Lets [`Fencing`](crate::fencing::Fencing) clear the view, or work out what it waits for.
     pub(super) fn poll_fencing(&mut self) {
-        self.support
-            .upkeep
-            .keep_asking(self.support.fencing.owed_answers());
-        if self.support.fencing.is_cleared() && !self.support.fencing.owed_answers().is_empty() {
-            self.support
-                .fencing
-                .on_late_answers(&self.support.upkeep.archiver().verdicts(Subject::RunningLog));
-        }
         self.replication
             .resign_if_revoked(&mut self.cx, &mut self.support);
         self.requests.follow(self.replication.leadership());
@@ -140,11 +132,16 @@ impl Replica {
                             .is_none(),
             });
         let was_uncleared = facts.is_some();
-        self.support
-            .fencing
-            .poll(&mut self.cx, self.replication.node().is_caught_up(), facts);
-        if was_uncleared && self.support.fencing.is_cleared() {
-            // The archive has already been polled, and may now write.
+        self.support.fencing.poll(
+            &mut self.cx,
+            self.replication.node().is_caught_up(),
+            facts,
+            self.support.cluster.peers(),
+            self.support.upkeep.archiver().findings(),
+        );
+        self.support.upkeep.set_checked_stores(self.support.fencing.checked_stores());
+        if was_uncleared != self.support.fencing.uncleared_start().is_some() {
+            // The archive has already been polled, and may now write. Or the primary must now resign.
             self.cx.wake = self.cx.now;
         }
     }

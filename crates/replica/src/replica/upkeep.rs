@@ -130,9 +130,9 @@ impl Upkeep {
         self.scrubber.restart(cx);
     }
 
-    /// Keeps asking these stores about the log, although the cluster serves without their answers.
-    pub fn keep_asking(&mut self, stores: &[String]) {
-        self.archiver.keep_asking(stores);
+    /// Tells the archiver which stores need no comparison with the log.
+    pub fn set_checked_stores(&mut self, checked: &[(mendlog_ledger::StoreName, mendlog_archive::BucketId)]) {
+        self.archiver.set_checked(checked);
     }
 
     /// Adjusts the budget to the latest commit latency.

@@ -17,7 +17,7 @@ use crate::fixtures::*;
 const WAITING: Rejection = Rejection::Unavailable(Unavailability::Waiting);
 
 /// A cluster with an archive, just after a power cut. Every call gives the same one.
-fn stopped() -> Cluster {
+pub fn stopped() -> Cluster {
     let setup = Setup {
         buckets: 1,
         site_latency: millis(5),
@@ -42,7 +42,7 @@ fn replaced() -> Cluster {
 }
 
 /// A stopped cluster whose store has payments that its disks lack.
-fn rolled_back() -> Cluster {
+pub fn rolled_back() -> Cluster {
     let mut later = stopped();
     later.start(ALL).assert_serves().assert_archived();
     let objects = later.bucket(0).objects.with_objects(|it| it.clone());
@@ -118,7 +118,7 @@ const SILENCES: [fn(&Cluster); 4] = [
     |it| _ = it.bucket(0).remove("identity"),
 ];
 
-fn restart_in_turn(cluster: &mut Cluster) -> &mut Cluster {
+pub fn restart_in_turn(cluster: &mut Cluster) -> &mut Cluster {
     for replica in ALL {
         cluster.reboot([replica]).run_until_caught_up(replica);
     }
@@ -501,7 +501,7 @@ fn replicas_that_join_old_disks_late_do_not_lift_the_halt() {
 
 /// A cluster that has been running on `started` since a cold start. A copy that was made before
 /// that start has since written to its store.
-fn running_beside_a_forked_store(started: &[u8]) -> Cluster {
+pub fn running_beside_a_forked_store(started: &[u8]) -> Cluster {
     let copy = rolled_back().bucket(0).objects.clone();
     let mut cluster = stopped();
     cluster.start(started.to_vec()).commit(transfer(2, 1, 9));
@@ -912,7 +912,7 @@ fn old_disks_halt_for_the_payments_of_a_cluster_that_was_recovered_without_the_s
 }
 
 /// Gives a stopped cluster the store and the time of a `later` one.
-fn take_store(cluster: &mut Cluster, later: &Cluster) {
+pub fn take_store(cluster: &mut Cluster, later: &Cluster) {
     let objects = later.bucket(0).objects.with_objects(|it| it.clone());
     cluster.bucket(0).service().is_harmed = true;
     (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));

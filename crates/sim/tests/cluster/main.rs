@@ -70,5 +70,6 @@ mod store_records;
 mod stores;
 mod superblock;
 mod superseded;
+mod unchecked_stores;
 mod view_change;
 mod watermarks;

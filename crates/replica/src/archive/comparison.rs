@@ -1,0 +1,404 @@
+//! The job that compares one bucket with the committed log. [`start_check`](super::start_check)
+//! decides when it runs.
+//!
+//! It writes only to a bucket that has not contradicted the log: one object that shows whether the
+//! listings are current, one that says that the earlier incarnations have been compared, and the new
+//! addresses of a replica that has moved.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use mendlog_archive::{
+    Addresses, Archive, Bucket, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
+};
+use mendlog_base::{Hash, Head, Timestamp};
+use mendlog_checker::{KeptLog, Loss, LossKind, Sources};
+use mendlog_state::Epoch;
+use mendlog_store::{LogBlock, Store};
+
+use super::log_audit::OwnHashes;
+use super::succession::{self, Lineage, Standing};
+use crate::Founding;
+use crate::config::{COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ};
+use crate::message::Verdict;
+
+/// The log that a bucket is compared with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Subject {
+    /// The log from which a view that is not cleared has started.
+    Start(Head),
+    /// The growing log of a cluster that has not checked the bucket since its cold start.
+    RunningLog,
+}
+
+/// What a comparison found.
+pub(super) enum Found {
+    /// Any answer but an agreement.
+    Verdict(Verdict),
+    /// Nothing in the bucket differs from the committed log.
+    Agrees {
+        id: BucketId,
+        /// Where its log ends, if that is later. A running cluster may have uploaded that meanwhile.
+        beyond: Option<u64>,
+        doubt: Option<Doubt>,
+    },
+    /// The bucket goes beyond the log of a start, and may only have newer entries of this cluster.
+    Beyond(Option<BucketId>),
+    /// The bucket lists entries that the log lacks, and they cannot be read.
+    Unreadable(Option<BucketId>),
+    /// The incarnation with this number has replaced the cluster.
+    Superseded(u64),
+}
+
+/// Why a bucket that agrees must be compared again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doubt {
+    /// It has entries of an earlier incarnation, which `mendlog open` has yet to ask about.
+    Closed,
+    /// It refuses writes, so its listings cannot be shown to be current.
+    Unwritable,
+    /// It has old blocks for which the log's own hashes cannot be read.
+    UnknownHash,
+}
+
+/// What some objects that are not of the committed log turn out to be, least serious first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum OtherLog {
+    /// There are none, or the operator has given them up.
+    None,
+    Unreadable,
+    /// One is genuine, and ends after this many blocks.
+    Genuine(u64),
+}
+
+/// What a comparison needs.
+pub(super) struct Request {
+    pub subject: Subject,
+    pub founding: Founding,
+    pub lineage: Lineage,
+    /// Whether this replica has the log. If not, it only asks whether the bucket knows its addresses.
+    pub has_log: bool,
+    pub commit: Head,
+    /// The end of the archived epochs, or the prune floor if that is later.
+    pub from: u64,
+    /// The ID of the store in use at this URL. Its blocks before `from` have been read back.
+    pub recorded: Option<BucketId>,
+    pub own: OwnHashes,
+    pub epochs: Vec<Epoch>,
+    /// Reads the indexes of those epochs from the disk or from any bucket.
+    pub history: Store,
+    /// This bucket, and any other that can be read.
+    pub buckets: Vec<Arc<dyn Bucket>>,
+    /// When the operator last gave up the entries that the disks lacked.
+    pub accepted_at: Timestamp,
+    /// Whether the ledger has yet to pass the check that `mendlog open` makes.
+    pub is_closed: bool,
+    /// The end of the committed log on this disk, once that has the ledger's opening.
+    pub opened_on_disk: Option<Head>,
+    /// Where this replica listens, if the cluster waits for the bucket to know that.
+    pub addresses: Option<Addresses>,
+    /// The number of the twin object that this process writes, and then expects to see listed.
+    pub twin: u64,
+    /// Whether an earlier comparison may have written it.
+    pub is_repeated: bool,
+    /// The doubt that has arisen so far.
+    pub doubt: Cell<Option<Doubt>>,
+}
+
+impl Request {
+    /// Compares the bucket. This blocks until the bucket answers or its calls time out.
+    pub fn run(&self, store: &Store, archive: &Archive) -> Result<Found, Outage> {
+        let bucket = archive.bucket();
+        let identity = MetadataError::allow_lost(Identity::read(bucket))?;
+        let ledger = match &identity {
+            Some(identity) => Some(identity.ledger),
+            None => Identity::ledger_of_objects(bucket)?,
+        };
+        match ledger {
+            None => return Ok(Found::Verdict(Verdict::Empty)),
+            Some(it) if it != self.founding.ledger => return Ok(Found::Verdict(Verdict::Foreign)),
+            Some(_) => {}
+        }
+        if !self.has_log {
+            return self.locate(archive).map(Found::Verdict);
+        }
+        // Read the marker by name first, because a listing can be stale.
+        if let Some(by) = archive.superseded_by()? {
+            return Ok(Found::Superseded(by));
+        }
+        let was_listed = self.is_repeated && archive.lists_twin(self.twin)?;
+        let roster = Roster::read(bucket)?;
+        if let Some(by) = self.replacement(archive, &roster)? {
+            return Ok(Found::Superseded(by));
+        }
+        let id = identity.map(|it| it.bucket);
+        if matches!(self.subject, Subject::Start(_)) && self.has_successor(archive)? {
+            return Ok(Found::Beyond(id));
+        }
+        let is_read_back = id.is_some() && id == self.recorded;
+        let foreign = self.foreign_objects(store, archive, is_read_back)?;
+        let (within, beyond) = (foreign.into_iter()).partition(|it| it.blocks.end <= self.commit.blocks);
+        let (earlier, later) = self.other_incarnations(archive, &roster)?;
+        let mut other = self.other_log(archive, within)?;
+        for incarnation in later {
+            let theirs = archive.for_incarnation(incarnation);
+            let last = self.last_upload(store, &theirs, Founding { incarnation, ..self.founding })?;
+            other = other.max(self.other_log(&theirs, Vec::from_iter(last))?);
+        }
+        if matches!(other, OtherLog::Genuine(_)) || self.has_unlisted_loss(store, archive, &earlier)? {
+            return Ok(Found::Verdict(Verdict::Contradicts(id)));
+        }
+        let beyond = match self.other_log(archive, beyond)?.max(other) {
+            OtherLog::Genuine(_) if self.subject != Subject::RunningLog => return Ok(Found::Beyond(id)),
+            OtherLog::Genuine(end) => Some(end),
+            OtherLog::Unreadable => return Ok(Found::Unreadable(id)),
+            OtherLog::None => None,
+        };
+        let Some(id) = id else {
+            return Ok(Found::Verdict(Verdict::Unidentified));
+        };
+        if !was_listed {
+            self.expect_current_listings(archive)?;
+        }
+        // A share that was unmounted meanwhile would have listed nothing.
+        archive.expect_bucket(id)?;
+        if let Some(addresses) = &self.addresses {
+            let roster = Roster::read(bucket)?;
+            if roster.has_moved(archive, addresses)?
+                && roster.record_addresses(archive, addresses).is_err()
+            {
+                return Ok(Found::Verdict(Verdict::Unrecorded));
+            }
+        }
+        let doubt = self.doubt.get();
+        if !earlier.is_empty() && !self.is_closed && doubt.is_none() {
+            // Without this object, they are only compared again.
+            _ = archive.put_compared();
+        }
+        Ok(Found::Agrees { id, beyond, doubt })
+    }
+
+    /// The answer to a replica that cannot compare the log.
+    fn locate(&self, archive: &Archive) -> Result<Verdict, Outage> {
+        let roster = Roster::read(archive.bucket())?;
+        Ok(match &self.addresses {
+            Some(addresses) if roster.has_moved(archive, addresses)? => Verdict::Asking,
+            _ => Verdict::Uncompared,
+        })
+    }
+
+    /// Fails unless the bucket lists a new object at once. Otherwise it may have entries that it has
+    /// not listed yet, and only a comparison that begins after the object is listed counts.
+    fn expect_current_listings(&self, archive: &Archive) -> Result<(), Outage> {
+        let was_written = self.is_repeated && archive.has_twin(self.twin)?;
+        if !was_written && archive.put_twin(self.twin).is_err() {
+            // A start after a power cut must not wait for a store that is full.
+            self.doubt.set(Some(Doubt::Unwritable));
+        } else if was_written || !archive.lists_twin(self.twin)? {
+            let detail = "it does not list an object that it has stored, so it may hold more than it lists";
+            return Err(Outage::new(OutageCause::Unreliable, detail));
+        }
+        Ok(())
+    }
+
+    /// The incarnation that has replaced this cluster, if any has.
+    fn replacement(&self, archive: &Archive, roster: &Roster) -> Result<Option<u64>, Outage> {
+        let standing = succession::check(
+            archive,
+            roster,
+            self.founding,
+            self.lineage.get(),
+            self.lineage.unlogged_ancestor,
+            &self.lineage.passed_over,
+            false,
+        )?;
+        Ok(match standing {
+            Standing::Superseded(by) => Some(by),
+            Standing::Current | Standing::Undecided => None,
+        })
+    }
+
+    /// The other incarnations to compare: those of earlier generations, and the rest. They are found
+    /// by their blocks too, since their small objects may have been lost.
+    fn other_incarnations(&self, archive: &Archive, roster: &Roster) -> Result<(Vec<u64>, Vec<u64>), Outage> {
+        let own = self.founding;
+        let founding = |incarnation| Founding { incarnation, ..own };
+        let mut all = BTreeSet::from_iter(roster.named(own.ledger));
+        all.extend(archive.incarnations_with_objects()?);
+        all.retain(|&it| it != own.incarnation && !founding(it).is_rehearsal());
+        let (mut earlier, later): (Vec<u64>, _) =
+            (all.into_iter()).partition(|&it| founding(it).generation() < own.generation());
+        // The plan that marked an incarnation in this bucket has listed what it gave up here.
+        let mut superseded = roster.incarnations();
+        superseded.retain(|it| it.ledger == own.ledger && it.is_superseded);
+        earlier.retain(|&number| superseded.iter().all(|it| it.incarnation != number));
+        if !earlier.is_empty() && archive.has_compared()? {
+            earlier.clear();
+        }
+        Ok((earlier, later))
+    }
+
+    /// Whether one of the `earlier` incarnations has archived entries that the log lacks, and that
+    /// neither the plan nor `mendlog open` gave up.
+    fn has_unlisted_loss(&self, store: &Store, archive: &Archive, earlier: &[u64]) -> Result<bool, Outage> {
+        let mut suspects = Vec::new();
+        for &incarnation in earlier {
+            let theirs = archive.for_incarnation(incarnation);
+            let foreign = self.foreign_objects(store, &theirs, false)?;
+            if let OtherLog::Genuine(_) = self.other_log(&theirs, foreign)? {
+                suspects.push(Some(incarnation));
+            }
+        }
+        if suspects.is_empty() {
+            return Ok(false);
+        }
+        if self.is_closed {
+            self.doubt.set(Some(Doubt::Closed));
+            return Ok(false);
+        }
+        let failure = |detail: String| Outage::new(OutageCause::Unreliable, detail);
+        let head = self.opened_on_disk;
+        let log = KeptLog {
+            head: head.ok_or_else(|| failure("this replica's disk is behind".into()))?,
+            blocks: Vec::new(),
+            disks: vec![store.shared_disk()],
+        };
+        let sources = Sources {
+            ledger: self.founding.ledger,
+            geometry: store.geometry(),
+            disks: Vec::new(),
+            stores: self.buckets.clone(),
+            gone: Vec::new(),
+        };
+        let review = mendlog_checker::review(&sources, &log, self.founding.incarnation, self.founding.first_view());
+        let review = review.map_err(|it| failure(it.to_string()))?;
+        let name = archive.bucket().name();
+        let is_here = |it: &Loss| {
+            it.kind == LossKind::Branch && it.source == name && suspects.contains(&it.incarnation)
+        };
+        Ok(review.unrecorded.iter().any(is_here) && !review.declared_gone.iter().any(|it| it == name))
+    }
+
+    /// Whether the bucket has a block that follows the committed log. This finds most old disks
+    /// without listing all that was uploaded after them.
+    fn has_successor(&self, archive: &Archive) -> Result<bool, Outage> {
+        for _ in 0..COLD_START_LOOKS {
+            let next = archive.blocks_at(self.commit.blocks, Some(self.commit.hash))?;
+            if !next.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the committed log is known not to begin with the one of `blocks` that ends in `hash`.
+    fn lacks(&self, store: &Store, blocks: u64, hash: Hash) -> bool {
+        blocks > self.from
+            && match self.own.get(store, blocks - 1) {
+                Some(own) => own != hash,
+                None => blocks > self.commit.blocks,
+            }
+    }
+
+    /// The object with which an incarnation's log ends, unless that log adds only its plan to ours.
+    fn last_upload(
+        &self,
+        store: &Store,
+        archive: &Archive,
+        founding: Founding,
+    ) -> Result<Option<Object>, Outage> {
+        let listed = archive.list_log(last_marked_block(archive)?)?.into_iter();
+        let own = Vec::from_iter(
+            listed
+                .filter(|it| it.shared_blocks.is_none())
+                .map(|it| it.object),
+        );
+        let Some(last) = own.iter().max_by_key(|it| it.blocks.end) else {
+            return Ok(None);
+        };
+        // Go back through the plan's blocks, to the log that it kept.
+        let mut hash = last.root;
+        for index in (0..last.blocks.end).rev() {
+            let mut copies = Vec::new();
+            for object in own.iter().filter(|it| it.blocks.contains(&index)) {
+                copies.extend(archive.blocks_within(object, index..index + 1)?);
+            }
+            let block = copies.into_iter().find(|it| it.hash() == hash);
+            match block.and_then(LogBlock::parse) {
+                Some(it) if it.stamp().view == founding.first_view() => hash = it.block().parent(),
+                _ => break,
+            }
+            if !self.lacks(store, index, hash) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(last.clone()))
+    }
+
+    /// The log objects whose keys name a block that is not in the committed log. Unless the archived
+    /// epochs have been read back from this very log, it may have left ours before they ended.
+    fn foreign_objects(&self, store: &Store, archive: &Archive, is_read_back: bool) -> Result<Vec<Object>, Outage> {
+        let mut from = self.from;
+        if !is_read_back && from > 0 {
+            from = from.min(last_marked_block(archive)?);
+        }
+        let listed = archive.list_log(from)?.into_iter();
+        let own_uploads = listed.filter(|it| it.shared_blocks.is_none());
+        let mut objects = Vec::from_iter(own_uploads.map(|it| it.object));
+        let starts = BTreeSet::from_iter(objects.iter().map(|it| it.blocks.start));
+        objects.retain(|it| match it.blocks.end {
+            end if end > self.from => self.lacks(store, end, it.root),
+            // An old hash may cost a download, so compare only the objects that end a log.
+            end => !starts.contains(&end) && self.old_hash(end - 1).is_some_and(|own| own != it.root),
+        });
+        Ok(objects)
+    }
+
+    /// The hash of a block in an epoch that has ended, if its index can be read.
+    fn old_hash(&self, index: u64) -> Option<Hash> {
+        let read = || {
+            let epoch = self.epochs.iter().find(|it| index < it.end.blocks)?;
+            let segments = epoch.segments(&self.history).ok()?;
+            let segment = segments.iter().find(|it| index < it.end.blocks)?;
+            segment.log_blocks(&self.history, index..index + 1).ok()?.pop()
+        };
+        let name = read();
+        if name.is_none() {
+            self.doubt.set(Some(Doubt::UnknownHash));
+        }
+        name.map(|it| it.hash)
+    }
+
+    /// Reads some of those objects, to find one that is genuine and has not been given up.
+    fn other_log(&self, archive: &Archive, mut foreign: Vec<Object>) -> Result<OtherLog, Outage> {
+        // A log that was given up may have thousands of objects. One that went on from these disks
+        // begins near their end, so read the nearest objects and the furthest.
+        foreign.sort_by_key(|object| object.blocks.start.abs_diff(self.commit.blocks));
+        let nearest = foreign.len().min(2 * FOREIGN_OBJECTS_TO_READ);
+        let furthest = foreign.len().saturating_sub(FOREIGN_OBJECTS_TO_READ);
+        foreign.drain(nearest..furthest.max(nearest));
+
+        let mut found = OtherLog::None;
+        for object in foreign.iter().rev() {
+            let last = archive.blocks_within(object, object.blocks.end - 1..object.blocks.end)?;
+            let genuine = last.into_iter().find(|block| block.hash() == object.root);
+            match genuine.and_then(LogBlock::parse) {
+                // Times never go back in a log, so an earlier block cannot follow the decision.
+                Some(block) if block.stamp().time < self.accepted_at => {}
+                Some(_) => return Ok(OtherLog::Genuine(object.blocks.end)),
+                None => found = OtherLog::Unreadable,
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The last block that an incarnation's newest epoch marker covers, or 0.
+fn last_marked_block(archive: &Archive) -> Result<u64, Outage> {
+    let Some(listed) = archive.epoch_markers(0)?.pop() else {
+        return Ok(0);
+    };
+    let marker = MetadataError::allow_lost(archive.read_epoch_marker(&listed))?;
+    Ok(marker.map_or(0, |it| it.head.blocks.saturating_sub(1)))
+}

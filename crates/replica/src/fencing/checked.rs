@@ -1,0 +1,116 @@
+//! The stores that have been *checked*: found, since the last cold start, to hold nothing that the
+//! log lacks.
+//!
+//! The set is held in memory, and passed on among the replicas of a cleared view. So whatever forgets
+//! a store causes another comparison. A store is checked for one URL and one ID together, since a
+//! bare mount point has its store's URL, and a backup has its ID.
+
+use mendlog_archive::BucketId;
+use mendlog_ledger::StoreName;
+
+use crate::archive::Finding;
+use crate::message::{Clearance, Verdict};
+
+/// What this process knows of which stores are checked.
+#[derive(Default)]
+pub(super) struct CheckedStores {
+    checked: Vec<(StoreName, BucketId)>,
+    /// What this process has found out about each store in its settings.
+    own: Vec<Finding>,
+    /// Whether either has changed since the peers were last told.
+    pub has_changed: bool,
+}
+
+impl CheckedStores {
+    /// The URL and ID of each checked store.
+    pub fn all(&self) -> &[(StoreName, BucketId)] {
+        &self.checked
+    }
+
+    /// Forgets the checks of the stores whose names pass `test`.
+    pub fn forget(&mut self, test: impl Fn(&str) -> bool) {
+        self.checked.retain(|it| !test(it.0.as_str()));
+        self.has_changed = true;
+    }
+
+    /// Takes this process's latest findings.
+    pub fn observe(&mut self, findings: impl Iterator<Item = Finding> + Clone) {
+        if !findings.clone().eq(self.own.iter().copied()) {
+            self.own = findings.collect();
+            self.has_changed = true;
+        }
+    }
+
+    /// Counts the stores that this process has found to agree. Call it only in a cleared view.
+    pub fn add_own(&mut self) {
+        for nth in 0..self.own.len() {
+            if let Verdict::Agrees(id) = self.own[nth].verdict {
+                self.add(self.own[nth].name, id);
+            }
+        }
+    }
+
+    /// Counts the stores that a cleared peer of this view calls checked. The previous release lists
+    /// none. It vouches for each store that it `uses`, unless it was waived and has not answered.
+    pub fn adopt(&mut self, said: &Clearance, uses: impl Fn(BucketId) -> bool) {
+        for (name, verdict) in &said.stores {
+            if let Verdict::Agrees(id) = *verdict {
+                self.add(StoreName::of(name), id);
+            }
+        }
+        if !said.stores.is_empty() {
+            return;
+        }
+        // A debt under a URL that this replica does not have may be for any of its stores.
+        let is_own = |name: &String| self.own.iter().any(|it| it.name.as_str() == name);
+        let knows_debts = said.owed.iter().all(is_own);
+        for nth in 0..self.own.len() {
+            let Finding { name, id, .. } = self.own[nth];
+            let is_owed = !knows_debts || said.owed.iter().any(|it| it == name.as_str());
+            if let Some(id) = id.filter(|&id| uses(id) && !is_owed) {
+                self.add(name, id);
+            }
+        }
+    }
+
+    /// Counts every store that has answered, since the operator has given up what they hold.
+    pub fn accept(&mut self, answers: &[(String, Verdict)]) {
+        for (name, id) in answers.iter().filter_map(|it| Some((&it.0, it.1.id()?))) {
+            self.add(StoreName::of(name), id);
+        }
+    }
+
+    fn add(&mut self, name: StoreName, id: BucketId) {
+        if let Err(place) = self.checked.binary_search(&(name, id)) {
+            self.checked.insert(place, (name, id));
+            self.has_changed = true;
+        }
+    }
+
+    /// The names of this process's stores that are not checked.
+    pub fn unchecked(&self) -> impl Iterator<Item = StoreName> {
+        let is_checked = |own: &Finding| {
+            let mut here = self.checked.iter().filter(|it| it.0 == own.name);
+            here.any(|it| own.id.is_none_or(|id| id == it.1))
+        };
+        self.own.iter().filter(move |it| !is_checked(it)).map(|it| it.name)
+    }
+
+    /// The names of this process's stores that contradict the log. Another log that appears in a
+    /// checked store was written later, by a copy of the cluster, and is only an alarm.
+    pub fn contradicting(&self) -> impl Iterator<Item = StoreName> {
+        self.own.iter().filter_map(|it| match it.verdict {
+            Verdict::Contradicts(Some(id)) if self.checked.contains(&(it.name, id)) => None,
+            Verdict::Contradicts(_) => Some(it.name),
+            _ => None,
+        })
+    }
+
+    /// The value of [`Clearance::stores`] in a cleared view. It names the unchecked stores too, so
+    /// that it is never taken for the previous release's.
+    pub fn account(&self) -> Vec<(String, Verdict)> {
+        let checked = self.checked.iter().map(|it| (it.0, Verdict::Agrees(it.1)));
+        let all = checked.chain(self.unchecked().map(|it| (it, Verdict::Asking)));
+        all.map(|(name, it)| (name.to_string(), it)).collect()
+    }
+}
