@@ -169,7 +169,9 @@ fn declared_gone(kept: &Kept, incarnation: u64) -> Result<Vec<String>, CheckErro
     for prefix in stores.map(|it| &it[0]) {
         match prefix.archive_of(incarnation).report::<StoredList>() {
             Ok(StoredList(losses)) => {
-                let gone = losses.into_iter().filter(|it| it.kind == list::LossKind::Gone);
+                let gone = losses
+                    .into_iter()
+                    .filter(|it| it.kind == list::LossKind::Gone);
                 return Ok(gone.map(|it| it.source).collect());
             }
             Err(MetadataError::Unavailable(outage)) => prefix.allow_damage(outage)?,

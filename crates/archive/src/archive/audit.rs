@@ -63,7 +63,9 @@ impl Archive {
         let directory = self.prefix.name() + "/";
         // Only the keys that differ from it in its last digit or later can come first.
         let listed = self.bucket.list(&directory, &key[..key.len() - 1], 16);
-        Ok(listed.map_err(crate::BucketError::into_outage)?.contains(&key))
+        Ok(listed
+            .map_err(crate::BucketError::into_outage)?
+            .contains(&key))
     }
 
     /// Records that this incarnation has compared its log with the earlier ones in this bucket.
@@ -88,7 +90,8 @@ impl Archive {
             let Some(key) = key.filter(|it| it.starts_with(&ours) && *it > after) else {
                 return Ok(found);
             };
-            let prefix = crate::key::Prefix::of_object(&key).filter(|it| key.starts_with(&it.name()));
+            let prefix =
+                crate::key::Prefix::of_object(&key).filter(|it| key.starts_with(&it.name()));
             found.extend(prefix.map(|it| it.incarnation));
             after = prefix.map_or(key, |it| it.end());
         }

@@ -50,6 +50,7 @@ mod scheme;
 mod settings;
 mod simulate;
 mod soak;
+mod store_states;
 mod stores;
 mod tls;
 mod transfer_ids;

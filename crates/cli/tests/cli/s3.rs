@@ -35,7 +35,18 @@ pub struct S3Server {
     root: TempDir,
     address: String,
     runtime: Option<Runtime>,
+    by_key: Arc<Mutex<BTreeMap<String, Stored>>>,
+    fault: Arc<Mutex<Option<Fault>>>,
     read_delay_millis: Arc<AtomicU64>,
+}
+
+/// A way in which the server misbehaves.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fault {
+    Down,
+    Full,
+    /// Listings leave out the objects that were written after this time.
+    ListsUntil(SystemTime),
 }
 
 impl S3Server {
@@ -44,9 +55,12 @@ impl S3Server {
             std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         let root = TempDir::new_in(parent).unwrap();
         let read_delay_millis = Arc::<AtomicU64>::default();
+        let by_key = Arc::<Mutex<BTreeMap<String, Stored>>>::default();
+        let fault = Arc::<Mutex<Option<Fault>>>::default();
         let mut service = S3ServiceBuilder::new(Objects {
             read_delay_millis: read_delay_millis.clone(),
-            by_key: Mutex::default(),
+            by_key: by_key.clone(),
+            fault: fault.clone(),
         });
         service.set_auth(SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
         let service = service.build();
@@ -71,6 +85,8 @@ impl S3Server {
             root,
             address,
             runtime: Some(runtime),
+            by_key,
+            fault,
             read_delay_millis,
         };
         server.set_secret_key(SECRET_KEY);
@@ -110,6 +126,24 @@ impl S3Server {
         fs::rename(next, self.keys()).unwrap();
     }
 
+    /// Begins or ends a fault.
+    pub fn set_fault(&self, fault: Option<Fault>) {
+        *self.fault.lock() = fault;
+    }
+
+    /// Replaces the objects under the prefix `to` with copies of those under `from`.
+    pub fn copy(&self, from: &str, to: &str) {
+        let [from, to] = [from, to].map(|it| format!("{it}/"));
+        let mut by_key = self.by_key.lock();
+        by_key.retain(|key, _| !key.starts_with(&to));
+        for (key, stored) in by_key.clone() {
+            by_key.extend(
+                key.strip_prefix(&from)
+                    .map(|rest| (format!("{to}{rest}"), stored)),
+            );
+        }
+    }
+
     /// Makes every get take this much longer.
     pub fn delay_reads(&self, millis: u64) {
         self.read_delay_millis.store(millis, Relaxed);
@@ -134,8 +168,18 @@ impl Drop for S3Server {
 /// The server's objects. No call touches a disk or waits for another thread: on an overloaded machine,
 /// a server that reads files in small pieces takes longer to send one object than a client waits.
 struct Objects {
-    by_key: Mutex<BTreeMap<String, Stored>>,
+    by_key: Arc<Mutex<BTreeMap<String, Stored>>>,
+    fault: Arc<Mutex<Option<Fault>>>,
     read_delay_millis: Arc<AtomicU64>,
+}
+
+impl Objects {
+    fn expect_up(&self) -> S3Result<Option<Fault>> {
+        match *self.fault.lock() {
+            Some(Fault::Down) => Err(s3_error!(ServiceUnavailable)),
+            other => Ok(other),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -157,6 +201,7 @@ impl S3 for Objects {
         &self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
+        self.expect_up()?;
         if let millis @ 1.. = self.read_delay_millis.load(Relaxed) {
             tokio::time::sleep(Duration::from_millis(millis)).await;
         }
@@ -189,6 +234,11 @@ impl S3 for Objects {
         let body = input.body.ok_or_else(|| s3_error!(IncompleteBody))?;
         let chunks = body.try_collect::<Vec<Bytes>>().await;
         let chunks = chunks.map_err(|_| s3_error!(IncompleteBody))?;
+        if self.expect_up()? == Some(Fault::Full) {
+            let mut error = s3_error!(InternalError);
+            error.set_status_code(hyper::StatusCode::INSUFFICIENT_STORAGE);
+            return Err(error);
+        }
         let stored = Stored {
             bytes: chunks.concat().into(),
             written_at: SystemTime::now(),
@@ -219,10 +269,12 @@ impl S3 for Objects {
             Some(after) if after >= prefix => Bound::Excluded(after),
             _ => Bound::Included(prefix.clone()),
         };
+        let fault = self.expect_up()?;
         let by_key = self.by_key.lock();
         let mut listed = by_key
             .range((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(&prefix))
+            .filter(|(_, it)| !matches!(fault, Some(Fault::ListsUntil(end)) if it.written_at > end))
             .map(|(key, stored)| Object {
                 key: Some(key.clone()),
                 last_modified: Some(stored.written_at.into()),

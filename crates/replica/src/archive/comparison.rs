@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mendlog_archive::{
-    Addresses, Archive, Bucket, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
+    Addresses, Archive, Bucket, BucketId, Identity, MetadataError, Object, Outage, OutageCause,
+    Roster,
 };
 use mendlog_base::{Hash, Head, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, Sources};
@@ -138,19 +139,31 @@ impl Request {
         }
         let is_read_back = id.is_some() && id == self.recorded;
         let foreign = self.foreign_objects(store, archive, is_read_back)?;
-        let (within, beyond) = (foreign.into_iter()).partition(|it| it.blocks.end <= self.commit.blocks);
+        let (within, beyond) =
+            (foreign.into_iter()).partition(|it| it.blocks.end <= self.commit.blocks);
         let (earlier, later) = self.other_incarnations(archive, &roster)?;
         let mut other = self.other_log(archive, within)?;
         for incarnation in later {
             let theirs = archive.for_incarnation(incarnation);
-            let last = self.last_upload(store, &theirs, Founding { incarnation, ..self.founding })?;
+            let last = self.last_upload(
+                store,
+                &theirs,
+                Founding {
+                    incarnation,
+                    ..self.founding
+                },
+            )?;
             other = other.max(self.other_log(&theirs, Vec::from_iter(last))?);
         }
-        if matches!(other, OtherLog::Genuine(_)) || self.has_unlisted_loss(store, archive, &earlier)? {
+        if matches!(other, OtherLog::Genuine(_))
+            || self.has_unlisted_loss(store, archive, &earlier)?
+        {
             return Ok(Found::Verdict(Verdict::Contradicts(id)));
         }
         let beyond = match self.other_log(archive, beyond)?.max(other) {
-            OtherLog::Genuine(_) if self.subject != Subject::RunningLog => return Ok(Found::Beyond(id)),
+            OtherLog::Genuine(_) if self.subject != Subject::RunningLog => {
+                return Ok(Found::Beyond(id));
+            }
             OtherLog::Genuine(end) => Some(end),
             OtherLog::Unreadable => return Ok(Found::Unreadable(id)),
             OtherLog::None => None,
@@ -196,7 +209,8 @@ impl Request {
             // A start after a power cut must not wait for a store that is full.
             self.doubt.set(Some(Doubt::Unwritable));
         } else if was_written || !archive.lists_twin(self.twin)? {
-            let detail = "it does not list an object that it has stored, so it may hold more than it lists";
+            let detail =
+                "it does not list an object that it has stored, so it may hold more than it lists";
             return Err(Outage::new(OutageCause::Unreliable, detail));
         }
         Ok(())
@@ -221,7 +235,11 @@ impl Request {
 
     /// The other incarnations to compare: those of earlier generations, and the rest. They are found
     /// by their blocks too, since their small objects may have been lost.
-    fn other_incarnations(&self, archive: &Archive, roster: &Roster) -> Result<(Vec<u64>, Vec<u64>), Outage> {
+    fn other_incarnations(
+        &self,
+        archive: &Archive,
+        roster: &Roster,
+    ) -> Result<(Vec<u64>, Vec<u64>), Outage> {
         let own = self.founding;
         let founding = |incarnation| Founding { incarnation, ..own };
         let mut all = BTreeSet::from_iter(roster.named(own.ledger));
@@ -241,7 +259,12 @@ impl Request {
 
     /// Whether one of the `earlier` incarnations has archived entries that the log lacks, and that
     /// neither the plan nor `mendlog open` gave up.
-    fn has_unlisted_loss(&self, store: &Store, archive: &Archive, earlier: &[u64]) -> Result<bool, Outage> {
+    fn has_unlisted_loss(
+        &self,
+        store: &Store,
+        archive: &Archive,
+        earlier: &[u64],
+    ) -> Result<bool, Outage> {
         let mut suspects = Vec::new();
         for &incarnation in earlier {
             let theirs = archive.for_incarnation(incarnation);
@@ -271,13 +294,19 @@ impl Request {
             stores: self.buckets.clone(),
             gone: Vec::new(),
         };
-        let review = mendlog_checker::review(&sources, &log, self.founding.incarnation, self.founding.first_view());
+        let review = mendlog_checker::review(
+            &sources,
+            &log,
+            self.founding.incarnation,
+            self.founding.first_view(),
+        );
         let review = review.map_err(|it| failure(it.to_string()))?;
         let name = archive.bucket().name();
         let is_here = |it: &Loss| {
             it.kind == LossKind::Branch && it.source == name && suspects.contains(&it.incarnation)
         };
-        Ok(review.unrecorded.iter().any(is_here) && !review.declared_gone.iter().any(|it| it == name))
+        Ok(review.unrecorded.iter().any(is_here)
+            && !review.declared_gone.iter().any(|it| it == name))
     }
 
     /// Whether the bucket has a block that follows the committed log. This finds most old disks
@@ -338,7 +367,12 @@ impl Request {
 
     /// The log objects whose keys name a block that is not in the committed log. Unless the archived
     /// epochs have been read back from this very log, it may have left ours before they ended.
-    fn foreign_objects(&self, store: &Store, archive: &Archive, is_read_back: bool) -> Result<Vec<Object>, Outage> {
+    fn foreign_objects(
+        &self,
+        store: &Store,
+        archive: &Archive,
+        is_read_back: bool,
+    ) -> Result<Vec<Object>, Outage> {
         let mut from = self.from;
         if !is_read_back && from > 0 {
             from = from.min(last_marked_block(archive)?);
@@ -350,7 +384,9 @@ impl Request {
         objects.retain(|it| match it.blocks.end {
             end if end > self.from => self.lacks(store, end, it.root),
             // An old hash may cost a download, so compare only the objects that end a log.
-            end => !starts.contains(&end) && self.old_hash(end - 1).is_some_and(|own| own != it.root),
+            end => {
+                !starts.contains(&end) && self.old_hash(end - 1).is_some_and(|own| own != it.root)
+            }
         });
         Ok(objects)
     }
@@ -361,7 +397,10 @@ impl Request {
             let epoch = self.epochs.iter().find(|it| index < it.end.blocks)?;
             let segments = epoch.segments(&self.history).ok()?;
             let segment = segments.iter().find(|it| index < it.end.blocks)?;
-            segment.log_blocks(&self.history, index..index + 1).ok()?.pop()
+            segment
+                .log_blocks(&self.history, index..index + 1)
+                .ok()?
+                .pop()
         };
         let name = read();
         if name.is_none() {

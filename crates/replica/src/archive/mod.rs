@@ -70,11 +70,11 @@ use mendlog_store::{Address, Damage, FileName, Store};
 
 use backlog::Backlog;
 use base_finder::BaseFinder;
+pub(crate) use comparison::Subject;
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
 use removal::Removal;
-pub(crate) use comparison::Subject;
 pub(crate) use start_check::Finding;
 use start_check::{Checked, StartCheck};
 use succession::Lineage;
@@ -225,7 +225,9 @@ impl Archiver {
     pub fn new(config: ArchiveConfig, cluster: Cluster) -> Self {
         assert!(config.buckets.len() <= ArchiveConfig::MAX_BUCKETS);
         Self {
-            start_checks: Vec::from_iter(config.buckets.iter().map(|it| StartCheck::new(it.name()))),
+            start_checks: Vec::from_iter(
+                config.buckets.iter().map(|it| StartCheck::new(it.name())),
+            ),
             config,
             cluster,
             connected: None,
@@ -480,7 +482,9 @@ impl Archiver {
         }
         self.recorded = Recorded::new(replica.stores(), &connected.targets);
         for (nth, target) in connected.targets.iter_mut().enumerate() {
-            target.is_admitted = target.id().is_some_and(|id| self.start_checks[nth].admits(id));
+            target.is_admitted = target
+                .id()
+                .is_some_and(|id| self.start_checks[nth].admits(id));
             target.set_record(replica, self.recorded.record_of(nth));
         }
         let lost_block = connected.review(cx, replica, &self.recompute);
@@ -529,6 +533,7 @@ impl Archiver {
         );
         self.store_warning = absent
             .or_else(|| self.recorded.warning())
+            .or_else(|| self.start_checks.iter().find_map(StartCheck::warning))
             .or_else(|| self.targets().iter().find_map(|it| it.warning(cx)))
             .or_else(|| self.targets().iter().find_map(Target::move_warning))
             .or(too_few.map(String::from));

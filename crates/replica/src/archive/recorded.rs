@@ -133,7 +133,9 @@ impl Recorded {
         nth: usize,
         target: &Target,
     ) -> Option<(usize, StoreRecord)> {
-        let id = target.id().filter(|_| target.is_shared() && target.is_admitted)?;
+        let id = target
+            .id()
+            .filter(|_| target.is_shared() && target.is_admitted)?;
         let route = name_of(target);
         let namesake = self.records().iter().position(|it| it.name == route);
         let namesake = namesake.filter(|&it| Some(it) != self.indexes[nth]);

@@ -15,7 +15,8 @@ use super::succession::Lineage;
 use super::target::Target;
 use super::{ArchiveJob, Connected, JobResult, ReplicaContext, draw};
 use crate::config::{
-    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD, MAX_BUCKET_RETRY_WAIT,
+    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD,
+    MAX_BUCKET_RETRY_WAIT,
 };
 use crate::context::Context;
 use crate::job::{Finished, Payload};
@@ -124,15 +125,23 @@ impl StartCheck {
         Finding {
             name: self.name,
             id: self.id,
-            verdict: if is_conclusive { self.verdict } else { Verdict::Asking },
+            verdict: if is_conclusive {
+                self.verdict
+            } else {
+                Verdict::Asking
+            },
         }
     }
 
     /// What to tell the operator, if the bucket cannot be compared.
     pub fn warning(&self) -> Option<String> {
         let (count, why) = &self.failures;
-        (self.subject.is_some() && *count >= BUCKET_FAILURES_TO_REPORT)
-            .then(|| format!("the store {} cannot be compared with the log: {why}", self.name))
+        (self.subject.is_some() && *count >= BUCKET_FAILURES_TO_REPORT).then(|| {
+            format!(
+                "the store {} cannot be compared with the log: {why}",
+                self.name
+            )
+        })
     }
 
     /// Starts a comparison of the bucket at index `nth`, if one is needed and due.
@@ -146,18 +155,26 @@ impl StartCheck {
     ) {
         let target = &connected.targets[nth];
         self.follow(cx, replica, target);
-        if let Some((checked, _)) = self.finished.take_if(|it| is_settled(cx, replica, &it.0, it.1)) {
+        if let Some((checked, _)) = self
+            .finished
+            .take_if(|it| is_settled(cx, replica, &it.0, it.1))
+        {
             self.judge(cx, replica, checked);
         }
         let Some((subject, founding)) = self.subject.zip(cx.founding) else {
             return;
         };
-        if self.opened_by.is_none() && !is_closed(replica) && (replica.is_up_to_date || replica.can_judge_start) {
+        if self.opened_by.is_none()
+            && !is_closed(replica)
+            && (replica.is_up_to_date || replica.can_judge_start)
+        {
             self.opened_by = replica.applied.map(|it| it.blocks);
             self.due_at = cx.now;
         }
         let has_log = match subject {
-            Subject::Start(start) => replica.log.commit().blocks >= start.blocks && replica.can_judge_start,
+            Subject::Start(start) => {
+                replica.log.commit().blocks >= start.blocks && replica.can_judge_start
+            }
             Subject::RunningLog => replica.is_up_to_date && replica.primary.is_some(),
         } && replica.log.is_anchored()
             && replica.checkpoints.knows_tail()
@@ -222,7 +239,10 @@ impl StartCheck {
     ) -> Request {
         let commit = replica.log.commit();
         let on_disk = replica.log.flushed().min(commit);
-        let archived = replica.epochs().iter().take(replica.marks().archived_epochs as usize);
+        let archived = replica
+            .epochs()
+            .iter()
+            .take(replica.marks().archived_epochs as usize);
         let from = archived.fold(cx.store.floor().blocks, |from, it| from.max(it.end.blocks));
         let stores = replica.stores();
         let record = stores.named(self.name.as_str());
@@ -235,14 +255,19 @@ impl StartCheck {
             has_log: true,
             commit,
             from,
-            recorded: record.filter(|it| it.state == StoreState::InUse).map(|it| BucketId(it.id)),
+            recorded: record
+                .filter(|it| it.state == StoreState::InUse)
+                .map(|it| BucketId(it.id)),
             own: OwnHashes::from(replica, from),
             epochs: replica.epochs().to_vec(),
             history: connected.sources.store.clone(),
             buckets: readable.map(|it| it.1.archive().shared_bucket()).collect(),
             accepted_at: stores.disks_accepted_at(),
             is_closed: is_closed(replica),
-            opened_on_disk: self.opened_by.filter(|&it| it <= on_disk.blocks).map(|_| on_disk),
+            opened_on_disk: self
+                .opened_by
+                .filter(|&it| it <= on_disk.blocks)
+                .map(|_| on_disk),
             addresses: None,
             twin: self.twin.unwrap_or_else(|| draw(cx, nth)),
             is_repeated: self.twin.is_some(),
@@ -264,28 +289,44 @@ impl StartCheck {
         if self.subject != Some(checked.subject) {
             return;
         }
-        let heard = replica.peers.gossip(cx).filter(|it| it.1.is_proven_unforked);
-        let knows_reach = cx.members.is_majority(heard.map(|it| it.0).chain([cx.me]).collect());
+        let heard = replica
+            .peers
+            .gossip(cx)
+            .filter(|it| it.1.is_proven_unforked);
+        let knows_reach = cx
+            .members
+            .is_majority(heard.map(|it| it.0).chain([cx.me]).collect());
         let has_majority = replica.peers.detector.has_majority(cx);
         let reach = reach(cx, replica.log, replica.peers);
         let compared = checked.commit.map_or(0, |it| it.blocks);
         let mut failure = None;
         self.doubt = None;
         self.verdict = match checked.found {
-            Ok(Found::Agrees { id, beyond: Some(end), .. }) if end > reach && knows_reach => Verdict::Contradicts(Some(id)),
+            Ok(Found::Agrees {
+                id,
+                beyond: Some(end),
+                ..
+            }) if end > reach && knows_reach => Verdict::Contradicts(Some(id)),
             Ok(Found::Agrees { id, beyond, doubt }) => {
                 self.first_end = self.first_end.or(beyond);
                 self.doubt = doubt;
-                failure = (doubt == Some(Doubt::UnknownHash)).then(|| "an archived index cannot be read".to_owned());
-                let is_compared = beyond.is_none_or(|end| end <= reach && self.first_end <= Some(compared));
-                if is_compared { Verdict::Agrees(id) } else { Verdict::Asking }
+                failure = (doubt == Some(Doubt::UnknownHash))
+                    .then(|| "an archived index cannot be read".to_owned());
+                let is_compared =
+                    beyond.is_none_or(|end| end <= reach && self.first_end <= Some(compared));
+                if is_compared {
+                    Verdict::Agrees(id)
+                } else {
+                    Verdict::Asking
+                }
             }
             Ok(Found::Beyond(_)) if reach > compared || !has_majority => Verdict::Asking,
             Ok(Found::Beyond(id)) => Verdict::Contradicts(id),
             Ok(Found::Unreadable(id)) => {
                 // One stray object must not stop the uploads for good.
                 self.admitted = id;
-                failure = Some("it lists entries that the disks lack, and they cannot be read".into());
+                failure =
+                    Some("it lists entries that the disks lack, and they cannot be read".into());
                 Verdict::Failing
             }
             Ok(Found::Verdict(verdict)) => verdict,
@@ -297,13 +338,16 @@ impl StartCheck {
                 Verdict::Failing
             }
         };
-        self.failures = failure.map(|why| (self.failures.0.saturating_add(1), why)).unwrap_or_default();
+        self.failures = failure
+            .map(|why| (self.failures.0.saturating_add(1), why))
+            .unwrap_or_default();
         match self.verdict {
             Verdict::Agrees(id) => self.admitted = Some(id),
             Verdict::Contradicts(_) => self.admitted = None,
             _ => {}
         }
-        let is_in_use = checked.subject == Subject::RunningLog && self.id.is_some_and(|it| self.admits(it));
+        let is_in_use =
+            checked.subject == Subject::RunningLog && self.id.is_some_and(|it| self.admits(it));
         let pause = match self.verdict {
             // Each comparison lists a whole epoch, and this doubt may last for long.
             _ if is_in_use && self.failures.0 >= BUCKET_FAILURES_TO_REPORT => LOG_RELIST_PERIOD,
@@ -323,9 +367,19 @@ fn is_closed(replica: ReplicaContext) -> bool {
 
 /// Whether a result that came at `since` can be judged. A backup may merely lag behind the bucket,
 /// so it waits for newer gossip.
-fn is_settled(cx: &mut Context, replica: ReplicaContext, checked: &Checked, since: Instant) -> bool {
-    let Ok(Found::Agrees { beyond: Some(end), .. }) = checked.found else {
+fn is_settled(
+    cx: &mut Context,
+    replica: ReplicaContext,
+    checked: &Checked,
+    since: Instant,
+) -> bool {
+    let Ok(Found::Agrees {
+        beyond: Some(end), ..
+    }) = checked.found
+    else {
         return true;
     };
-    end <= reach(cx, replica.log, replica.peers) || replica.primary == Some(cx.me) || cx.due(since + LOG_AHEAD_SETTLE)
+    end <= reach(cx, replica.log, replica.peers)
+        || replica.primary == Some(cx.me)
+        || cx.due(since + LOG_AHEAD_SETTLE)
 }

@@ -93,7 +93,10 @@ impl CheckedStores {
             let mut here = self.checked.iter().filter(|it| it.0 == own.name);
             here.any(|it| own.id.is_none_or(|id| id == it.1))
         };
-        self.own.iter().filter(move |it| !is_checked(it)).map(|it| it.name)
+        self.own
+            .iter()
+            .filter(move |it| !is_checked(it))
+            .map(|it| it.name)
     }
 
     /// The names of this process's stores that contradict the log. Another log that appears in a

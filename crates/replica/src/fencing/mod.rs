@@ -19,9 +19,9 @@ mod start;
 mod stores;
 mod unknown_log;
 
+use mendlog_archive::BucketId;
 use mendlog_base::{Head, Level, ReplicaId, Timestamp, View};
 use mendlog_datadir::superblock::UsedBlocks;
-use mendlog_archive::BucketId;
 use mendlog_ledger::{Control, StoreName};
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
@@ -34,10 +34,10 @@ pub(crate) use start::StartFacts;
 pub(crate) use stores::Recorded;
 use unknown_log::UnknownLogNote;
 
-use crate::cluster::founder::{self, Founder};
-use crate::context::Context;
 use crate::archive::Finding;
+use crate::cluster::founder::{self, Founder};
 use crate::cluster::gossip::Peers;
+use crate::context::Context;
 use crate::message::Body;
 use crate::permits::Permit;
 use crate::superblock_writer::SuperblockWriter;
@@ -105,7 +105,10 @@ impl Fencing {
     /// Records what an accepted message says about clearance, environments and lineages.
     pub fn hear(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
         self.lineages.hear(from, message);
-        self.start.set_upgraded(from, message.levels.offered.min(cx.offered) >= Level::EVIDENCE);
+        self.start.set_upgraded(
+            from,
+            message.levels.offered.min(cx.offered) >= Level::EVIDENCE,
+        );
         match &message.body {
             Body::Environment(claim) => self.environments.on_claim(cx, from, message.boot, **claim),
             Body::Testimony(testimony) => self.lineages.on_testimony(from, message.boot, testimony),
@@ -137,7 +140,14 @@ impl Fencing {
 
     /// Clears the view if it can be, and tells the peers. `facts` must be given while there is an
     /// [uncleared start](Self::uncleared_start).
-    pub fn poll(&mut self, cx: &mut Context, is_caught_up: bool, facts: Option<StartFacts>, peers: &Peers, findings: impl Iterator<Item = Finding> + Clone) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        is_caught_up: bool,
+        facts: Option<StartFacts>,
+        peers: &Peers,
+        findings: impl Iterator<Item = Finding> + Clone,
+    ) {
         assert_eq!(facts.is_some(), self.uncleared_start().is_some());
         if let Some(facts) = &facts {
             self.start.review(cx, facts);

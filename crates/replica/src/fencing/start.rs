@@ -16,16 +16,16 @@
 //! Nothing that clears a view is kept on a disk, since an old disk would bring it back. Only the halt
 //! after a contradiction is.
 
-use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_archive::BucketId;
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::StoreName;
 use mendlog_vsr::BootId;
 
 use super::checked::CheckedStores;
-use crate::archive::Finding;
-use crate::cluster::gossip::Peers;
 use super::stores::{self, Awaited, Recorded};
+use crate::archive::Finding;
 use crate::cluster::failure_detector::is_recent;
+use crate::cluster::gossip::Peers;
 use crate::config::START_CHECK_PATIENCE;
 use crate::context::Context;
 use crate::message::{Body, Clearance, ElectionId, Gossip, Verdict};
@@ -157,7 +157,11 @@ impl Start {
 
     /// Notes whether a peer runs this release.
     pub fn set_upgraded(&mut self, peer: ReplicaId, is_upgraded: bool) {
-        self.upgraded = if is_upgraded { self.upgraded.with(peer) } else { self.upgraded.without(peer) };
+        self.upgraded = if is_upgraded {
+            self.upgraded.with(peer)
+        } else {
+            self.upgraded.without(peer)
+        };
     }
 
     /// Whether the latest view has lost its clearance, so that its primary must resign.
@@ -167,7 +171,12 @@ impl Start {
 
     /// Takes this process's findings about its stores. In a cleared view, a contradiction from an
     /// unchecked store revokes the clearance.
-    pub fn review_stores(&mut self, cx: &Context, peers: &Peers, findings: impl Iterator<Item = Finding> + Clone) {
+    pub fn review_stores(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        findings: impl Iterator<Item = Finding> + Clone,
+    ) {
         self.checked.observe(findings);
         let Some(election) = self.election.as_ref().filter(|it| it.is_cleared) else {
             return;
@@ -184,12 +193,17 @@ impl Start {
             let gossip = peers.gossip(cx).filter(|it| it.0 == from);
             let buckets = gossip.flat_map(|it| it.1.archive.buckets).flatten();
             if let Some(peer) = &self.peers[from.index()] {
-                self.checked.adopt(&peer.said, |id| buckets.clone().any(|it| it.id == id));
+                self.checked
+                    .adopt(&peer.said, |id| buckets.clone().any(|it| it.id == id));
             }
         }
         // A process that has just started may not have heard yet that the store is checked.
         if cx.is_voter() && cx.members.is_majority(cleared.with(cx.me)) {
-            self.suspects = self.checked.contradicting().map(|it| it.to_string()).collect();
+            self.suspects = self
+                .checked
+                .contradicting()
+                .map(|it| it.to_string())
+                .collect();
             if !self.suspects.is_empty() {
                 self.revoke(self.revocations.saturating_add(1));
             }
@@ -208,7 +222,9 @@ impl Start {
 
     /// Whether the peers may have to be told something in a cleared view.
     pub fn has_news(&self, cx: &Context) -> bool {
-        !self.told.has_served || self.checked.has_changed || !self.told.owed.is_empty() && cx.now >= self.repeat_at
+        !self.told.has_served
+            || self.checked.has_changed
+            || !self.told.owed.is_empty() && cx.now >= self.repeat_at
     }
 
     /// Records that this replica has begun to install a view.
@@ -331,7 +347,8 @@ impl Start {
             // A view that was elected and cleared without this process may have been a cold start.
             let cleared = self.select(cx, |it| it.is_in(&election) && it.said.is_cleared);
             let has_missed = !election.voters.contains(&cx.boot) && !cleared.is_empty();
-            self.checked.forget(|name| has_missed || self.waived.iter().any(|it| it == name));
+            self.checked
+                .forget(|name| has_missed || self.waived.iter().any(|it| it == name));
         } else if self.review_cold_start(cx, &election, facts) {
             election.is_cleared = true;
             self.checked.forget(|_| true);
@@ -360,8 +377,14 @@ impl Start {
         let election = self.election.as_ref().filter(|_| is_member);
         self.checked.has_changed = false;
         let (stores, owed) = match is_cleared {
-            true => (self.checked.account(), self.checked.unchecked().map(|it| it.to_string()).collect()),
-            false => (facts.map(|it| it.answers).unwrap_or_default(), self.suspects.clone()),
+            true => (
+                self.checked.account(),
+                self.checked.unchecked().map(|it| it.to_string()).collect(),
+            ),
+            false => (
+                facts.map(|it| it.answers).unwrap_or_default(),
+                self.suspects.clone(),
+            ),
         };
         let is_repeated = self.uncleared_start().is_some() || !owed.is_empty();
         let account = Clearance {
@@ -403,7 +426,10 @@ impl Start {
                 }
             }
             let changes = self.changes;
-            cx.broadcast(ReplicaSet::NONE.with(peer), Body::Clearance { changes, account });
+            cx.broadcast(
+                ReplicaSet::NONE.with(peer),
+                Body::Clearance { changes, account },
+            );
         }
     }
 
@@ -464,7 +490,10 @@ impl Start {
         });
         let suspects = finders.flat_map(|it| &it.said.owed).chain(&self.suspects);
         for name in suspects.filter(|it| !self.waived.contains(it)) {
-            self.awaited.push(Awaited { name: name.clone(), verdict: Some(Verdict::Asking) });
+            self.awaited.push(Awaited {
+                name: name.clone(),
+                verdict: Some(Verdict::Asking),
+            });
         }
         if self.has_addresses && has_majority && self.awaited.is_empty() && self.waived.is_empty() {
             let is_located = |it: &[(String, Verdict)]| stores::unaware(it, &answers).is_none();
@@ -510,7 +539,12 @@ impl Start {
             self.halted_at = self.halted_at.max(Some(election.start.blocks));
         }
         let is_compared = |it: &(String, Verdict)| it.1.id().is_some() || contradicts(it);
-        self.suspects.retain(|name| !facts.answers.iter().any(|it| it.0 == *name && is_compared(it)));
+        self.suspects.retain(|name| {
+            !facts
+                .answers
+                .iter()
+                .any(|it| it.0 == *name && is_compared(it))
+        });
         for peer in self.peers.iter().flatten().filter(|it| it.is_in(election)) {
             self.halted_at = self.halted_at.max(peer.said.halted_at);
             if peer.said.are_disks_accepted {

@@ -147,9 +147,7 @@ mod tests {
         let answers: Vec<_> = answers.iter().map(Vec::as_slice).collect();
         let stores = parse(recorded.unwrap_or_default()).into_iter();
         let recorded = Recorded {
-            stores: stores
-                .map(|(name, it)| (name, it.id().unwrap()))
-                .collect(),
+            stores: stores.map(|(name, it)| (name, it.id().unwrap())).collect(),
             is_complete: recorded.is_some(),
         };
         let awaited = awaited(&answers, &recorded, &[waived.to_owned()]);

@@ -139,7 +139,9 @@ impl Replica {
             self.support.cluster.peers(),
             self.support.upkeep.archiver().findings(),
         );
-        self.support.upkeep.set_checked_stores(self.support.fencing.checked_stores());
+        self.support
+            .upkeep
+            .set_checked_stores(self.support.fencing.checked_stores());
         if was_uncleared != self.support.fencing.uncleared_start().is_some() {
             // The archive has already been polled, and may now write. Or the primary must now resign.
             self.cx.wake = self.cx.now;

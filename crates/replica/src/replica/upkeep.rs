@@ -131,7 +131,10 @@ impl Upkeep {
     }
 
     /// Tells the archiver which stores need no comparison with the log.
-    pub fn set_checked_stores(&mut self, checked: &[(mendlog_ledger::StoreName, mendlog_archive::BucketId)]) {
+    pub fn set_checked_stores(
+        &mut self,
+        checked: &[(mendlog_ledger::StoreName, mendlog_archive::BucketId)],
+    ) {
         self.archiver.set_checked(checked);
     }
 

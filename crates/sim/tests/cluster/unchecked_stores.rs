@@ -7,7 +7,9 @@ use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_replica::WaitKind;
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
-use crate::cold_start::{restart_in_turn, rolled_back, running_beside_a_forked_store, stopped, take_store};
+use crate::cold_start::{
+    restart_in_turn, rolled_back, running_beside_a_forked_store, stopped, take_store,
+};
 use crate::fixtures::*;
 use crate::pruning::pass_epochs;
 use crate::recovery::recover_without_the_archive;
@@ -24,8 +26,13 @@ fn move_store(cluster: &mut Cluster) -> &mut Cluster {
 fn a_bare_mount_point_does_not_answer_for_the_waived_store_however_long_it_stands_in() {
     for epochs in [0, 3] {
         let mut cluster = rolled_back();
-        cluster.bucket(0).divert_to(ALL, Arc::new(MemoryBucket::default()));
-        cluster.start(ALL).end_wait(WaitKind::Store).commit(transfer(2, 1, 9));
+        cluster
+            .bucket(0)
+            .divert_to(ALL, Arc::new(MemoryBucket::default()));
+        cluster
+            .start(ALL)
+            .end_wait(WaitKind::Store)
+            .commit(transfer(2, 1, 9));
         pass_epochs(&mut cluster, epochs).run_for(seconds(15));
 
         cluster.bucket(0).heal();
@@ -41,18 +48,28 @@ fn a_waived_store_halts_the_cluster_when_it_returns_at_a_new_url() {
     cluster.start(ALL).end_wait(WaitKind::Store).assert_serves();
     move_store(&mut cluster).bucket(0).service().outage = Some(OutageCause::Unreachable);
 
-    restart_in_turn(&mut cluster).assert_serves().bucket(0).heal();
+    restart_in_turn(&mut cluster)
+        .assert_serves()
+        .bucket(0)
+        .heal();
 
     cluster.assert_waits(WaitKind::OldDisks);
 }
 
 #[test]
 fn a_backup_that_answered_at_the_start_does_not_vouch_for_the_store() {
-    let objects = rolled_back().bucket(0).objects.with_objects(|it| it.clone());
+    let objects = rolled_back()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
     let mut cluster = stopped();
     cluster.start(ALL).run_for(seconds(5));
-    move_store(&mut cluster).bucket(0).objects.with_objects(|it| *it = objects);
-    let backup = cluster.all_but([cluster.primary()])[0];
+    move_store(&mut cluster)
+        .bucket(0)
+        .objects
+        .with_objects(|it| *it = objects);
+    let primary = cluster.primary();
+    let backup = cluster.all_but([primary])[0];
 
     cluster.reboot([backup]).assert_waits(WaitKind::OldDisks);
 }
@@ -77,17 +94,29 @@ fn stopped_without_a_store() -> Cluster {
 #[test]
 fn a_store_that_a_recovery_never_heard_of_halts_the_cluster_that_is_given_it() {
     let mut later = stopped_without_a_store();
-    later.add_bucket().start(ALL).assert_serves().assert_archived();
+    later
+        .add_bucket()
+        .start(ALL)
+        .assert_serves()
+        .assert_archived();
     for is_waived in [false, true] {
         let mut cluster = stopped_without_a_store();
         let plan = recover_without_the_archive(&mut cluster);
         if is_waived {
             take_store(cluster.add_bucket(), &later);
             cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-            cluster.start(ALL).end_wait(WaitKind::Store).open(&plan).assert_serves();
+            cluster
+                .start(ALL)
+                .end_wait(WaitKind::Store)
+                .open(&plan)
+                .assert_serves();
             cluster.bucket(0).heal();
         } else {
-            cluster.run_for(seconds(1)).start(ALL).open(&plan).assert_serves();
+            cluster
+                .run_for(seconds(1))
+                .start(ALL)
+                .open(&plan)
+                .assert_serves();
             later.run_for(seconds(60));
             take_store(cluster.add_bucket(), &later);
             cluster.reboot([F]);
@@ -101,7 +130,11 @@ fn a_store_that_a_recovery_never_heard_of_halts_the_cluster_that_is_given_it() {
 fn old_disks_halt_for_an_incarnation_that_is_known_only_by_its_blocks() {
     let mut later = stopped();
     let plan = recover_without_the_archive(&mut later);
-    later.start(ALL).open(&plan).assert_serves().assert_archived();
+    later
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .assert_archived();
     later.crash(ALL).bucket(0).remove("incarnations/");
     let mut cluster = stopped();
     take_store(&mut cluster, &later);
