@@ -134,6 +134,7 @@ mod tests {
                 .map(|it| it.split_once('=').unwrap());
             let verdict = |word: &str| match word {
                 "asking" => Verdict::Asking,
+                "uncompared" => Verdict::Uncompared,
                 "down" => Verdict::Failing,
                 "empty" => Verdict::Empty,
                 "foreign" => Verdict::Foreign,
@@ -152,6 +153,14 @@ mod tests {
         };
         let awaited = awaited(&answers, &recorded, &[waived.to_owned()]);
         awaited.into_iter().map(|it| it.name).collect()
+    }
+
+    #[test]
+    fn a_replica_that_cannot_compare_the_log_is_located_but_vouches_for_nothing() {
+        let [behind, sound] =
+            [Verdict::Uncompared, Verdict::Agrees(BucketId(1))].map(|it| [("a".to_owned(), it)]);
+        assert_eq!(unaware(&behind, &[&behind, &sound]), None);
+        assert_eq!(awaited_names("a=uncompared; a=empty", Some(""), ""), "a");
     }
 
     #[test]

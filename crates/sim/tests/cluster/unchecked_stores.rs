@@ -1,9 +1,7 @@
 //! A running cluster compares every store that it has not checked since its cold start, and halts if
 //! one holds payments that nobody gave up.
 
-use std::sync::Arc;
-
-use mendlog_archive::{MemoryBucket, OutageCause};
+use mendlog_archive::OutageCause;
 use mendlog_replica::WaitKind;
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
@@ -26,16 +24,14 @@ fn move_store(cluster: &mut Cluster) -> &mut Cluster {
 fn a_bare_mount_point_does_not_answer_for_the_waived_store_however_long_it_stands_in() {
     for epochs in [0, 3] {
         let mut cluster = rolled_back();
-        cluster
-            .bucket(0)
-            .divert_to(ALL, Arc::new(MemoryBucket::default()));
+        let objects = cluster.bucket(0).remove("");
         cluster
             .start(ALL)
             .end_wait(WaitKind::Store)
             .commit(transfer(2, 1, 9));
         pass_epochs(&mut cluster, epochs).run_for(seconds(15));
 
-        cluster.bucket(0).heal();
+        (cluster.bucket(0).objects).with_objects(|it| *it = objects.into_iter().collect());
 
         cluster.assert_waits(WaitKind::OldDisks);
     }
