@@ -122,7 +122,8 @@ fn url_of_a(cluster: &Cluster) -> String {
 
 fn set_stores(cluster: &mut Cluster, b: &str) {
     let flags = [&url_of_a(cluster), b].map(|url| format!("--archive={url}"));
-    cluster.flags = Box::new(move |_| flags.to_vec());
+    cluster.flags = Box::new(|_| vec!["--insecure".into()]);
+    cluster.add_flags(flags);
 }
 
 async fn archived(cluster: &mut Cluster) {

@@ -95,6 +95,8 @@ pub(super) struct Request {
     pub accepted_at: Timestamp,
     /// Whether the ledger has yet to pass the check that `mendlog open` makes.
     pub is_closed: bool,
+    /// Whether the level lets that check log what it gives up. If not, it has the last word.
+    pub logs_losses: bool,
     /// The end of the committed log on this disk, once that has the ledger's opening.
     pub opened_on_disk: Option<Head>,
     /// Where this replica listens, if the cluster waits for the bucket to know that.
@@ -185,7 +187,7 @@ impl Request {
             }
         }
         let doubt = self.doubt.get();
-        if !earlier.is_empty() && !self.is_closed && doubt.is_none() {
+        if !earlier.is_empty() && !(self.is_closed && self.logs_losses) && doubt.is_none() {
             // Without this object, they are only compared again.
             _ = archive.put_compared();
         }
@@ -277,7 +279,9 @@ impl Request {
             return Ok(false);
         }
         if self.is_closed {
-            self.doubt.set(Some(Doubt::Closed));
+            if self.logs_losses {
+                self.doubt.set(Some(Doubt::Closed));
+            }
             return Ok(false);
         }
         let failure = |detail: String| Outage::new(OutageCause::Unreliable, detail);

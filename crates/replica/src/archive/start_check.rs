@@ -6,7 +6,7 @@
 //! This module only asks. [`Fencing`](crate::fencing::Fencing) decides what the answers mean.
 
 use mendlog_archive::{BucketId, Outage, OutageCause};
-use mendlog_base::{Head, Instant};
+use mendlog_base::{Head, Instant, Level};
 use mendlog_ledger::{StoreName, StoreState};
 
 use super::comparison::{Doubt, Found, Request, Subject};
@@ -264,6 +264,7 @@ impl StartCheck {
             buckets: readable.map(|it| it.1.archive().shared_bucket()).collect(),
             accepted_at: stores.disks_accepted_at(),
             is_closed: is_closed(replica),
+            logs_losses: cx.levels.in_force() >= Level::FINALITY,
             opened_on_disk: self
                 .opened_by
                 .filter(|&it| it <= on_disk.blocks)

@@ -418,19 +418,24 @@ impl Start {
 
     /// Sends the latest account, to each replica in a form that it can decode.
     fn tell(&self, cx: &mut Context, to: ReplicaSet) {
-        for peer in to.iter() {
-            let mut account = Box::new(self.told.clone());
-            for (_, verdict) in &mut account.stores {
-                if *verdict == Verdict::Uncompared && !self.upgraded.contains(peer) {
-                    *verdict = Verdict::Asking;
-                }
-            }
-            let changes = self.changes;
-            cx.broadcast(
-                ReplicaSet::NONE.with(peer),
-                Body::Clearance { changes, account },
-            );
+        let message = |account| Body::Clearance {
+            changes: self.changes,
+            account: Box::new(account),
+        };
+        let mut earlier = self.told.clone();
+        for answer in earlier
+            .stores
+            .iter_mut()
+            .filter(|it| it.1 == Verdict::Uncompared)
+        {
+            answer.1 = Verdict::Asking;
         }
+        if earlier == self.told {
+            return cx.broadcast(to, message(earlier));
+        }
+        let not_upgraded = to.minus(self.upgraded);
+        cx.broadcast(not_upgraded, message(earlier));
+        cx.broadcast(to.minus(not_upgraded), message(self.told.clone()));
     }
 
     fn is_halted(&self, start: Head) -> bool {

@@ -143,6 +143,19 @@ impl Cluster {
         self
     }
 
+    /// Gives up whatever the buckets hold and a closed ledger lacks, as `mendlog open --confirm` does.
+    #[track_caller]
+    pub fn confirm_losses(&mut self) -> &mut Self {
+        let buckets = self.assert_archived().restore_sources([]).buckets;
+        let check = ArchiveCheck::open(&buckets, None).expect("they hold a ledger");
+        let review = check
+            .review(&Sequential)
+            .expect("the objects are in memory");
+        let controls = review.controls(check.founding().incarnation, mendlog_base::Level::FINALITY);
+        self.commit_all(controls.into_iter().map(Operation::Control));
+        self
+    }
+
     /// Runs `mendlog archive verify` on one bucket, bypassing any injected faults, and returns the
     /// blocks that it finds missing.
     #[track_caller]

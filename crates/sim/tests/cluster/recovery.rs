@@ -1758,6 +1758,17 @@ fn a_recovery_is_refused_if_its_disks_are_from_a_recovered_copy_that_wrote_to_th
         cluster.assert_archived().crash(ALL);
         // The copy is made from F's disk, with no look at the archive, and then uses the same stores.
         let plan = recover_without_the_archive(cluster.wipe([A, B, C, D, E]));
+        // This release would halt the copy. An earlier one did not compare it with the stores.
+        for bucket in cluster.restore_sources([]).buckets {
+            let new = plan.founding;
+            let archive = Archive::new(
+                bucket,
+                new.ledger,
+                new.incarnation,
+                cluster.world.setup.geometry,
+            );
+            archive.put_compared().unwrap();
+        }
         cluster.start(ALL).open(&plan).commit_blocks(own_blocks);
         cluster.assert_archived().assert_converges().crash(ALL);
         if loses_superblocks {

@@ -319,18 +319,11 @@ fn a_salvage_of_the_rightful_disks_is_not_stopped_by_the_restores_before_it() {
         };
         let plan = salvage_without_the_archive(&mut cluster, target);
 
-        // `mendlog open --confirm` first logs what the store has of the entries that were cut off.
-        let stores = cluster
+        cluster
             .start(ALL)
-            .assert_archived()
-            .restore_sources([])
-            .buckets;
-        let check = mendlog_offline::restore::ArchiveCheck::open(&stores, None).unwrap();
-        let review = check.review(&Sequential).unwrap();
-        assert_eq!(review.unrecorded.is_empty(), !rewinds);
-        let controls = review.controls(plan.founding.incarnation, mendlog_base::Level::NEWEST);
-        cluster.commit_all(controls.into_iter().map(mendlog_ledger::Operation::Control));
-        cluster.open(&plan).run_for(seconds(7));
+            .confirm_losses()
+            .open(&plan)
+            .run_for(seconds(7));
         cluster.assert_serves().assert_holds(early);
         assert!(ALL.iter().all(|&it| !is_superseded(&cluster, it)));
     }
