@@ -22,6 +22,8 @@ enum Step {
     Start,
     StartAndDrop,
     Recover,
+    /// The disks are from before B was added, so nothing tells the recovery of it.
+    RecoverUnaware,
     Restore,
 }
 
@@ -131,7 +133,7 @@ async fn archived(cluster: &mut Cluster) {
     eventually(async || {
         let status = cluster.replica(primary).status().await.unwrap();
         let archive = &status.archive;
-        let is_done = archive.recorded_stores.len() == 2
+        let is_done = archive.recorded_stores.len() == archive.stores.len()
             && archive.uploaded_position >= status.commit_position;
         is_done.then_some(()).ok_or(format!("{status:?}"))
     })
@@ -139,9 +141,13 @@ async fn archived(cluster: &mut Cluster) {
 }
 
 /// Makes three payments, and takes the disks and store A back to the first. Returns when that was.
-async fn lose_two_payments(cluster: &mut Cluster, b: &Places) -> SystemTime {
+async fn lose_two_payments(cluster: &mut Cluster, b: &Places, step: Step) -> SystemTime {
     let all = cluster.all();
-    set_stores(cluster, &b.url("store-b"));
+    if step == Step::RecoverUnaware {
+        cluster.add_flags([format!("--archive={}", url_of_a(cluster))]);
+    } else {
+        set_stores(cluster, &b.url("store-b"));
+    }
     cluster.start(all.clone()).settle().await;
     cluster
         .run("account create 1 2 --bank 1 --currency GBP --overdraft-limit 100")
@@ -156,6 +162,7 @@ async fn lose_two_payments(cluster: &mut Cluster, b: &Places) -> SystemTime {
     }
     b.copy("store-b", "backup");
     let copied_at = SystemTime::now();
+    set_stores(cluster, &b.url("store-b"));
     cluster.start(all.clone()).run(PAY).assert_ok();
     cluster.run(PAY).assert_ok();
     archived(cluster).await;
@@ -169,17 +176,19 @@ async fn lose_two_payments(cluster: &mut Cluster, b: &Places) -> SystemTime {
 /// Confirms a plan, and declares gone whatever it asks about. Returns whether that included B, or
 /// `None` if the command refuses.
 fn carry_out(cluster: &Cluster, command: &str) -> Option<bool> {
-    let planned = cluster.run(&format!("{command} --json"));
-    let plan: Value = serde_json::from_str(planned.stdout.lines().next()?).ok()?;
-    let command = format!("{command} --confirm {}", plan["token"].as_str()?);
     let mut gone = String::new();
     loop {
-        let ran = cluster.run(&format!("{command}{gone}"));
-        if ran.code == Some(0) {
-            return Some(gone.contains("store-b"));
+        let mut ran = cluster.run(&format!("{command}{gone} --json"));
+        let plan = serde_json::from_str::<Value>(ran.stdout.lines().next().unwrap_or_default());
+        if let Some(token) = plan.unwrap_or_default()["token"].as_str() {
+            ran = cluster.run(&format!("{command}{gone} --confirm {token}"));
+            if ran.code == Some(0) {
+                return Some(gone.contains("store-b"));
+            }
         }
         println!("{}", ran.stderr);
-        let flag = format!(" --gone {}", ran.stderr.split_once("add --gone ")?.1.trim());
+        let names = ran.stderr.split_once("add --gone ")?.1.lines().next()?;
+        let flag = format!(" --gone {}", names.replace('\'', ""));
         assert!(!gone.contains(&flag), "{ran:?}");
         gone += &flag;
     }
@@ -223,10 +232,10 @@ async fn check(step: Step, state: State, s3: Option<S3Server>) {
     let mut cluster = Cluster::formatted_with(3, &["--geometry=tiny"]);
     let root = cluster.root().to_owned();
     let b = Places { root, s3 };
-    let copied_at = lose_two_payments(&mut cluster, &b).await;
+    let copied_at = lose_two_payments(&mut cluster, &b, step).await;
     let url = b.take_away(state, copied_at);
 
-    if matches!(step, Step::Recover | Step::Restore) {
+    if matches!(step, Step::Recover | Step::RecoverUnaware | Step::Restore) {
         let mut command = "recover --data 0 1 2 --replica 0,1,2";
         if step == Step::Restore {
             cluster
@@ -235,7 +244,10 @@ async fn check(step: Step, state: State, s3: Option<S3Server>) {
             command = "restore --data 0 1 2";
         }
         let without_b = format!("{command} --archive={}", url_of_a(&cluster));
-        let names_b = carry_out(&cluster, &format!("{without_b} --archive={url}"));
+        let names_b = match step {
+            Step::RecoverUnaware => None,
+            _ => carry_out(&cluster, &format!("{without_b} --archive={url}")),
+        };
         if names_b
             .or_else(|| carry_out(&cluster, &without_b))
             .expect("no plan can be carried out")
@@ -250,29 +262,23 @@ async fn check(step: Step, state: State, s3: Option<S3Server>) {
         return assert!(matches!(outcome, Outcome::Halted | Outcome::Balance(3)));
     }
     if step == Step::StartAndDrop {
-        let records = cluster
-            .replica(0)
-            .status()
-            .await
-            .unwrap()
-            .archive
-            .recorded_stores
-            .clone();
-        let name = records
-            .into_iter()
-            .map(|it| it.name)
-            .find(|it| *it != url_of_a(&cluster));
-        let drop = Control::DropStore {
-            name: name.unwrap(),
-            cancel: false,
-        };
-        cluster
-            .client()
-            .apply_controls(vec![drop])
-            .await
-            .unwrap()
-            .all_accepted()
-            .unwrap();
+        // The primary may rename the record meanwhile.
+        eventually(async || {
+            let status = cluster.replica(0).status().await.unwrap();
+            let mut names = status
+                .archive
+                .recorded_stores
+                .iter()
+                .map(|it| it.name.clone());
+            let name = names.find(|it| *it != url_of_a(&cluster)).unwrap();
+            let drop = Control::DropStore {
+                name,
+                cancel: false,
+            };
+            let receipts = cluster.client().apply_controls(vec![drop]).await.unwrap();
+            receipts.all_accepted().map_err(|it| it.to_string())
+        })
+        .await;
     }
 
     let new_url = b.bring_back(state);
@@ -320,4 +326,10 @@ macro_rules! cross {
     )*};
 }
 
-cross!(a_start: Step::Start, a_drop: Step::StartAndDrop, a_recovery: Step::Recover, a_restore: Step::Restore);
+cross! {
+    a_start: Step::Start,
+    a_drop: Step::StartAndDrop,
+    a_recovery: Step::Recover,
+    an_unaware_recovery: Step::RecoverUnaware,
+    a_restore: Step::Restore
+}
