@@ -37,6 +37,8 @@ pub struct BucketStatus {
     pub name: String,
     /// The bucket's ID, if the log records it or a majority of the replicas has used it.
     pub id: Option<mendlog_archive::BucketId>,
+    /// Whether it has been compared with the log since the cold start, by listings that were current.
+    pub is_compared: bool,
     /// Whether this replica's calls to the bucket succeed.
     pub health: BucketHealth,
     /// How long the oldest committed entry that the bucket lacks has been waiting for upload. It is

@@ -198,6 +198,10 @@ fn carry_out(cluster: &Cluster, command: &str) -> Option<bool> {
 #[derive(Debug, PartialEq)]
 enum Outcome {
     Halted,
+    /// It stays closed until B has been compared.
+    Waiting,
+    /// It was opened with a token that lists B's payments.
+    Listed,
     Balance(i64),
 }
 
@@ -215,6 +219,14 @@ async fn insist(cluster: &Cluster, may_waive: bool) -> Result<Outcome, String> {
             let refusal = cluster.run("open --deadline 2s").stderr;
             if let Some((_, token)) = refusal.split_once("--confirm ") {
                 cluster.run(&format!("open --confirm {}", &token[..32]));
+                if refusal
+                    .lines()
+                    .any(|it| it.contains("store-b") && it.contains(": positions"))
+                {
+                    return Ok(Outcome::Listed);
+                }
+            } else if may_waive && status.warnings.concat().contains("does not list an object") {
+                return Ok(Outcome::Waiting);
             }
         }
         _ => {
@@ -250,6 +262,13 @@ async fn check(step: Step, state: State, s3: Option<S3Server>) {
         };
         if names_b
             .or_else(|| carry_out(&cluster, &without_b))
+            .or_else(|| {
+                carry_out(
+                    &cluster,
+                    &format!("{without_b} --gone {}", b.url("store-b")),
+                )
+                .and(Some(true))
+            })
             .expect("no plan can be carried out")
         {
             return println!("the plan named it");
@@ -258,8 +277,10 @@ async fn check(step: Step, state: State, s3: Option<S3Server>) {
     set_stores(&mut cluster, &url);
     cluster.start(0..3);
     let outcome = eventually(async || insist(&cluster, true).await).await;
-    if outcome != Outcome::Balance(1) {
-        return assert!(matches!(outcome, Outcome::Halted | Outcome::Balance(3)));
+    match outcome {
+        Outcome::Halted | Outcome::Listed | Outcome::Balance(3) => return,
+        Outcome::Balance(balance) => assert_eq!(balance, 1),
+        Outcome::Waiting => {}
     }
     if step == Step::StartAndDrop {
         // The primary may rename the record meanwhile.
@@ -287,7 +308,7 @@ async fn check(step: Step, state: State, s3: Option<S3Server>) {
         cluster.stop([2]).start([2]);
     }
     eventually(async || match insist(&cluster, false).await? {
-        Outcome::Halted => Ok(()),
+        Outcome::Halted | Outcome::Listed => Ok(()),
         other => Err(format!(
             "the ledger goes on without B's payments: {other:?}"
         )),

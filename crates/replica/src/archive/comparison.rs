@@ -187,7 +187,8 @@ impl Request {
             }
         }
         let doubt = self.doubt.get();
-        if !earlier.is_empty() && !(self.is_closed && self.logs_losses) && doubt.is_none() {
+        let is_final = !self.is_closed || !self.logs_losses;
+        if !earlier.is_empty() && is_final && doubt.is_none() {
             // Without this object, they are only compared again.
             _ = archive.put_compared();
         }

@@ -338,6 +338,7 @@ impl Target {
         BucketStatus {
             name: self.name(),
             id,
+            is_compared: self.is_admitted,
             health: self.reported_health(cx),
             lag: waited.map_or(Duration::ZERO, |waited| {
                 waited + backlog.waited_before_start(end)

@@ -193,6 +193,14 @@ fn known_stores(status: &Status) -> Result<Vec<BucketStatus>, ConnectError> {
     if !stores.iter().all(is_known) {
         return Err(ConnectError::unavailable(COMPARING_STORES));
     }
+    // Its listings may lag, and hide entries from this check as they did from the plan.
+    let is_uncompared = |it: &&BucketStatus| !it.is_compared && it.health == BucketHealth::Healthy;
+    if let Some(store) = stores.iter().find(is_uncompared) {
+        return Err(ConnectError::unavailable(format!(
+            "{STAYS_CLOSED}, since {} has not been compared with the log yet; check `mendlog status`, and try again",
+            store.name
+        )));
+    }
     Ok(stores)
 }
 
