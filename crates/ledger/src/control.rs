@@ -332,6 +332,12 @@ pub struct GaveUp {
     pub last: Position,
 }
 
+impl GaveUp {
+    /// The `loss` of the entry that directly follows `Restored` if the plan gives up denials, freezes or
+    /// the like. Its positions are those of the first and the last of them.
+    pub const RESTRICTIONS: Hash = Hash([0xff; Hash::SIZE]);
+}
+
 /// How far other incarnations' logs are known to be the same as a restored log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CursorLimits {

@@ -107,6 +107,14 @@ pub fn describe(control: &Control) -> String {
         } => format!("the plan {token} as confirmed"),
         Control::GaveUp {
             ref token,
+            ref last_block_hash,
+            first_position,
+            last_position,
+        } if *last_block_hash == mendlog_ledger::GaveUp::RESTRICTIONS.to_string() => format!(
+            "the restrictions at positions {first_position} to {last_position} of another log as undone, by the plan {token}"
+        ),
+        Control::GaveUp {
+            ref token,
             first_position,
             last_position,
             ..

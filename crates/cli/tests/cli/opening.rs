@@ -293,3 +293,30 @@ async fn open_lists_a_store_that_is_unmounted_as_not_read() {
 
     cluster.run("open").assert_fails(1, "was not read");
 }
+
+#[tokio::test]
+async fn a_plan_names_the_restrictions_that_it_undoes_and_opening_asks_about_them() {
+    let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
+    cluster.start([0]).settle().await;
+    let accounts = "account create 1 2 --bank 1 --currency GBP --overdraft-limit 100";
+    cluster.run(accounts).assert_ok();
+    cluster.run("account freeze 2").assert_ok();
+    let kept = cluster.replica(0).status().await.unwrap().commit_position;
+    cluster.run("account freeze 1").assert_ok();
+    cluster.run("access deny bank-1").assert_ok();
+    fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
+    let restore = format!("restore --salvage old --gone 0 --data 0 --to-position {kept}");
+
+    let plan = cluster.run(&restore).assert_ok();
+
+    assert!(plan.contains("undoes the freeze of account 1"), "{plan}");
+    assert!(plan.contains("undoes the denial of bank-1"), "{plan}");
+    assert!(!plan.contains("account 2"), "{plan}");
+    let confirm = format!("--confirm {}", &plan.split_once("TOKEN: ").unwrap().1[..32]);
+    cluster.run(&format!("{restore} {confirm}")).assert_ok();
+    let refusal = cluster.start([0]).run("open").assert_fails(1, "freezes");
+    assert!(cluster.replica(0).status().await.unwrap().closed);
+    let confirm = format!("open --confirm {}", token(&refusal));
+    cluster.run(&confirm).assert_ok();
+    assert!(!cluster.replica(0).status().await.unwrap().closed);
+}

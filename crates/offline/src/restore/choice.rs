@@ -47,6 +47,8 @@ pub(super) struct Chosen {
     pub rebuilt: Vec<LogBlock>,
     /// What the sources hold beside the log that ends at `tip`.
     pub list: LossList,
+    /// Those of its losses that an earlier plan gave up.
+    pub recorded: Vec<Loss>,
     /// Whether only a person can say that this is the right log.
     is_disputed: bool,
 }
@@ -245,6 +247,7 @@ impl Chooser<'_> {
             controls,
             prefixes,
             list,
+            recorded,
         })
     }
 

@@ -184,6 +184,14 @@ pub(super) struct Held {
 }
 
 impl Held {
+    /// The log from block `first` to `end`, for a checkpoint whose manifest is lost.
+    pub fn unindexed(first: u64, end: Head) -> Self {
+        Self {
+            extents: Vec::new(),
+            unindexed: vec![(first, end)],
+        }
+    }
+
     /// What the disks may hold of the history before a checkpoint, in the epochs that end `within` these
     /// lengths of the log. The checkpoint's own tables count as history that ends where it does.
     pub fn of(

@@ -269,10 +269,12 @@ impl Plan {
             Vec::from_iter(state.critical.checkpoint.into_iter().chain(self.base));
         checkpoints.dedup();
         for checkpoint in checkpoints {
-            if let Some(manifest) = source.manifest(checkpoint)? {
-                let held = Held::of(source, &manifest, state.critical.floor.blocks + 1..)?;
-                copy_lacking(source, held, store)?;
-            }
+            let floor = state.critical.floor.blocks;
+            let held = match source.manifest(checkpoint)? {
+                Some(manifest) => Held::of(source, &manifest, floor + 1..)?,
+                None => Held::unindexed(floor.min(checkpoint.head.blocks), checkpoint.head),
+            };
+            copy_lacking(source, held, store)?;
         }
         Ok(())
     }

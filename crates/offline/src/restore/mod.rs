@@ -9,7 +9,7 @@
 //! |---|---|
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
-//! | Say what is given up | `planner`, `report`, `cautions`, `entry` |
+//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry` |
 //! | Make sure of one ledger | `fence`, `publish` |
 //! | Write the disks | `marker`, and then `install` or `in_place` |
 //!
@@ -44,6 +44,7 @@ mod survey;
 mod survey_file;
 mod tail;
 mod tree;
+mod undone;
 mod verify;
 mod walk;
 mod watched_disk;

@@ -3,7 +3,7 @@
 use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
 use mendlog_checker::{Census, KeptLog, LossList, Token, Unknown};
 use mendlog_datadir::Founding;
-use mendlog_ledger::{Control, CursorLimits, IncarnationFlags, Operation, Restored};
+use mendlog_ledger::{Control, CursorLimits, GaveUp, IncarnationFlags, Operation, Restored};
 use mendlog_state::Checkpoint;
 use mendlog_store::Batch;
 use mendlog_vsr::Quorums;
@@ -15,8 +15,8 @@ use super::pool::{Pool, PooledDisk};
 use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
-    DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target, cautions, entry,
-    in_place,
+    Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
+    cautions, entry, in_place, undone,
 };
 
 impl Plan {
@@ -169,6 +169,10 @@ impl Plan {
                 .map(|it| it.block().bytes().to_vec())
                 .collect(),
         };
+        if !self.is_rehearsal {
+            let undone = undone::find(pool, self, chosen, &report.losses, host)?;
+            report.cautions.extend(undone);
+        }
         report.leaves_closed = !(settings.is_in_place
             && is_like_a_cold_start(&report)
             && entry::is_open(pool, self.kept)?);
@@ -249,6 +253,20 @@ impl Plan {
             parent_hash,
             cursors,
         })];
+        let undone = report.cautions.iter().filter_map(|it| match it {
+            Caution::Undone(position, _) => Some(*position),
+            _ => None,
+        });
+        if let Some((first, last)) = undone.clone().min().zip(undone.max())
+            && self.level >= Level::FINALITY
+        {
+            controls.push(Control::GaveUp(GaveUp {
+                token: report.token.0,
+                loss: GaveUp::RESTRICTIONS,
+                first,
+                last,
+            }));
+        }
         controls.extend(list.controls(report.token, self.level));
         controls.extend((!report.leaves_closed).then_some(Control::Open { incarnation }));
         self.new_batches

@@ -52,7 +52,7 @@ pub struct DiskReport {
 }
 
 /// Something that a person must know of a plan, and that no block shows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Caution {
     /// The log went on to this position, beyond a block that has no intact copy.
     #[error(
@@ -94,6 +94,11 @@ pub enum Caution {
         "a replica's machine saw position {0} committed, and its disk is old or a copy's; whatever the kept log lacks up to there was acknowledged, and is given up"
     )]
     Watermark(Position),
+    /// The entry at this position is given up, and is a restriction with this description.
+    #[error(
+        "this plan undoes {1}, at position {0}; if that should stand, do it again before `mendlog open`"
+    )]
+    Undone(Position, String),
 }
 
 /// What a plan does to one disk.

@@ -14,8 +14,8 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
-use mendlog_base::Timestamp;
-use mendlog_ledger::{ClientId, Operation, Request, RequestId, Step};
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
 
@@ -57,12 +57,29 @@ impl Ledger {
             return Err(encode::mismatch());
         };
         let status = self.shared.replica.status().await;
-        if !status.closed || open.incarnation != status.incarnation {
+        let has_effect = status.closed;
+        let restored_at = restores.restored_at();
+        let Some(restored_at) =
+            restored_at.filter(|_| has_effect && open.incarnation == status.incarnation)
+        else {
             return Ok(());
-        }
+        };
+        let undone = match status.closed {
+            true => {
+                self.undone_restrictions(caller_context, restored_at)
+                    .await?
+            }
+            false => None,
+        };
         let gate = &self.shared.open_gate;
         let record = gate
-            .admit(&self.shared.config, &status, &restores, open.confirm)
+            .admit(
+                &self.shared.config,
+                &status,
+                &restores,
+                undone,
+                open.confirm,
+            )
             .await?;
         if record.is_empty() {
             return Ok(());
@@ -76,6 +93,30 @@ impl Ledger {
         let operations = Vec::from_iter(record.into_iter().map(Operation::Control));
         let request = Request::new(id, &operations).map_err(|it| ConnectError::internal(it.0))?;
         self.write(caller_context, request).await.map(drop)
+    }
+
+    /// The record that the plan whose entry is at `restored_at` gave up restrictions, if it did.
+    async fn undone_restrictions(
+        &self,
+        caller_context: &CallerContext,
+        restored_at: Position,
+    ) -> Result<Option<GaveUp>, ConnectError> {
+        let next = Query::Log {
+            after: restored_at,
+            limit: 1,
+        };
+        let Found::Log { entries, .. } = read(&self.dispatcher, caller_context, next).await?.found
+        else {
+            return Err(encode::mismatch());
+        };
+        Ok(match entries.first().and_then(|it| it.result) {
+            Some((Operation::Control(Control::GaveUp(it)), _))
+                if it.loss == GaveUp::RESTRICTIONS =>
+            {
+                Some(it)
+            }
+            _ => None,
+        })
     }
 
     async fn read(&self, context: &RequestContext, query: Query) -> Result<Answer, ConnectError> {

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use connectrpc::ConnectError;
 use mendlog_archive::{Archive, Outage, OutageCause};
 use mendlog_base::Position;
-use mendlog_checker::{CheckError, KeptLog, Review, Sources};
-use mendlog_ledger::{Control, Restores};
+use mendlog_checker::{CheckError, KeptLog, Review, Sources, Token};
+use mendlog_ledger::{Control, GaveUp, Restores};
 use mendlog_replica::{BucketHealth, BucketStatus, Config, Founding, LackedStore, Status};
 use mendlog_store::Disk;
 use tokio::sync::{Mutex, oneshot};
@@ -55,14 +55,58 @@ impl OpenGate {
     }
 
     /// Fails unless the ledger may be opened. Returns the controls to log first, which record what
-    /// the token `confirm` gives up.
+    /// the token `confirm` gives up. `undone` is the plan's record that it gave up restrictions.
     pub(super) async fn admit(
         &self,
         config: &Config,
         status: &Status,
         restores: &Restores,
+        undone: Option<GaveUp>,
         confirm: &str,
     ) -> Result<Vec<Control>, ConnectError> {
+        let review = self.review_stores(config, status).await?;
+        let token = match undone {
+            None if review.unrecorded.is_empty() => return Ok(Vec::new()),
+            Some(undone) if review.unrecorded.is_empty() => Token(undone.token),
+            _ => {
+                expect_no_fork(&review, restores)?;
+                review.token(status.incarnation)
+            }
+        };
+        let is_confirmed = confirm.parse() == Ok(token);
+        for loss in &review.unrecorded {
+            tracing::warn!(%token, is_confirmed, %loss, "opening the ledger gives this up");
+        }
+        if is_confirmed {
+            return Ok(review.controls(status.incarnation, status.level));
+        }
+        let mut text = format!("{STAYS_CLOSED}, since opening it would give up:");
+        if let Some(GaveUp { first, last, .. }) = undone {
+            _ = write!(
+                text,
+                "\n  the denials, freezes or other restrictions that the plan named, at positions {first} \
+                 to {last}; first do again any that should stand"
+            );
+        }
+        for loss in review.unrecorded.iter().take(MAX_LISTED) {
+            _ = write!(text, "\n  {loss}");
+        }
+        if let more @ 1.. = review.unrecorded.len().saturating_sub(MAX_LISTED) {
+            _ = write!(text, "\n  and {more} more, which this replica's log lists");
+        }
+        _ = write!(
+            text,
+            "\nTo give that up, run `mendlog open --confirm {token}`"
+        );
+        Err(ConnectError::failed_precondition(text))
+    }
+
+    /// Compares the replica's stores with the log, or fails if that has yet to finish.
+    async fn review_stores(
+        &self,
+        config: &Config,
+        status: &Status,
+    ) -> Result<Review, ConnectError> {
         if !status.founding.is_some_and(|it| it.is_rehearsal()) {
             expect_every_store(status)?;
         }
@@ -70,7 +114,7 @@ impl OpenGate {
             .founding
             .filter(|_| !config.archive.buckets.is_empty())
         else {
-            return Ok(Vec::new());
+            return Ok(Review::default());
         };
         // Its payments would look archived, and no restore would keep them.
         if founding.is_rehearsal() {
@@ -86,31 +130,7 @@ impl OpenGate {
             Duration::ZERO
         };
         let review = timeout(wait, self.review(config, status, founding)).await;
-        let review = review.map_err(|_| ConnectError::unavailable(COMPARING_STORES))??;
-        if review.unrecorded.is_empty() {
-            return Ok(Vec::new());
-        }
-        expect_no_fork(&review, restores)?;
-        let token = review.token(founding.incarnation);
-        let is_confirmed = confirm.parse() == Ok(token);
-        for loss in &review.unrecorded {
-            tracing::warn!(%token, is_confirmed, %loss, "opening the ledger gives this up");
-        }
-        if is_confirmed {
-            return Ok(review.controls(founding.incarnation, status.level));
-        }
-        let mut text = format!("{STAYS_CLOSED}, since opening it would give up:");
-        for loss in review.unrecorded.iter().take(MAX_LISTED) {
-            _ = write!(text, "\n  {loss}");
-        }
-        if let more @ 1.. = review.unrecorded.len().saturating_sub(MAX_LISTED) {
-            _ = write!(text, "\n  and {more} more, which this replica's log lists");
-        }
-        _ = write!(
-            text,
-            "\nTo give that up, run `mendlog open --confirm {token}`"
-        );
-        Err(ConnectError::failed_precondition(text))
+        review.map_err(|_| ConnectError::unavailable(COMPARING_STORES))?
     }
 
     /// Waits for a fresh result. If this is cancelled, the check goes on.

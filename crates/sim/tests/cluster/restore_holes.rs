@@ -5,7 +5,7 @@ use mendlog_archive::{Bucket, PutMode};
 use mendlog_base::{Position, ReplicaId};
 use mendlog_offline::restore::{ArchiveCheck, History, Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
-use mendlog_store::{Address, BLOCK_SIZE, LogBlock};
+use mendlog_store::{Address, BLOCK_SIZE, LogBlock, TableKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -266,4 +266,23 @@ fn a_plan_lists_a_standby_that_only_a_checkpoints_roster_names() {
     let plan = plan(&cluster, &Settings::default());
 
     assert_eq!(plan.report().census.unread_members, [(0, ReplicaId(6))]);
+}
+
+#[test]
+fn a_recovery_copies_a_salvaged_disks_history_although_every_manifest_is_lost() {
+    let (mut cluster, paid) = six_with_history();
+    let manifests = tables(cluster.assert_converges().stop(ALL), TableKind::Manifest);
+    cluster.damage([A], paid.position).tamper([A, F], |drive| {
+        manifests.iter().for_each(|&it| drive.medium.lose_file(it));
+    });
+    let salvaged = cluster.disk_image(F);
+    let mut sources = (cluster.wipe([B, C, D, E, F]).recovery_sources([A, B, C, D])).unwrap();
+    sources.disks = cluster.restore_sources([&salvaged]).disks;
+
+    cluster.recover_from(&sources, None);
+
+    let block = block_of(&cluster, paid);
+    let (file, index) = cluster.world.setup.geometry.place(block.block().address());
+    let on_disk = cluster.survey(A).unwrap().disk().read(file, index, 1);
+    assert!(on_disk.unwrap() == block.block().bytes());
 }

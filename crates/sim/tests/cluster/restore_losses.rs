@@ -69,7 +69,7 @@ fn told_of(sources: &Sources, settings: &Settings) -> Told {
         _ => it.blocks.start < plan.kept.blocks,
     };
     let told = match report.cautions.first() {
-        Some(&caution) => Told::Caution(caution),
+        Some(caution) => Told::Caution(caution.clone()),
         None if report.given_up().any(is_wanted) => Told::GivesUp,
         None => Told::Nothing,
     };
@@ -2128,4 +2128,40 @@ fn a_restore_to_a_checkpoint_compares_the_disks_although_its_last_block_is_lost(
 
         assert_eq!(told_of(&sources, &settings) == Told::Nothing, is_real);
     }
+}
+
+#[test]
+#[should_panic(expected = "one request was refused and then accepted")]
+fn known_bug_k30_a_refusal_that_a_restore_gave_up_still_holds_its_id() {
+    let mut cluster = with_bucket();
+    let kept = cluster.commit(transfer(1, 2, 1));
+    cluster.commit_all([Operation::Control(mendlog_ledger::Control::FreezeAccount {
+        account: mendlog_ledger::AccountId(1),
+        debits: true,
+        credits: false,
+    })]);
+    let request = cluster.request(transfer(1, 2, 5));
+    let first = cluster.write(&request).outcomes;
+    cluster.assert_archived().destroy_all_disks();
+
+    let plan = cluster.restore(&to(Target::Position(kept.position)), &[]);
+
+    let second = cluster.start(ALL).open(&plan).write(&request).outcomes;
+    assert_eq!(first, second, "one request was refused and then accepted");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged payment is in no store")]
+fn known_bug_k19_a_restore_from_the_archive_alone_has_every_acknowledged_payment() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(seconds(60)).destroy_all_disks();
+    cluster.bucket(0).heal();
+
+    let (plan, _) = assess(&cluster, Target::End, &[]);
+
+    assert!(plan.report().may_lose_entries());
+    let is_kept = plan.kept.position >= paid.position;
+    assert!(is_kept, "an acknowledged payment is in no store");
 }
