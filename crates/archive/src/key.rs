@@ -11,6 +11,7 @@
 //! incarnations/L-I-at-HASH                     where one of its replicas listens
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/filled-R                                 the restore has made a directory for replica R
+//! L-I/gave-up-N                                where the log gives up entries after its `Open`
 //! L-I/twin-N                                   shows whether two URLs lead to one bucket, or listings lag
 //! L-I/compared                                 the earlier incarnations here have been compared with it
 //! L-I/log/GROUP/PART/FIRST-END-HASH[.packed]   log blocks FIRST..END
@@ -93,6 +94,11 @@ impl Prefix {
     /// The key of the object that says that the earlier incarnations have been compared with this one.
     pub fn compared(self) -> String {
         format!("{}/compared", self.name())
+    }
+
+    /// The key of one of the objects that say where the log gives up entries after its `Open`.
+    pub fn late_record(self, number: usize) -> String {
+        format!("{}/gave-up-{number}", self.name())
     }
 
     /// The key of the plan of the restore that made this incarnation.

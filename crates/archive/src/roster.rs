@@ -13,7 +13,7 @@
 //!   for a view, the cluster cannot have started, even if it could not have said so.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Position};
 use mendlog_store::LedgerId;
 
 use crate::bucket::list_all;
@@ -161,6 +161,27 @@ impl Archive {
     /// Whether [`record_filled`](Self::record_filled) has been called for `replica`.
     pub fn is_filled(&self, replica: u8) -> Result<bool, Outage> {
         self.exists(&self.prefix().filled(replica))
+    }
+
+    /// Notes that the log has `GaveUp` entries from `position` on, although the ledger was open by then.
+    pub fn put_late_record(&self, position: Position) -> Result<(), Outage> {
+        let mut number = 0;
+        while metadata::write(self.bucket(), &self.prefix().late_record(number), &position)?
+            != position
+        {
+            number += 1;
+        }
+        Ok(())
+    }
+
+    /// The positions given to [`put_late_record`](Self::put_late_record), up to the first that is lost.
+    pub fn late_records(&self) -> Result<Vec<Position>, Outage> {
+        let mut positions = Vec::new();
+        let read = |number| metadata::read(self.bucket(), &self.prefix().late_record(number));
+        while let Some(position) = MetadataError::allow_lost(read(positions.len()))? {
+            positions.push(position);
+        }
+        Ok(positions)
     }
 
     /// Stores the list of what this incarnation's plan gives up, unless one is stored already.

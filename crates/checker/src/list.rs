@@ -11,7 +11,7 @@ use mendlog_ledger::{Control, GaveUp};
 use mendlog_store::LedgerId;
 
 /// The most losses that one request records. So many fit in one block with a `Restored` entry. Any
-/// others stay unrecorded, so the operator is asked about them when the ledger is opened.
+/// others are only in the plan's stored list.
 const MAX_RECORDED: usize = 64;
 
 /// All that some sources hold, or may hold, and a kept log lacks.

@@ -2,7 +2,7 @@
 //!
 //! Each recovery or restore lists all that its sources hold, including what earlier ones gave up.
 //! So only the present incarnation's record counts. It is in the `GaveUp` entries between that
-//! incarnation's first block and its `Open`.
+//! incarnation's first block and its `Open`, and in any later ones to which a store points.
 //!
 //! An incarnation that began below level 4 has no such entries, but its plan stored its list in the
 //! archive. An earlier release stored none. It only marked the earlier incarnations as superseded
@@ -18,6 +18,7 @@ use mendlog_archive::MetadataError;
 use mendlog_base::{Hash, Level, View};
 use mendlog_ledger::{Control, Operation};
 use mendlog_state::operations;
+use mendlog_store::LogBlock;
 
 use self::forks::Fork;
 use crate::kept::Kept;
@@ -97,7 +98,8 @@ impl Record {
         if incarnation == 0 {
             return Ok(record);
         }
-        let first = first_block_since(kept, first_view)?;
+        record.add_late_entries(kept, incarnation, first_view)?;
+        let first = first_block_that(kept, |it| it.stamp().view >= first_view)?;
         let mut has_token = false;
         for index in first..kept.head.blocks {
             let Some(block) = kept.block(index)? else {
@@ -118,7 +120,8 @@ impl Record {
                 break;
             }
         }
-        if has_token || record.add_stored_list(kept, incarnation)? {
+        // The log has room for only so many of the plan's losses.
+        if record.add_stored_list(kept, incarnation)? || has_token {
             return Ok(record);
         }
         for prefix in kept.prefixes() {
@@ -133,6 +136,42 @@ impl Record {
             }
         }
         Ok(record)
+    }
+
+    /// Adds the `GaveUp` entries that were logged once the ledger was open. A store only says where to
+    /// look, so it cannot excuse a loss by itself.
+    fn add_late_entries(
+        &mut self,
+        kept: &Kept,
+        incarnation: u64,
+        first_view: View,
+    ) -> Result<(), CheckError> {
+        let mut positions = BTreeSet::new();
+        for prefix in kept
+            .prefixes()
+            .iter()
+            .filter(|it| it.incarnation == incarnation)
+        {
+            match prefix.archive.late_records() {
+                Ok(found) => positions.extend(found),
+                Err(outage) => prefix.allow_damage(outage)?,
+            }
+        }
+        for position in positions {
+            let first = first_block_that(kept, |it| it.last() >= position)?;
+            // One request's entries would fit in a block, but may begin near the end of one.
+            for index in first..kept.head.blocks.min(first + 2) {
+                let block = kept
+                    .block(index)?
+                    .filter(|it| it.stamp().view >= first_view);
+                for operation in block.iter().flat_map(operations) {
+                    if let Operation::Control(Control::GaveUp(it)) = operation {
+                        self.ids.insert(it.loss);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Adds the list that an incarnation's plan stored. Returns whether it stored one. If every copy
@@ -192,16 +231,16 @@ impl BorshDeserialize for StoredList {
     }
 }
 
-/// Bisects the log for its first block of `view` or later. A block that cannot be read counts as
+/// Bisects the log for the first block that `is_reached`. A block that cannot be read counts as
 /// earlier, since old history is the likeliest to be lost.
-fn first_block_since(kept: &Kept, view: View) -> Result<u64, CheckError> {
+fn first_block_that(
+    kept: &Kept,
+    is_reached: impl Fn(&LogBlock) -> bool,
+) -> Result<u64, CheckError> {
     let mut open = 0..kept.head.blocks;
     while !open.is_empty() {
         let middle = open.start.midpoint(open.end);
-        if kept
-            .block(middle)?
-            .is_some_and(|it| it.stamp().view >= view)
-        {
+        if kept.block(middle)?.is_some_and(|it| is_reached(&it)) {
             open.end = middle;
         } else {
             open.start = middle + 1;

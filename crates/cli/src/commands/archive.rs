@@ -320,6 +320,14 @@ impl Verify {
         for loss in &review.unrecorded {
             self.print_loss(loss, false)?;
         }
+        let incarnation = check.founding().incarnation;
+        let is_earlier = |it: &Loss| it.incarnation < Some(incarnation);
+        if self.incarnation.is_none() && review.unrecorded.iter().any(is_earlier) {
+            eprintln!(
+                "To record those entries as given up, run `mendlog open --confirm {}`",
+                review.token(incarnation)
+            );
+        }
         Ok(review.unrecorded.is_empty())
     }
 

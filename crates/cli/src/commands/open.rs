@@ -56,7 +56,8 @@ pub async fn run(args: Args) -> Result {
         return Err(Error::new("no replica gave its status").help("run this again"));
     };
     let incarnation = latest.incarnation;
-    if !latest.closed {
+    let was_closed = latest.closed;
+    if !was_closed && (args.confirm.is_none() || incarnation == 0) {
         let unchanged = json!({"incarnation": incarnation, "position": null});
         return args
             .format
@@ -72,23 +73,32 @@ pub async fn run(args: Args) -> Result {
         Err(error) if refusal(&error).is_none() => open(&client, &control).await,
         result => result,
     };
-    let position = opened.map_err(|error| refusal(&error).unwrap_or_else(|| error.into()))?;
+    let position = opened.map_err(|error| match refusal(&error) {
+        Some(why) if was_closed => Error::new(why).help(
+            "docs/disaster-recovery.md says what to do, under \"If the ledger stays closed\"",
+        ),
+        Some(why) => Error::new(why.replace(STAYS_CLOSED, "the token was refused")),
+        None => error.into(),
+    })?;
     args.format.print_one_written(
         &json!({"incarnation": incarnation, "position": position}),
-        || format!("Opened the ledger at position {position}, in incarnation {incarnation}."),
+        || match was_closed {
+            true => {
+                format!("Opened the ledger at position {position}, in incarnation {incarnation}.")
+            }
+            false => {
+                "The ledger is already open. `mendlog archive verify` shows what is now given up."
+                    .to_owned()
+            }
+        },
     )
 }
 
 /// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client
 /// reports it as the cause of an unknown outcome.
-fn refusal(error: &ClientError) -> Option<Error> {
+fn refusal(error: &ClientError) -> Option<String> {
     let text = error.to_string();
-    let refusal = Error::new(&text[text.find(STAYS_CLOSED)?..]);
-    Some(
-        refusal.help(
-            "docs/disaster-recovery.md says what to do, under \"If the ledger stays closed\"",
-        ),
-    )
+    Some(text[text.find(STAYS_CLOSED)?..].to_owned())
 }
 
 /// Logs an `Open`, and returns its position. The deadline does not run while a replica says that it

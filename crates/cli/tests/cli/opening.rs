@@ -320,3 +320,23 @@ async fn a_plan_names_the_restrictions_that_it_undoes_and_opening_asks_about_the
     cluster.run(&confirm).assert_ok();
     assert!(!cluster.replica(0).status().await.unwrap().closed);
 }
+
+#[tokio::test]
+async fn entries_that_turn_up_once_the_ledger_is_open_can_be_recorded_as_given_up() {
+    let cluster = restored_from_a_lagging_store().await;
+    let verify = format!("archive verify {}", flag(&cluster, "archive"));
+    cluster.run("open").assert_ok();
+    cluster.run(PAY).assert_ok();
+    uploaded(&cluster).await;
+    copy(&cluster, "later", "archive");
+    let report = cluster.run(&verify).assert_fails(1, "nobody gave up");
+    let wrong = format!("open --confirm {}", "0".repeat(32));
+    cluster.run(&wrong).assert_fails(1, "token was refused");
+
+    let confirm = format!("open --confirm {}", token(&report));
+    cluster.run(&confirm).assert_ok();
+
+    uploaded(&cluster).await;
+    let report = cluster.run(&verify).assert_ok();
+    assert!(report.contains("given up on purpose"), "{report}");
+}

@@ -22,6 +22,7 @@ use mendlog_state::{Answer, Found, Query};
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
 use super::offload_thread::OffloadThread;
+use super::open_gate;
 use super::page_pacer::PagePacer;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
@@ -57,7 +58,8 @@ impl Ledger {
             return Err(encode::mismatch());
         };
         let status = self.shared.replica.status().await;
-        let has_effect = status.closed;
+        // On a ledger that is open, a token gives up entries that have turned up since.
+        let has_effect = status.closed || !open.confirm.is_empty();
         let restored_at = restores.restored_at();
         let Some(restored_at) =
             restored_at.filter(|_| has_effect && open.incarnation == status.incarnation)
@@ -92,7 +94,12 @@ impl Ledger {
         };
         let operations = Vec::from_iter(record.into_iter().map(Operation::Control));
         let request = Request::new(id, &operations).map_err(|it| ConnectError::internal(it.0))?;
-        self.write(caller_context, request).await.map(drop)
+        let written = self.write(caller_context, request).await?;
+        if let Some(founding) = status.founding.filter(|_| !status.closed) {
+            let position = Position(written.body.first_position);
+            open_gate::point_to_record(&self.shared.config, founding, position).await?;
+        }
+        Ok(())
     }
 
     /// The record that the plan whose entry is at `restored_at` gave up restrictions, if it did.

@@ -179,6 +179,28 @@ impl OpenGate {
     }
 }
 
+/// Tells each store where an open ledger has logged `GaveUp` entries, which no check would search for.
+pub(super) async fn point_to_record(
+    config: &Config,
+    founding: Founding,
+    position: Position,
+) -> Result<(), ConnectError> {
+    let (buckets, geometry) = (config.archive.buckets.clone(), config.cluster.geometry);
+    let write = move || {
+        buckets.into_iter().map(with_retries).try_for_each(|it| {
+            Archive::new(it, founding.ledger, founding.incarnation, geometry)
+                .put_late_record(position)
+        })
+    };
+    let failure = |error: &dyn std::error::Error| {
+        ConnectError::unavailable(format!("cannot note the decision in the stores: {error}"))
+    };
+    let written = tokio::task::spawn_blocking(write).await;
+    written
+        .map_err(|it| failure(&it))?
+        .map_err(|it| failure(&it))
+}
+
 /// Fails if the cluster may have a store that this replica would not read.
 fn expect_every_store(status: &Status) -> Result<(), ConnectError> {
     let text = |why| format!("{STAYS_CLOSED}, since {why}");
