@@ -1,6 +1,6 @@
 # K25: an ID from before a raise is paid again
 
-**Status:** fixed
+**Status:** open
 
 **Found by** an independent test of the known limits on real processes, by a model.
 
@@ -12,4 +12,4 @@
 
 **Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it`.
 
-**Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion. IDs that an earlier release had already forgotten stay forgotten.
+**Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion. IDs that an earlier release had already forgotten stay forgotten, since applying may not read the archive: `known_bug_k25_an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again`. Only that part is open.

@@ -1,6 +1,6 @@
 # K26: a bank and the operator each pay one ID
 
-**Status:** fixed
+**Status:** open
 
 **Found by** an independent test of the known limits on real processes, by a model.
 
@@ -12,4 +12,4 @@
 
 **Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, and a conformance case.
 
-**Cost, and what is left.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS, which has not been timed. The rule covers all of a bank's accounts, and not only the one. It does not cover what the operator sent below level 5.
+**Cost, and what is left.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS, which has not been timed. The rule covers all of a bank's accounts, and not only the one. It does not cover what the operator sent below level 5, whose keys name no account: `known_bug_k26_a_bank_does_not_pay_again_what_the_operator_paid_below_level_5`. Only that part is open.

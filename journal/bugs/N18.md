@@ -12,4 +12,4 @@
 
 **Test.** The conformance case "the post of a listed hold has the hold's reference".
 
-**Cost, and what is left.** The libraries' lists read the log, and for a pruned hold the archive. `mendlog holds` does not. A replica of the level 4 release gives no reference. Refusing its lists would have stopped gateways during an upgrade.
+**Cost, and what is left.** The libraries' lists read the log, and for a pruned hold the archive. Each has a way to leave references out, as `mendlog holds` does. See also [W4](W4.md).

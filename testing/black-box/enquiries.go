@@ -44,6 +44,7 @@ func (r *Replay) followHold(entry *api.Entry) {
 	t := entry.TransferOrNote()
 	if _, isAsked := r.askedHolds[entry.Position]; isAsked && t.TimeoutSeconds > 0 {
 		r.askedHolds[entry.Position] = openHold(entry)
+		r.askedHolds[entry.Position].Reference = proto.String(t.Reference)
 		r.askedOpenHolds[holdName(t)] = r.askedHolds[entry.Position]
 	} else if t.HoldId != "" {
 		if hold := r.askedOpenHolds[holdName(t)]; hold != nil {
@@ -66,7 +67,15 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 	var want proto.Message
 	switch read.Method {
 	case GetHolds:
-		want = r.holds(read.Caller, decode[api.GetHoldsRequest](read.Request))
+		holds := proto.CloneOf(r.holds(read.Caller, decode[api.GetHoldsRequest](read.Request)))
+		// Until the raise, a replica of the previous release may answer, which gives no references.
+		got := decode[api.GetHoldsResponse](read.Reply).Holds
+		if r.isUpgrade && r.model.level < keptIDsLevel && len(got) > 0 && got[0].Reference == nil {
+			for _, hold := range holds.Holds {
+				hold.Reference = nil
+			}
+		}
+		want = holds
 	case ListOpenHolds:
 		want = r.openHolds(read.Caller, decode[api.ListOpenHoldsRequest](read.Request))
 	case ListAccounts:
@@ -77,8 +86,8 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 		limits := r.limitsOf(cmp.Or(read.Caller, decode[api.GetLimitsRequest](read.Request).GetBank()))
 		// Until the raise, a replica of the previous release may answer, which lacks the last limits.
 		bank, got := limits.Banks[0], decode[api.GetLimitsResponse](read.Reply).Banks
-		if r.isUpgrade && r.model.level < finalityLevel && len(got) == 1 && len(got[0].Limits) < len(bank.Limits) {
-			bank.Limits = bank.Limits[:api.Limit_LIMIT_RETURNED_PAYMENTS]
+		if r.isUpgrade && r.model.level < keptIDsLevel && len(got) == 1 && len(got[0].Limits) < len(bank.Limits) {
+			bank.Limits = bank.Limits[:api.Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND]
 		}
 		want = limits
 	case GetPositions:

@@ -54,6 +54,15 @@ class UnknownOutcomesTest(unittest.TestCase):
         with Client([self.replica(ReadLog=lambda *_: page)], deadline=60) as client, self.assertRaises(grpc.RpcError):
             list(client.read_log(on_progress=mock.Mock(side_effect=grpc.RpcError)))
 
+    def test_a_hold_that_the_level_4_release_lists_has_its_reference(self) -> None:
+        hold = api.Hold(position=5, id="its ID", state=api.HOLD_STATE_OPEN)
+        listed = api.ListOpenHoldsResponse(holds=[hold]).SerializeToString()
+        placed = api.Entry(position=5, transfer=api.Transfer(reference="Invoice 88"))
+        found = api.GetTransfersResponse(entries=[placed]).SerializeToString()
+        address = self.replica(ListOpenHolds=lambda *_: listed, GetTransfers=lambda *_: found)
+        with Client([address], deadline=60) as client:
+            self.assertEqual(client.open_holds()[0].reference, "Invoice 88")
+
     def test_a_payment_in_flight_when_the_client_is_closed_has_an_unknown_outcome(self) -> None:
         ended = threading.Event()
         self.addCleanup(ended.set)

@@ -368,26 +368,32 @@ async fn check_closes_no_other(client: &Client, entry: &Entry, hold: &Transfer) 
     if state == Some(HoldState::Open) {
         return Ok(());
     }
-    let since_then = Search {
-        since: Some(UNIX_EPOCH + Duration::from_nanos(entry.time)),
-        ..Search::default()
-    };
-    let is_successor = |later: &Entry| {
-        later.position > position
-            && later.outcome == Some(Outcome::Accepted)
-            && later.transfer().is_some_and(|it| {
-                matches!(it.kind, TransferKind::Hold { .. })
-                    && (it.debit, it.credit) == (hold.debit, hold.credit)
-            })
-    };
-    let later = client.search_transfers(since_then, &[id]).await?.entries;
-    if later.iter().any(is_successor) {
+    if has_later_hold(client, id, entry).await? {
         let error = format!(
             "that hold {id} has been closed, and another has since been placed with its ID and accounts"
         );
         return Err(Error::new(error).help(see).exit(Exit::NotFound));
     }
     Ok(())
+}
+
+/// Whether anyone has placed a hold `id` after the transfer in `entry`, between the same accounts.
+pub async fn has_later_hold(client: &Client, id: Uuid, entry: &Entry) -> Result<bool> {
+    let since_then = Search {
+        since: Some(UNIX_EPOCH + Duration::from_nanos(entry.time)),
+        ..Search::default()
+    };
+    let accounts = |entry: &Entry| entry.transfer().map(|it| (it.debit, it.credit));
+    let is_successor = |later: &Entry| {
+        later.position > entry.position
+            && later.outcome == Some(Outcome::Accepted)
+            && accounts(later) == accounts(entry)
+            && later
+                .transfer()
+                .is_some_and(|it| matches!(it.kind, TransferKind::Hold { .. }))
+    };
+    let later = client.search_transfers(since_then, &[id]).await?.entries;
+    Ok(later.iter().any(is_successor))
 }
 
 /// Fails with the true reason if a hold that was not found is older than the ID window.

@@ -766,7 +766,7 @@ type Transfer struct {
 	// while it is open. UUIDs are accepted in either case and returned in lower case.
 	//
 	// From level 5, a transfer that the operator sends over TLS also uses its ID among those of the debit account's bank.
-	// GetTransfers then gives either of them the entry that came first, as its own.
+	// A post or a void does not. GetTransfers gives either of them the entry that came first, as its own.
 	//
 	// From level 5, an ID is forgotten only if a date in it will refuse it. A version 7 UUID has one, and is the best
 	// choice. Any other ID is *undated*, and is owned for good: see LIMIT_UNDATED_IDS. So is a version 7 UUID whose date is
@@ -4408,8 +4408,8 @@ type Hold struct {
 	ClosedBy *Entry `protobuf:"bytes,9,opt,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
 	// See Transfer.
 	Firm bool `protobuf:"varint,10,opt,name=firm,proto3" json:"firm,omitempty"`
-	// The hold's reference. ListOpenHolds gives it only with `with_references`.
-	Reference     string `protobuf:"bytes,11,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The hold's reference. ListOpenHolds gives it only with `with_references`, and the level 4 release never does.
+	Reference     *string `protobuf:"bytes,11,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4515,8 +4515,8 @@ func (x *Hold) GetFirm() bool {
 }
 
 func (x *Hold) GetReference() string {
-	if x != nil {
-		return x.Reference
+	if x != nil && x.Reference != nil {
+		return *x.Reference
 	}
 	return ""
 }
@@ -8263,7 +8263,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
 	"\n" +
 	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01B\r\n" +
-	"\v_kept_since\"\xe2\x02\n" +
+	"\v_kept_since\"\xf5\x02\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -8276,8 +8276,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\x0e2\x15.mendlog.v1.HoldStateR\x05state\x12.\n" +
 	"\tclosed_by\x18\t \x01(\v2\x11.mendlog.v1.EntryR\bclosedBy\x12\x12\n" +
 	"\x04firm\x18\n" +
-	" \x01(\bR\x04firm\x12\x1c\n" +
-	"\treference\x18\v \x01(\tR\treference\"/\n" +
+	" \x01(\bR\x04firm\x12!\n" +
+	"\treference\x18\v \x01(\tH\x00R\treference\x88\x01\x01B\f\n" +
+	"\n" +
+	"_reference\"/\n" +
 	"\x0fGetHoldsRequest\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\"V\n" +
 	"\x10GetHoldsResponse\x12\x1a\n" +
@@ -8972,6 +8974,7 @@ func file_mendlog_v1_ledger_proto_init() {
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}

@@ -24,7 +24,7 @@ from mendlog._errors import (
 from mendlog._feed import read_log
 from mendlog._first_id import accepted_positions, why_not_open
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
-from mendlog._look_up import get_transfers
+from mendlog._look_up import get_transfers, with_references
 from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
@@ -211,22 +211,29 @@ class Client:
         """
         request = api.GetHoldsRequest(positions=positions)
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.positions))
-        return list(attempts.call("GetHolds", request, api.GetHoldsResponse).holds)
+        return with_references(self._route, attempts.call("GetHolds", request, api.GetHoldsResponse).holds)
 
     def open_holds(
-        self, *, bank: int | None = None, after: api.Hold | None = None, limit: int = 100, incoming: bool = False
+        self,
+        *,
+        bank: int | None = None,
+        after: api.Hold | None = None,
+        limit: int = 100,
+        incoming: bool = False,
+        references: bool = True,
     ) -> list[api.Hold]:
         """A page of up to 1,000 open holds that debit a bank, by deadline. A page that is not full is the last.
 
         For the next page, pass the last hold as `after`. The operator must name a bank. With `incoming`, this lists
-        the holds in the bank's favour instead.
+        the holds in the bank's favour instead. A pruned hold's reference needs the archive, unless `references` is false.
         """
-        request = api.ListOpenHoldsRequest(bank=bank, limit=limit, incoming=incoming, with_references=True)
+        request = api.ListOpenHoldsRequest(bank=bank, limit=limit, incoming=incoming, with_references=references)
         if after is not None:
             request.after_deadline = after.deadline
             request.after_position = after.position
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
-        return list(attempts.call("ListOpenHolds", request, api.ListOpenHoldsResponse).holds)
+        holds = attempts.call("ListOpenHolds", request, api.ListOpenHoldsResponse).holds
+        return with_references(self._route, holds) if references else list(holds)
 
     def why_not_open(self, closing: api.Transfer, position: int) -> NotOpen | None:
         """Why the post or void at a position got `OUTCOME_HOLD_NOT_OPEN`. `pay` finds this out by itself.

@@ -1,5 +1,7 @@
 """Looks transfers up, with all their attachments. One answer has only 1 MiB of them, or 256 of the longest."""
 
+from collections.abc import Sequence
+
 from mendlog._errors import Unavailable
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._transfers import transfer_or_note
@@ -34,3 +36,14 @@ def get_transfers(route: Route, request: api.GetTransfersRequest, due: float | N
     if any(entry.omitted_attachment for entry in answer.entries):
         raise Unavailable("some attachments could not be read; name the sender, and try again")
     return answer
+
+
+def with_references(route: Route, holds: Sequence[api.Hold]) -> list[api.Hold]:
+    """Looks up the references of open holds, which a replica of the level 4 release leaves out."""
+    lacking = {it.position: it for it in holds if it.state == api.HOLD_STATE_OPEN and not it.HasField("reference")}
+    for sender in {hold.sender_bank for hold in lacking.values()}:
+        ids = [hold.id for hold in lacking.values() if hold.sender_bank == sender]
+        for entry in get_transfers(route, api.GetTransfersRequest(ids=ids, sender_bank=sender)).entries:
+            if entry.position in lacking:
+                lacking[entry.position].reference = entry.transfer.reference
+    return list(holds)

@@ -3,12 +3,15 @@
 use std::collections::HashSet;
 
 use clap::Subcommand;
-use mendlog_client::{Change, Client, Control, Entry, Outcome, Proposal, Proposals, Sender};
+use mendlog_client::{
+    Change, Client, Control, Entry, Outcome, Proposal, Proposals, Sender, Transfer,
+};
 
 use super::{controls, log, lookup};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
+use crate::payment::has_later_hold;
 use crate::proposing::propose;
 
 /// Require a second operator for moving money and changing caps, and approve what others propose
@@ -118,7 +121,15 @@ async fn find(client: &Client, position: u64) -> Result<(Proposal, Vec<Entry>)> 
 /// Fails if a proposed transfer has already been decided. The ledger would refuse it only if it
 /// still remembers the ID.
 async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
-    let transfers = Vec::from_iter(proposed.iter().filter_map(Entry::transfer).cloned());
+    // The ledger refuses a repeat of a dated version 7 ID by itself, so a new payment needs no search.
+    let chosen = proposed
+        .iter()
+        .filter_map(Entry::transfer)
+        .filter(|it| it.id.get_version_num() != 7 || it.created_at.is_none());
+    let transfers = Vec::from_iter(chosen.map(|it| Transfer {
+        linked: false,
+        ..it.clone()
+    }));
     if transfers.is_empty() {
         return Ok(());
     }
@@ -140,10 +151,25 @@ async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
     .exit(Exit::IdConflict))
 }
 
+/// Fails if a proposed post or void would close a hold that was placed after it was proposed.
+async fn check_same_holds(client: &Client, proposed: &[Entry]) -> Result {
+    for entry in proposed {
+        if let Some(id) = entry.transfer().and_then(|it| it.kind.hold_id())
+            && has_later_hold(client, id, entry).await?
+        {
+            return Err(Error::new(format!("a hold {id} has been placed since the proposal, so it may not be the one that was meant"))
+                .help(format!("nothing was approved: see `mendlog lookup {id}`, and withdraw the proposal"))
+                .exit(Exit::IdConflict));
+        }
+    }
+    Ok(())
+}
+
 async fn grant(One { proposal, common }: One) -> Result {
     let client = common.cluster.client()?;
     let (proposal, mut entries) = find(&client, proposal).await?;
     check_not_paid(&client, &entries).await?;
+    check_same_holds(&client, &entries).await?;
     let receipts = client.approve(&proposal).await?;
     let results = entries
         .iter_mut()

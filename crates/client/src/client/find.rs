@@ -161,6 +161,7 @@ impl Client {
         let mut accepted = self
             .paid_ids(sender, Scope::InUse, &in_use.found.entries)
             .await?;
+        let paid_by_anyone = accepted_ids(&in_use.found.entries);
         let mut random = Vec::new();
         let mut dated = Vec::new();
         let mut unchecked = Vec::new();
@@ -171,6 +172,9 @@ impl Client {
                     dated.push((earliest, id));
                     unchecked.extend(date.is_none().then_some(id));
                 }
+                // Only an entry from below level 4 that was dated into the present window could be
+                // hidden, and every look-up of a new incoming payment would search for one.
+                Place::BelowLevel4 if paid_by_anyone.contains(&id) => {}
                 Place::BelowLevel4 => unchecked.push(id),
                 Place::AmongRandomIds => random.push(id),
             }

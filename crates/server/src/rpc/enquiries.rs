@@ -96,7 +96,7 @@ pub fn encode_open_hold(hold: PlacedHold) -> api::Hold {
 /// Encodes a hold with its state.
 pub fn encode_hold(status: HoldStatus) -> api::Hold {
     let open = api::Hold {
-        reference: status.reference,
+        reference: Some(status.reference),
         ..encode_open_hold(status.hold)
     };
     let Some(entry) = status.closed_by else {

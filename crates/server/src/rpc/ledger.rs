@@ -450,7 +450,7 @@ impl api::LedgerService for Ledger {
                 _ => return Err(encode::mismatch()),
             };
             for (hold, placed) in holds.iter_mut().zip(placed) {
-                hold.reference = placed.reference;
+                hold.reference = Some(placed.reference);
             }
         }
         Response::ok(api::ListOpenHoldsResponse {

@@ -265,3 +265,99 @@ async fn a_closed_account_is_not_reported_as_already_open() {
     cluster.run("account close 7").assert_ok();
     cluster.run(create).assert_fails(3, "never used again");
 }
+
+/// Has Alice propose what a command line would send, and returns the command line that grants it.
+fn propose(cluster: &Cluster, line: &str) -> String {
+    let said = run_as(
+        cluster,
+        "operator-alice",
+        &format!("{line} --propose --json"),
+    )
+    .assert_ok();
+    let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+    format!("approval grant {}", said["position"])
+}
+
+#[tokio::test]
+async fn a_proposed_post_does_not_close_a_hold_that_was_placed_after_it() {
+    let cluster = at_level(4).await;
+    let [payer, ..] = banks(&cluster);
+    let meant = hold(1, 2, 10);
+    cluster.client().pay(meant.clone()).await.unwrap();
+    let grant = propose(&cluster, &format!("post {} --sender operator", meant.id));
+    pay_all(
+        &payer,
+        vec![meant.void(), hold(1, 2, 999).with_id(meant.id)],
+    )
+    .await;
+    run_as(&cluster, "operator-bob", &grant).assert_fails(6, "since the proposal");
+
+    let grant = propose(&cluster, &format!("post {} --sender 1", meant.id));
+    run_as(&cluster, "operator-bob", &grant).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 999);
+}
+
+#[tokio::test]
+async fn new_version_7_ids_are_granted_and_looked_up_without_searching_level_3_history() {
+    let mut cluster = at_level(3).await;
+    forget(&cluster).await;
+    raise(&mut cluster, 4).await;
+
+    // A search for this many IDs would be refused as too long.
+    let payments = Vec::from_iter((0..3000).map(|_| pay(1, 2, 1)));
+    let ids = Vec::from_iter(payments.iter().map(|it| it.id.to_string())).join(" ");
+    let alice = cluster.client_as("certs/operator-alice");
+    let position = alice
+        .propose(Change::Transfers(payments))
+        .await
+        .unwrap()
+        .first_position;
+    run_as(
+        &cluster,
+        "operator-bob",
+        &format!("approval grant {position} --deadline 60s"),
+    )
+    .assert_ok();
+    run_as(&cluster, "bank-2", &format!("lookup {ids} --deadline 60s")).assert_ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bank's repeat was paid too")]
+async fn known_bug_k26_a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
+    let mut cluster = at_level(4).await;
+    let payment = pay(1, 2, 5);
+    cluster.client().pay(payment.clone()).await.unwrap();
+    raise(&mut cluster, 5).await;
+    banks(&cluster)[0].pay(payment).await.unwrap();
+    assert_eq!(
+        balance(&cluster, 2).await,
+        5,
+        "the bank's repeat was paid too"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the forgotten ID was paid again")]
+async fn known_bug_k25_an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again() {
+    let mut cluster = at_level(4).await;
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    cluster.client().pay(dated_now(&payment)).await.unwrap();
+    forget(&cluster).await;
+    raise(&mut cluster, 5).await;
+    cluster.client().pay(dated_now(&payment)).await.unwrap();
+    assert_eq!(
+        balance(&cluster, 2).await,
+        5,
+        "the forgotten ID was paid again"
+    );
+}
+
+/// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.
+async fn raise(cluster: &mut Cluster, level: u8) {
+    let mut flags = (cluster.flags)(0);
+    flags.retain(|it| !it.starts_with("--max-level"));
+    flags.push(format!("--max-level={level}"));
+    cluster.flags = Box::new(move |_| flags.clone());
+    cluster.kill([0]).start([0]).settle().await;
+    run_as(cluster, "operator", &format!("level raise {level}")).assert_ok();
+}

@@ -292,11 +292,13 @@ public final class Client implements AutoCloseable {
    * caller's.
    */
   public CompletableFuture<List<Hold>> holds(Collection<Long> positions) {
-    return read(
-        LedgerServiceGrpc.getGetHoldsMethod(),
-        GetHoldsRequest.newBuilder().addAllPositions(positions).build(),
-        Config.ITEMS_PER_ENTRY * positions.size(),
-        answer -> Wire.map(answer.getHoldsList(), Wire::decode));
+    var found =
+        read(
+            LedgerServiceGrpc.getGetHoldsMethod(),
+            GetHoldsRequest.newBuilder().addAllPositions(positions).build(),
+            Config.ITEMS_PER_ENTRY * positions.size(),
+            answer -> answer.getHoldsList());
+    return unwrapped(found.thenCompose(holds -> HoldReferences.decode(this, holds)));
   }
 
   /**
@@ -304,11 +306,16 @@ public final class Client implements AutoCloseable {
    * full is the last.
    */
   public CompletableFuture<List<Hold>> openHolds(Hold.Query query) {
-    return read(
-        LedgerServiceGrpc.getListOpenHoldsMethod(),
-        query.request,
-        Config.ITEMS_PER_ENTRY * query.request.getLimit(),
-        answer -> Wire.map(answer.getHoldsList(), Wire::decode));
+    var found =
+        read(
+            LedgerServiceGrpc.getListOpenHoldsMethod(),
+            query.request,
+            Config.ITEMS_PER_ENTRY * query.request.getLimit(),
+            answer -> answer.getHoldsList());
+    if (!query.request.getWithReferences()) {
+      return unwrapped(found.thenApply(holds -> Wire.map(holds, Wire::decode)));
+    }
+    return unwrapped(found.thenCompose(holds -> HoldReferences.decode(this, holds)));
   }
 
   /** Finds the position of the last entry that was logged at or before a time, or 0 if none was. */

@@ -77,12 +77,18 @@ public record Hold(
     final ListOpenHoldsRequest request;
 
     private Query(ListOpenHoldsRequest.Builder request) {
-      this.request = request.setWithReferences(true).build();
+      this.request = request.build();
     }
 
     /** The first {@code limit} holds, up to 1,000, that debit the calling bank's accounts. */
     public static Query first(int limit) {
-      return new Query(ListOpenHoldsRequest.newBuilder().setLimit(Validation.pageSize(limit)));
+      var request = ListOpenHoldsRequest.newBuilder().setWithReferences(true);
+      return new Query(request.setLimit(Validation.pageSize(limit)));
+    }
+
+    /** Leaves each reference empty, so that a hold that has been pruned needs no archive. */
+    public Query withoutReferences() {
+      return new Query(request.toBuilder().setWithReferences(false));
     }
 
     /** The holds in the bank's favour, which credit its accounts, instead. */
