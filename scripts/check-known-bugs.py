@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Checks that the open bugs are the same in three places. `make known-bugs` runs it.
+"""Checks that the open bugs are the same in four places. `make known-bugs` runs it.
 
-A bug is open if its page in journal/bugs/ says so. It must then have a line in docs/limitations.md, and a test
-that is marked as expected to fail with a stated reason. A bug that is fixed must have neither.
+A bug is open if its page in journal/bugs/ says so. It must then have lines in the README's known issues and in
+docs/limitations.md, and a test that is marked as expected to fail with a stated reason. A fixed bug must have none.
 """
 
 import re
@@ -41,6 +41,13 @@ def problems():
     section = (ROOT / "docs/limitations.md").read_text(encoding="utf-8")
     listed = set(re.findall(r"^- \*\*([A-Z]\d+)\.\*\*", section, flags=re.M))
 
+    readme = (ROOT / "README.md").read_text(encoding="utf-8")
+    labels = re.findall(r"^- \*\*(.+?)\.\*\*", readme.partition("## Known issues")[2].partition("\n## ")[0], flags=re.M)
+    in_readme = set(re.findall(r"[A-Z]\d+", " ".join(labels)))
+    with_page = {bug for bug in in_readme if (ROOT / f"journal/bugs/{bug}.md").exists()}
+
+    yield from (f"{bug} is open, and is not in the README's known issues" for bug in sorted(open_bugs - in_readme))
+    yield from (f"{bug} is fixed, and is still in the README's known issues" for bug in sorted(with_page - open_bugs))
     yield from (f"{bug} is open, and has no test that is expected to fail" for bug in sorted(open_bugs - tested))
     yield from (f"{bug} is open, and is not in docs/limitations.md" for bug in sorted(open_bugs - listed))
     yield from (f"{bug} is a known issue, but journal/bugs/ does not call it open" for bug in sorted((tested | listed) - open_bugs))
