@@ -14,9 +14,11 @@ failed flush never left a write that could be read and not saved.
 **Fix.** A start writes again what it adopts from the last write to the log, through a repair file so that a power cut cannot destroy it. It also writes
 again every block of an interrupted repair. The superblock was already written anew before a replica acted.
 
+The first fix missed `recover` and a resumed `restore`, which skipped every log block that read back (W20, found by an independent test of the fix). They now write those again too.
+
 **Not changed.** Blocks that were being fetched into blank places are still only flushed. Losing those is a lost write on one disk, of blocks that a peer has.
 
-**Test.** `case_6_a_new_process_writes_again_what_its_predecessor_failed_to_flush` and
+**Test.** `case_6_a_new_process_writes_again_what_its_predecessor_failed_to_flush`, `case_6_a_recovery_writes_again_what_the_replicas_failed_to_flush` and
 `case_6_a_new_process_writes_again_a_repair_that_its_predecessor_failed_to_flush`
 
-**Cost.** Two more writes and flushes at a start that finds an unrecorded batch. Nothing on the payment's path.
+**Cost.** Two more writes and flushes at a start that finds an unrecorded batch. A plan writes twice more the log that it finds already in place. Nothing on the payment's path.

@@ -45,11 +45,17 @@ struct Scrubbed<'a> {
 pub async fn run(args: Args) -> Result {
     let replicas = args.cluster.replicas()?;
     let before = status::ask(&replicas).await;
-    let commits = before
-        .iter()
-        .flat_map(|it| &it.status)
-        .map(|it| it.commit_position);
-    let committed = commits.max().unwrap_or(0);
+    let statuses = before.iter().flat_map(|it| &it.status);
+    // A replica's own commit position is no further than its log, so its peers' word counts too.
+    let of_peers = statuses
+        .clone()
+        .flat_map(|it| &it.peers)
+        .map(|it| it.applied_position);
+    let committed = statuses
+        .map(|it| it.commit_position)
+        .chain(of_peers)
+        .max()
+        .unwrap_or(0);
     let mut scrubbed = Vec::new();
     let mut failures = Vec::new();
     for (replica, result) in replicas

@@ -123,13 +123,23 @@ async fn a_file_in_an_unmarked_encoding_is_named_in_the_status_and_lets_no_denie
         cluster.set_deny_list("bank-1\n");
         wait_for_list(&["bank-1"]).await;
 
-        let text = "# Soci\u{e9}t\u{e9}\r\nbank-2\r\n";
-        let utf16 = |order: fn(u16) -> [u8; 2]| text.encode_utf16().flat_map(order).collect();
-        let latin: Vec<u8> = text.chars().map(|it| it as u8).collect();
-        for (bytes, cause) in [
-            (utf16(u16::to_le_bytes), "UTF-16 with no byte order mark"),
-            (latin, "line 1 is not valid UTF-8"),
-            (utf16(u16::to_be_bytes), "UTF-16 with no byte order mark"),
+        let banks = ["bank-1", "bank-2", "bank-3", "bank-4", "bank-5"];
+        let text = |nth: usize| format!("# Soci\u{e9}t\u{e9}\r\n{}\r\n", banks[nth]);
+        let utf16 =
+            |nth, order: fn(u16) -> [u8; 2]| text(nth).encode_utf16().flat_map(order).collect();
+        let latin: Vec<u8> = text(2).chars().map(|it| it as u8).collect();
+        for (nth, bytes, cause) in [
+            (
+                1,
+                utf16(1, u16::to_le_bytes),
+                "UTF-16 with no byte order mark",
+            ),
+            (2, latin, "line 1 is not valid UTF-8"),
+            (
+                3,
+                utf16(3, u16::to_be_bytes),
+                "UTF-16 with no byte order mark",
+            ),
         ] {
             // A replica that read the file half written would take it for an empty list.
             let draft = cluster.root().join("draft");
@@ -143,13 +153,13 @@ async fn a_file_in_an_unmarked_encoding_is_named_in_the_status_and_lets_no_denie
                 is_named.then_some(()).ok_or(warnings)
             })
             .await;
-            assert_eq!(status().await.denied, ["bank-1", "bank-2"]);
+            assert_eq!(status().await.denied, banks[..=nth]);
         }
         let answers = gets_through(&cluster, 0, "certs/bank-1", 1).await;
         assert_eq!(answers, [false; 2]);
 
-        cluster.set_deny_list(&format!("{text}bank-1\r\nbank-3\r\n"));
-        wait_for_list(&["bank-1", "bank-2", "bank-3"]).await;
+        cluster.set_deny_list(&(text(4) + &banks[..4].join("\r\n")));
+        wait_for_list(&banks).await;
     }
 }
 

@@ -317,6 +317,8 @@ async fn a_scrub_does_not_pass_a_backup_that_has_had_no_room_for_a_payment() {
     cluster
         .run("scrub")
         .assert_fails(1, "replicas [2] have yet to fetch");
+    let alone = format!("scrub --addresses {}", cluster.address(2));
+    cluster.run(&alone).assert_fails(1, "yet to fetch");
 }
 
 #[tokio::test]

@@ -389,14 +389,21 @@ fn copy_checkpoint(
     Ok(lost.concat())
 }
 
-/// Makes the blocks durable on each disk, writing only the blocks that the disk does not already
-/// have.
+/// Makes the blocks durable on each disk. Those that it already has are written again, safely against
+/// a power cut, since a failed flush may have left them only in a cache.
 pub(super) fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
     let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
     for store in stores {
         let found = store.check_durable(&names);
-        let missing = blocks.iter().zip(found).filter(|(_, found)| found.is_err());
-        store.write(&missing.map(|(block, _)| block.clone()).collect::<Vec<_>>())?;
+        let those = |is_found: bool| {
+            let chosen = blocks
+                .iter()
+                .zip(&found)
+                .filter(|it| it.1.is_ok() == is_found);
+            Vec::from_iter(chosen.map(|it| it.0.clone()))
+        };
+        store.write(&those(false))?;
+        store.repair(&those(true), true)?;
     }
     Ok(())
 }

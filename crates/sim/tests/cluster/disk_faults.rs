@@ -168,20 +168,35 @@ fn case_6_nothing_that_a_failed_flush_covered_is_acknowledged_until_it_is_writte
     }
 }
 
+/// A cluster in which every replica has a request in its cache alone.
+fn after_failed_flushes(size: u8) -> (Cluster, mendlog_ledger::Request) {
+    let mut cluster = Cluster::led_by(A, Setup::of(size));
+    cluster.assert_converges().run_for(millis(100));
+    let request = cluster.request(transfer(1, 2, 100));
+    cluster
+        .tamper(0..size, |drive| drive.medium.caches_failed_writes = true)
+        .arm_fault(0..size, Fault::FailedFlush, Files::Log)
+        .call(A, Call::Write(request.clone()));
+    cluster.run_until("every flush has failed", |it| {
+        it.world.coverage.injected(Fault::FailedFlush) == u64::from(size)
+    });
+    (cluster, request)
+}
+
+#[test]
+fn case_6_a_recovery_writes_again_what_the_replicas_failed_to_flush() {
+    let (mut cluster, _) = after_failed_flushes(3);
+    let sources = cluster.stop(0..3).recovery_sources(0..3).unwrap();
+    let plan = Cluster::plan_in_place(&sources, None).unwrap();
+    assert!(plan.kept.position > cluster.world.truth.commit_position());
+    cluster.apply_recovery_from(&plan, &sources, A).unwrap();
+    cluster.crash([A]).assert_verifies(A);
+}
+
 #[test]
 fn case_6_a_new_process_writes_again_what_its_predecessor_failed_to_flush() {
     for size in [1, 3, 6] {
-        let mut cluster = Cluster::led_by(A, Setup::of(size));
-        cluster.assert_converges().run_for(millis(100));
-        let request = cluster.request(transfer(1, 2, 100));
-        cluster
-            .tamper(0..size, |drive| drive.medium.caches_failed_writes = true)
-            .arm_fault(0..size, Fault::FailedFlush, Files::Log)
-            .call(A, Call::Write(request.clone()));
-        cluster.run_until("every flush has failed", |it| {
-            it.world.coverage.injected(Fault::FailedFlush) == u64::from(size)
-        });
-
+        let (mut cluster, request) = after_failed_flushes(size);
         cluster.stop(0..size).start(0..size).assert_converges();
         assert!(cluster.ask(A, Call::Write(request)).is_ok());
         cluster.crash(0..size);
