@@ -142,3 +142,10 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [import-once.md](import-once.md) | Paying each line of a file once, whoever runs it and however it was saved |
 | [reading-files.md](reading-files.md) | Which forms of a file to accept, and which to refuse |
 | [packets.md](packets.md) | Why waits were seconds long on separate machines, and after the loss of a site |
+| [checked-stores.md](checked-stores.md) | A store is its ID, and is unchecked until it has been compared |
+| [gateways-tell-the-truth.md](gateways-tell-the-truth.md) | The gateways tell their banks only what the ledger did |
+| [import-after-edits.md](import-after-edits.md) | An import after edits and kills |
+| [one-id-one-payment.md](one-id-one-payment.md) | One ID, one payment |
+| [only-a-plan-gives-up.md](only-a-plan-gives-up.md) | Only a plan gives up archived entries |
+| [parsing-checkpoints.md](parsing-checkpoints.md) | Parsing a checkpoint before relying on it |
+| [watermarks.md](watermarks.md) | Watermarks: a floor for the log, off the data disk |

@@ -411,6 +411,118 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 
 | Bug | Found in the level 4 release | Status |
 |---|---|---|
+| [K1](K1.md) | Two old disks start before the holders | fixed |
+| [K2](K2.md) | A reboot onto the old volumes loses payments | fixed |
+| [K4](K4.md) | `restore --yes` from directories that the cluster has left loses payments | fixed |
+| [K5](K5.md) | A waived store returns after a recovery, and its payments stay lost | fixed |
+| [K6](K6.md) | A store that is added after a recovery has payments that stay lost | fixed |
+| [K7](K7.md) | A restored ledger opens without a store's payments | fixed |
+| [K8](K8.md) | A store without its incarnations' keys hides payments | fixed |
+| [K9](K9.md) | A store's backup vouches for old disks | fixed |
+| [K10](K10.md) | An unmounted store passes for a new one | fixed |
+| [K11](K11.md) | Standbys with a copy's disks serve its ledger | fixed |
+| [K12](K12.md) | Retired machines form a second cluster | fixed |
+| [K13](K13.md) | Four disks of another ledger serve it | fixed |
+| [K17](K17.md) | An unmounted disk ends a wait | fixed |
+| [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
+| [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | open |
+| [K21](K21.md) | A plan does not list a standby that only a checkpoint names | fixed |
+| [K22](K22.md) | A recovery that may have lost payments takes new ones at once | fixed |
+| [K24](K24.md) | A random ID is paid again under a new date | fixed |
+| [K25](K25.md) | An ID from before a raise is paid again | open |
+| [K26](K26.md) | A bank and the operator each pay one ID | open |
+| [K27](K27.md) | An earlier release's `import`, or a false `--never-imported`, pays an altered line again | open |
+| [K28](K28.md) | A ledger that has not been raised pays an ID again | fixed |
+| [K29](K29.md) | The receipt of a payment that was given up verifies | fixed |
+| [K30](K30.md) | A refusal that a restore gave up no longer holds its ID | open |
+| [K31](K31.md) | A restore undoes a denial in silence | fixed |
+| [K32](K32.md) | Clocks that are hours fast at a restart expire holds | fixed |
+| [K35](K35.md) | A store that fills gets a hole, and is called damaged | fixed |
+| [K36](K36.md) | `archive verify` fails after `--branch` | fixed |
+| [K37](K37.md) | `archive verify` fails for good if entries turn up after `open` | fixed |
+| [K39](K39.md) | `archive verify` calls sound log blocks damaged if their index is lost | fixed |
+| [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
+| [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
+| [K48](K48.md) | Whoever can read the log can forge a return | open |
+| [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
+| [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
+| [K108](K108.md) | An approval's hash leaves out attachments | fixed |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
+| [L2](L2.md) | Three replicas drop acknowledged payments beside one old disk | fixed |
+| [L3](L3.md) | Reads stop under a primary that has a gap and a full disk | fixed |
+| [L4](L4.md) | One full disk makes a start of four wait for a healthy store | fixed |
+| [L5](L5.md) | The retry of a paid request is refused as "the disks are full" | fixed |
+| [M1](M1.md) | A replacement store stays "dropped" | fixed |
+| [M2](M2.md) | `open` passes over a store that is unmounted | fixed |
+| [M4](M4.md) | `archive drop` reports success before its proof | fixed |
+| [M5](M5.md) | After the last store is dropped, a transfer is paid twice | fixed |
+| [M6](M6.md) | A waived store that was unmounted never halts the cluster | fixed |
+| [M7](M7.md) | After any `accept-loss`, a drop proves nothing about those epochs | fixed |
+| [M8](M8.md) | `archive verify` passes a store that has lost all of a restored log | fixed |
+| [M9](M9.md) | `archive repair` exits with 0 and leaves a run missing | fixed |
+| [M10](M10.md) | The last store is dropped although standbys have pruned | fixed |
+| [M13](M13.md) | A waived store at a new URL never halts the cluster | fixed |
+| [M14](M14.md) | Folder objects make a bucket impossible to restore | fixed |
+| [M15](M15.md) | A linked directory in a store hides its payments | fixed |
+| [M16](M16.md) | Old disks serve beside a store whose listings lag | fixed |
+| [M17](M17.md) | `lost+found` in a new store stops the cluster | fixed |
+| [M18](M18.md) | The status calls a dead store current | fixed |
+| [M19](M19.md) | A restart resets a dead store's lag | fixed |
+| [N1](N1.md) | A proposal pays a forgotten ID again | fixed |
+| [N2](N2.md) | An older replica drops the fields that it does not know | fixed |
+| [N3](N3.md) | Another bank's penny hides an old payment | fixed |
+| [N4](N4.md) | A refusal for a date too far ahead is forgotten, and then paid | fixed |
+| [N5](N5.md) | A denied operator's proposal can be granted | fixed |
 | [N6](N6.md) | `approval show` hides terms of what is being approved | fixed |
 | [N7](N7.md) | The list of a payment's returns lacks their attachments | fixed |
+| [N8](N8.md) | A receipt gives a false reason for a missing approval | fixed |
+| [N9](N9.md) | Adding a `fund` line pays a `pay` line twice | fixed |
+| [N10](N10.md) | Dropping the `id` column pays a file again under the same name | fixed |
+| [N11](N11.md) | A repeated line is never paid after a killed import | fixed |
+| [N12](N12.md) | `25,000 GBP` pays 25 | fixed |
+| [N13](N13.md) | A fast clock uses up every line of an undated file | fixed |
+| [N14](N14.md) | A closed quote is called open | fixed |
+| [N15](N15.md) | One caller's payment fails those merged with it | fixed |
+| [N16](N16.md) | A large request is unknown for ever | fixed |
+| [N17](N17.md) | `post --sender` settles another sender's hold | fixed |
+| [N18](N18.md) | The post of a listed hold has no reference | fixed |
+| [N19](N19.md) | An open hold is called expired | fixed |
+| [Q1](Q1.md) | A gateway pays a rejected UETR and hides the result, or pays a return twice | fixed |
+| [Q2](Q2.md) | The payee's bank is told to credit EUR 999.99 for one cent | fixed |
+| [Q3](Q3.md) | A return in yen is reported in euros | fixed |
+| [Q4](Q4.md) | A pacs.004 names a UETR that the payer never used | fixed |
+| [Q5](Q5.md) | Messages vanish in a restore | fixed |
+| [Q6](Q6.md) | A running payee stays signed off | fixed |
+| [Q7](Q7.md) | A settled payment's pacs.002 is not XML | fixed |
+| [Q8](Q8.md) | Two inputs end a gateway's process | fixed |
+| [Q9](Q9.md) | A pacs.008 for XDR 1000 moves 100 | fixed |
+| [R1](R1.md) | `member replace` reports a replacement that never happened | fixed |
+| [R2](R2.md) | `member add` takes the number of a voter that is down | fixed |
+| [R3](R3.md) | A retired founder stops serving, and cannot be removed | fixed |
+| [R5](R5.md) | `scrub` passes a replica that lacks committed payments | fixed |
+| [T1](T1.md) | A failed flush, a restart and a power cut lose a payment | fixed |
+| [T2](T2.md) | `scrub` reports a repair that the disk dropped | fixed |
+| [T3](T3.md) | After a restart, requests before a lost entry get no first answer | open |
+| [T5](T5.md) | Passing read errors beside one old disk drop acknowledged payments | fixed |
+| [T7](T7.md) | One operator can deny so many replicas that nobody can undo it | open |
+| [U1](U1.md) | A return by ID pays back another payment | fixed |
+| [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
+| [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |
+| [U4](U4.md) | An unchanged chain is called a conflict | fixed |
+| [U5](U5.md) | A closed account is reported as already open | fixed |
+| [U6](U6.md) | Python's feed swallows a callback's gRPC error | fixed |
+| [U7](U7.md) | The commands deny transfers that exist | fixed |
+| [U8](U8.md) | JSON takes points and exponents in some integers | fixed |
+| [U9](U9.md) | A gateway runs on after a restore gave up payments that it reported as settled | fixed |
+| [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
+| [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
+| [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
+| [V5](V5.md) | A restore to a position calls a store that it has read not read | fixed |
+| [W1](W1.md) | A payee's look-up of a new payment searches the archive | fixed |
+| [W3](W3.md) | Granting a new payment needs the archive | fixed |
+| [W4](W4.md) | During the upgrade to level 5, a listed hold's post loses its reference | fixed |
+| [W10](W10.md) | A proposed post settles another sender's hold | fixed |
+| [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
+| [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
+| [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
+| [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |
