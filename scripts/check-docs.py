@@ -6,7 +6,8 @@
   test that is cited by name. journal/ and journal/results/ are exempt, because they describe the code as it was.
 - In code, scripts and deployment files, each cited page must exist, with its anchor.
 - The manual, which is the README, the changelog, docs/ and the clients' READMEs, may not have a commit hash or link to
-  a dated run. Only docs/limitations.md may have a bug's number, or link to journal/bugs/.
+  a dated run. Only docs/limitations.md may have a bug's number, or link to journal/bugs/. The README's
+  known issues may begin with their numbers.
 """
 
 import functools
@@ -89,7 +90,8 @@ def history() -> Iterator[tuple[Path, str]]:
         text = prose(page)
         found = COMMIT.findall(text) + DATED_RUN.findall(text)
         if page != ROOT / "docs/limitations.md":
-            found += BUG.findall(text)
+            labels = r"(?m)^- \*\*[A-Z\d, ]+\.\*\*"
+            found += BUG.findall(re.sub(labels, "", text) if page == ROOT / "README.md" else text)
         yield from ((page, mention) for mention in found)
 
 
