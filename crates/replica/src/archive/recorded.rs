@@ -171,7 +171,8 @@ impl Recorded {
         if old.state == StoreState::Dropped {
             // A copy of a dropped store has its ID, but was never used at this URL before the drop.
             let is_copy = old.name != name && !target.was_relied_on();
-            let is_needed = self.in_use() == 0 && replica.marks().archived_epochs > 0;
+            // The previous release could leave every store dropped, although they hold the history.
+            let is_needed = self.set.required().count() == 0 && replica.marks().archived_epochs > 0;
             return (may_add && (is_copy || is_needed)).then_some((index, whole));
         }
         let new = if target.is_found_incomplete(cx) {
