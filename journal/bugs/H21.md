@@ -4,6 +4,7 @@
 
 **How it showed.** In the simulator, a waived store contradicted the disks, and the operator accepted them. One replica was then cut off but kept running, while the other five
 restarted together and served. The store went down and the sixth replica came back. The cluster stopped serving, and waited for the store.
+`accept-disks` has since been removed, so the test now has only the replica that is cut off reach a wrong store.
 
 **Cause.** Revocations are counted in memory, and a process that hears a higher count gives up its clearance. The five had begun again from 0, and the sixth still had 1.
 

@@ -10,7 +10,8 @@ use std::fmt;
 pub enum WaitKind {
     /// A store of the archive has not answered since a cold start. The subject is the store's name.
     Store,
-    /// A store holds entries that the disks lack. The subject is the disks' last position.
+    /// A store holds entries that the disks lack. The subject is the hash of the disks' last block.
+    /// Only a plan ends this wait, so that no position is used twice in one incarnation.
     OldDisks,
     /// The clocks are over a day past the last time that the cluster knew. There is no subject.
     Time,
@@ -54,7 +55,7 @@ impl Decision {
         match self.kind {
             WaitKind::Store => format!("mendlog waive-store '{}'", subject.replace('\'', r"'\''")),
             WaitKind::Time => "mendlog accept-time".into(),
-            WaitKind::OldDisks => format!("mendlog accept-disks --position {subject}"),
+            WaitKind::OldDisks => format!("mendlog recover --branch {subject}"),
             WaitKind::Log => format!("mendlog accept-log {subject}"),
         }
     }
@@ -74,6 +75,7 @@ impl fmt::Display for Wait {
         let command = self.decision.command();
         let purpose = match self.decision.kind {
             WaitKind::Log => "to start from it",
+            WaitKind::OldDisks => "to plan giving those entries up",
             _ => "to go on regardless",
         };
         write!(f, "{}; {purpose}, run `{command}`", self.doubt)

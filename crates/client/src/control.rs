@@ -51,7 +51,7 @@ pub enum Control {
         record: Option<StoreRecord>,
     },
     /// Records that the operator has gone on from disks that lacked entries which the archive held.
-    /// The cluster logs this control after `mendlog accept-disks`; clients cannot send it.
+    /// Only earlier releases logged this control; clients cannot send it.
     AcceptDisks {
         /// Other logs' entries from before this time, in nanoseconds since 1970, are given up.
         before: u64,

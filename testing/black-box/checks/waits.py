@@ -73,7 +73,18 @@ c.start(*ALL)
 pay_batches(c, 3, 10)
 c.data = [f"{directory}.old" for directory in c.data]
 restart()
-check_wait("P153", "six old disks", "accept-disks")
+wait = c.await_wait()
+codes = {c.call(i, "GetAccounts", {"ids": [1]}).get("code") for i in ALL}
+is_halted = codes == {"unavailable"} and "recover --branch" in wait.get("command", "")
+check("P153 P154", "six old disks: the start waits and says why", is_halted, (codes, wait))
+c.kill(*ALL)
+recover = [*wait["command"].split()[1:], "--data", *c.data, "--gone", "0,1,2,3,4,5"]
+check("P153", "the plan lists what it gives up", "GIVEN UP" in (text := c.cli(*recover)[1]), text)
+code, text = c.cli(*recover, "--confirm", re.search(r"TOKEN: (\w+)", text)[1])
+c.start(*ALL)
+is_open = code == 0 and c.cli("open", "--deadline", "40s")[0] == 0
+check("P153 P154", "that plan ends the wait", is_open and "code" not in c.write(request([transfer()])), text)
+check("P153", "and what the disks held is kept", not (gone := missing(c, acked)), gone)
 c.kill(*ALL)
 
 other = Cluster("other", geometry="tiny").found()

@@ -26,7 +26,7 @@ pub struct Clearance {
     pub revocations: u32,
     /// The length in blocks of the longest log that a store is known to have contradicted.
     pub halted_at: Option<u64>,
-    /// Whether the operator has accepted the view's log in spite of that.
+    /// Always false, and ignored. In wire version 12, an operator could accept the log in spite of that.
     pub are_disks_accepted: bool,
     /// The name of each store in the sender's settings, and its answer about the view's log. Once the
     /// view is cleared, `Agrees` marks each store that any replica has checked since the cold start.

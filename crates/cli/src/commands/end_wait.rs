@@ -23,23 +23,6 @@ pub struct WaiveStore {
     cluster: Cluster,
 }
 
-/// Go on from the disks that a cluster has started from, although its archive holds other entries
-///
-/// Those entries are given up, even if they were acknowledged, and the log records the decision.
-/// That is right if a copy of the cluster wrote them. If the disks are old copies, start on the
-/// current disks or restore from the archive instead.
-#[derive(clap::Args)]
-#[command(after_help = "\
-Examples:
-  mendlog accept-disks --position 81234")]
-pub struct AcceptDisks {
-    /// The last position on the disks, as `mendlog status` gives it
-    #[arg(long, value_name = "POSITION")]
-    position: u64,
-    #[command(flatten)]
-    cluster: Cluster,
-}
-
 /// Let a cluster start from the latest log, when its disks disagree and none is from a copy
 ///
 /// The replicas cannot tell old disks from those of a copy of the cluster, such as a staging one.
@@ -83,16 +66,6 @@ pub async fn accept_time(args: AcceptTime) -> Result {
 /// Runs `mendlog waive-store`.
 pub async fn waive_store(args: WaiveStore) -> Result {
     send(&args.cluster, WaitKind::Store, &args.store).await
-}
-
-/// Runs `mendlog accept-disks`.
-pub async fn accept_disks(args: AcceptDisks) -> Result {
-    send(
-        &args.cluster,
-        WaitKind::OldDisks,
-        &args.position.to_string(),
-    )
-    .await
 }
 
 /// Sends a decision to every replica. It fails unless at least one of them was waiting for it.

@@ -712,11 +712,14 @@ async fn a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments
         let trouble = replica.status().await.map_err(|it| it.to_string())?.trouble;
         let command = trouble
             .split('`')
-            .find(|it| it.starts_with("mendlog accept-disks"));
+            .find(|it| it.starts_with("mendlog recover --branch"));
         command.map(|it| it.replace("mendlog", "")).ok_or(trouble)
     })
     .await;
-    cluster.run(&command).assert_ok();
+    let recover = confirmed(cluster.stop([0]), &format!("{command} --data 0"));
+    let plan = declaring_gone(&cluster, &recover).assert_ok();
+    assert!(plan.contains("GIVEN UP"), "{plan}");
+    cluster.start([0]).run("open").assert_ok();
     pay(&cluster, 1).await;
     pay(cluster.kill([0]).start([0]), 1).await;
 }

@@ -73,13 +73,6 @@ impl CheckedStores {
         }
     }
 
-    /// Counts every store that has answered, since the operator has given up what they hold.
-    pub fn accept(&mut self, answers: &[(String, Verdict)]) {
-        for (name, id) in answers.iter().filter_map(|it| Some((&it.0, it.1.id()?))) {
-            self.add(StoreName::of(name), id);
-        }
-    }
-
     fn add(&mut self, name: StoreName, id: BucketId) {
         if let Err(place) = self.checked.binary_search(&(name, id)) {
             self.checked.insert(place, (name, id));

@@ -20,9 +20,9 @@ mod stores;
 mod unknown_log;
 
 use mendlog_archive::BucketId;
-use mendlog_base::{Head, Level, ReplicaId, Timestamp, View};
+use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_datadir::superblock::UsedBlocks;
-use mendlog_ledger::{Control, StoreName};
+use mendlog_ledger::StoreName;
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
 
@@ -201,22 +201,5 @@ impl Fencing {
     /// Takes the operator's decision. Returns false if this replica is not waiting for it.
     pub fn end_wait(&mut self, decision: &Decision) -> bool {
         self.start.end_wait(decision)
-    }
-
-    /// Whether the primary must log that the operator has accepted the disks. That is the only
-    /// entry that a view logs before it is cleared.
-    pub fn is_acceptance_due(&self) -> bool {
-        self.start.is_acceptance_due()
-    }
-
-    /// That entry, if it is due. `time` must be no later than its timestamp. Below the level that
-    /// has `AcceptDisks`, an `Archived` entry for no epochs stands for it.
-    pub fn acceptance(&self, level: Level, time: Timestamp) -> Option<Control> {
-        let control = Control::AcceptDisks { before: time };
-        self.is_acceptance_due()
-            .then_some(match level >= control.level() {
-                true => control,
-                false => Control::Archived { epochs: 0 },
-            })
     }
 }

@@ -36,10 +36,6 @@ use crate::{Blocked, Decision, Event, Role, Wait, WaitKind};
 pub(crate) struct StartFacts {
     /// Whether a hash has shown that the view's log extends this replica's committed log.
     pub is_anchored: bool,
-    /// The end of this replica's log.
-    pub head: Head,
-    /// The end of its committed log.
-    pub commit: Head,
     /// Each store in this replica's settings, with its answer about the view's log.
     pub answers: Vec<(String, Verdict)>,
     /// What the view's log records of the stores, once it has been applied.
@@ -58,8 +54,6 @@ pub(super) struct Start {
     revocations: u32,
     /// See [`Clearance::halted_at`]. The halt applies to any log that is no longer.
     halted_at: Option<u64>,
-    /// The log that the operator has accepted in spite of the halt.
-    accepted: Option<Head>,
     /// The stores that the operator has waived for this cold start.
     waived: Vec<String>,
     checked: CheckedStores,
@@ -71,7 +65,6 @@ pub(super) struct Start {
     upgraded: ReplicaSet,
     awaited: Vec<Awaited>,
     wait: Option<Wait>,
-    is_acceptance_due: bool,
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
     /// What this process last told its peers, and how often that has changed.
     told: Clearance,
@@ -143,11 +136,6 @@ impl Start {
     /// The halt for the superblock to record.
     pub fn halted_at(&self) -> Option<u64> {
         self.halted_at
-    }
-
-    /// Whether the primary must log the operator's acceptance of the disks now.
-    pub fn is_acceptance_due(&self) -> bool {
-        self.is_acceptance_due
     }
 
     /// The stores that have been checked since the last cold start.
@@ -249,7 +237,6 @@ impl Start {
             since,
         });
         self.wait = None;
-        self.is_acceptance_due = false;
     }
 
     /// Records a peer's account. A peer that is not cleared is told at once if this replica is. So is
@@ -319,16 +306,12 @@ impl Start {
 
     /// Takes the operator's decision. Returns false if this replica is not waiting for it.
     pub fn end_wait(&mut self, decision: &Decision) -> bool {
-        let Some(start) = self.uncleared_start() else {
+        if self.uncleared_start().is_none() {
             return false;
-        };
+        }
         let Decision { kind, subject } = decision;
         if *kind == WaitKind::Store && self.awaited.iter().any(|it| it.name == *subject) {
             self.waived.push(subject.clone());
-            return true;
-        }
-        if self.is_halted(start) && *decision == accept_disks(start) {
-            self.accepted = Some(start);
             return true;
         }
         false
@@ -340,7 +323,6 @@ impl Start {
             return;
         };
         self.wait = None;
-        self.is_acceptance_due = false;
         self.adopt_findings(&election, facts);
         if self.is_running(cx, &election, facts) {
             election.is_cleared = true;
@@ -355,11 +337,7 @@ impl Start {
             cx.event(Event::ColdStartCleared(election.start.position));
         }
         if election.is_cleared {
-            if self.accepted == Some(election.start) {
-                self.checked.accept(&facts.answers);
-            }
             self.halted_at = None;
-            self.accepted = None;
             self.awaited.clear();
             self.waived.clear();
             self.suspects.clear();
@@ -393,7 +371,7 @@ impl Start {
             has_served: self.has_served,
             revocations: self.revocations,
             halted_at: self.halted_at,
-            are_disks_accepted: election.is_some_and(|it| self.accepted == Some(it.start)),
+            are_disks_accepted: false,
             stores,
             waived: self.waived.clone(),
             owed,
@@ -512,8 +490,7 @@ impl Start {
             }
         }
 
-        let is_halted = self.is_halted(start);
-        if is_halted && self.accepted != Some(start) {
+        if self.is_halted(start) {
             self.wait = Some(old_disks_wait(start, &answers));
             return false;
         }
@@ -532,8 +509,7 @@ impl Start {
                 .as_ref()
                 .is_some_and(|it| it.is_earlier);
         }
-        self.is_acceptance_due = is_halted && facts.head == start;
-        !is_halted || facts.commit.blocks > start.blocks
+        true
     }
 
     /// Takes up the contradictions that any replica has found, and the decisions that the operator
@@ -552,9 +528,6 @@ impl Start {
         });
         for peer in self.peers.iter().flatten().filter(|it| it.is_in(election)) {
             self.halted_at = self.halted_at.max(peer.said.halted_at);
-            if peer.said.are_disks_accepted {
-                self.accepted = Some(election.start);
-            }
             self.waived.extend(peer.said.waived.iter().cloned());
         }
         self.waived.sort();
@@ -571,13 +544,6 @@ impl Peer {
     }
 }
 
-fn accept_disks(start: Head) -> Decision {
-    Decision {
-        kind: WaitKind::OldDisks,
-        subject: start.position.0.to_string(),
-    }
-}
-
 fn old_disks_wait(start: Head, answers: &[&[(String, Verdict)]]) -> Wait {
     let mut all = answers.iter().copied().flatten();
     let witness = all.find(|it| matches!(it.1, Verdict::Contradicts(_)));
@@ -586,10 +552,13 @@ fn old_disks_wait(start: Head, answers: &[&[(String, Verdict)]]) -> Wait {
     Wait {
         doubt: format!(
             "{store} was found to hold entries that the disks lack, and the disks end at position {position}; if they \
-             are old copies, stop every replica, and start on the current disks or restore from the archive; if a copy \
-             of the cluster wrote those entries, stop the copy and give them up"
+             are old copies, stop every replica, and start on the current disks, or keep those entries with `mendlog recover` or \
+             `mendlog restore`; only if a copy of the cluster wrote them, stop the copy and every replica"
         ),
-        decision: accept_disks(start),
+        decision: Decision {
+            kind: WaitKind::OldDisks,
+            subject: start.hash.to_string(),
+        },
     }
 }
 

@@ -117,8 +117,6 @@ impl Replica {
                     || self.support.cluster.active().is_some_and(|it| {
                         self.replication.is_prefix_of(&self.cx, &self.support, it)
                     }),
-                head: self.replication.log().head(),
-                commit: self.replication.log().commit(),
                 answers: self.start_to_check().map_or(Vec::new(), |it| {
                     self.support.upkeep.archiver().verdicts(Subject::Start(it))
                 }),

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_base::{Level, ReplicaId};
+use mendlog_base::{Hash, Level, ReplicaId};
+use mendlog_offline::restore::Token;
 use mendlog_replica::{Blocked, Call, Reply, Role, Wait, WaitKind};
 
 use super::Cluster;
 use crate::check::{Guarantee, ensure};
-use crate::{Machine, millis, seconds};
+use crate::{Machine, millis, numbers, seconds};
 
 impl Cluster {
     /// A running replica that has a wait of this kind, and that wait.
@@ -29,12 +30,27 @@ impl Cluster {
     #[track_caller]
     pub fn end_wait(&mut self, kind: WaitKind) -> &mut Self {
         let (replica, wait) = self.run_until_waiting(kind);
+        if kind == WaitKind::OldDisks {
+            let Token(hash) = wait.decision.subject.parse().expect("it names a hash");
+            return self.recover_to_branch(hash);
+        }
         let reply = self.ask(replica, Call::EndWait(wait.decision.clone()));
         assert_eq!(reply, Ok(Reply::WaitEnded { was_waiting: true }));
         for other in self.running().iter().filter(|it| it.0 != replica) {
             self.world.call(other, Call::EndWait(wait.decision.clone()));
         }
         self.settle()
+    }
+
+    /// Stops the replicas, recovers every disk to the log that ends with the block `hash`, starts the
+    /// same replicas, and opens the ledger.
+    #[track_caller]
+    fn recover_to_branch(&mut self, hash: Hash) -> &mut Self {
+        let running = numbers(self.running());
+        self.stop(running.clone());
+        let sources = self.recovery_sources(self.all()).expect("a survey failed");
+        let plan = self.recover_from(&sources, Some(hash));
+        self.start(running).open(&plan)
     }
 
     /// Asserts that no view forms until the operator accepts the latest log, and accepts it.

@@ -148,6 +148,11 @@ impl SimulatedBucket {
         self.service().diverted.extend(whom);
     }
 
+    /// Lets every replica reach this store again.
+    pub fn end_diversions(&self) {
+        self.service().diverted.clear();
+    }
+
     /// Whether `replica` reaches another store in place of this one, and some key there contains
     /// `pattern`.
     pub(crate) fn is_diverted_to_key(&self, replica: ReplicaId, pattern: &str) -> bool {

@@ -168,7 +168,8 @@ fn a_longer_log_that_a_copy_uploaded_is_reported_and_does_not_stop_the_upload() 
         .end_wait(WaitKind::OldDisks)
         .run_for(seconds(5))
         .assert_serves();
-    assert_eq!(ALL.map(|it| health(&cluster, it)), ["forked"; 6]);
+    // The plan has given up the copy's log, and the new incarnation has only one.
+    assert_eq!(ALL.map(|it| health(&cluster, it)), ["healthy"; 6]);
 }
 
 /// To the replicas, this is the same as being started on old copies of all their disks.

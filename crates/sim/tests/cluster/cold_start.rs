@@ -103,10 +103,7 @@ fn a_cluster_on_old_disks_serves_nothing_however_slow_its_store_is() {
 
         assert_eq!(time_to_serve(&mut cluster, seconds(3) + latency * 12), None);
         let trouble = cluster.status(B).trouble;
-        assert!(
-            trouble.contains("`mendlog accept-disks --position"),
-            "{trouble}"
-        );
+        assert!(trouble.contains("`mendlog recover --branch"), "{trouble}");
     }
 }
 
@@ -247,7 +244,7 @@ fn a_running_cluster_never_waits_for_a_store_through_any_rolling_restart() {
 }
 
 #[test]
-fn the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_by_a_logged_decision() {
+fn the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_only_by_a_plan() {
     let mut cluster = rolled_back();
     cluster.start(ALL).assert_waits(WaitKind::OldDisks);
     let end = cluster.status(A).commit;
@@ -258,12 +255,9 @@ fn the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_by_a_logged_de
         .run_for(seconds(60))
         .assert_waits(WaitKind::OldDisks);
     cluster.bucket(0).objects.with_objects(|it| it.extend(log));
-    let wrong = Decision {
-        kind: WaitKind::OldDisks,
-        subject: (end + 1).to_string(),
-    };
+    let named = cluster.find_wait(WaitKind::OldDisks).unwrap().1.decision;
     assert_eq!(
-        cluster.ask(A, Call::EndWait(wrong)),
+        cluster.ask(A, Call::EndWait(named)),
         Ok(Reply::WaitEnded { was_waiting: false })
     );
 
@@ -275,7 +269,7 @@ fn the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_by_a_logged_de
     let next = log.iter().find(|it| it.position == end + 1).unwrap();
     assert!(matches!(
         next.result.unwrap().0,
-        Operation::Control(Control::AcceptDisks { .. })
+        Operation::Control(Control::Restored(_))
     ));
     cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
 }
@@ -351,6 +345,8 @@ fn one_replica_with_the_wrong_store_stops_no_other_replica() {
             if time_to_serve(&mut cluster, seconds(3)).is_none() {
                 // Nothing shows which of the two stores is the wrong one.
                 assert!(!is_superseded(&cluster, misled));
+                cluster.assert_waits(WaitKind::OldDisks);
+                cluster.bucket(0).end_diversions();
                 cluster.end_wait(WaitKind::OldDisks);
                 assert!(time_until_served(&mut cluster, &ALL, seconds(3)).is_some());
             }
@@ -590,6 +586,7 @@ fn one_replica_whose_wrong_store_parts_from_the_tail_halts_a_cold_start_until_it
         cluster.bucket(0).divert_to([started[nth]], wrong);
 
         cluster.assert_waits(WaitKind::OldDisks);
+        cluster.bucket(0).end_diversions();
         cluster.end_wait(WaitKind::OldDisks).run_for(seconds(10));
 
         assert_eq!(pay(&mut cluster, started[(nth + 1) % 4]), Ok(()), "{nth}");
@@ -847,19 +844,23 @@ fn before_the_raise_an_empty_store_is_no_answer_and_accepting_old_disks_is_logge
         .end_wait(WaitKind::OldDisks);
 
     let status = cluster.run_for(seconds(1)).status(A);
-    assert_eq!((status.level, status.commit), (Level::SAFEGUARDS, end + 1));
+    assert_eq!((status.level, status.commit), (Level::SAFEGUARDS, end + 2));
     cluster.assert_serves();
 }
 
 #[test]
 #[should_panic(expected = "a running cluster waits for its store")]
 fn known_bug_h21_a_replica_that_missed_a_cold_start_does_not_revoke_its_clearance() {
-    let mut cluster = rolled_back();
+    let wrong = rolled_back().bucket(0).objects.clone();
+    let mut cluster = stopped();
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).waive_stores().assert_serves();
-    cluster.bucket(0).heal();
-    cluster.end_wait(WaitKind::OldDisks).assert_converges();
-    cluster.partition([F]).reboot([A, B, C, D, E]);
+    cluster.start(ALL).waive_stores().commit(transfer(2, 1, 9));
+    cluster.commit_blocks(20).run_for(seconds(2));
+    cluster.cut([F], [A, B, C, D, E]);
+    // Only F revokes the clearance, since it alone reaches a wrong store.
+    cluster.bucket(0).divert_to([F], wrong);
+    cluster.run_for(seconds(20)).partition([F]).bucket(0).heal();
+    cluster.reboot([A, B, C, D, E]).bucket(0).end_diversions();
     cluster.run_for(seconds(10));
     assert_eq!(pay(&mut cluster, A), Ok(()));
 

@@ -14,7 +14,7 @@ use mendlog_offline::restore::{
     Applied, Assignment, Caution, Loss, LossKind, Plan, RestoreError, SuperblockStatus, Survey,
     SurveyError,
 };
-use mendlog_replica::{Call, Event, OpenError, WaitKind};
+use mendlog_replica::{Call, Event, OpenError};
 use mendlog_sim::{
     Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Paid, Setup, Trace,
     millis, replicas, seconds, simulate_disaster, transfer,
@@ -1812,13 +1812,16 @@ fn with_a_copy_that_wrote_to_the_real_stores(is_recovered: bool, own_blocks: usi
     if is_recovered {
         copy.recover(ALL);
     }
+    // A cold start beside the real stores would halt, so the copy reaches them only once it runs.
+    copy.start(ALL).run_for(seconds(3));
     for nth in 0..2 {
         let real = cluster.bucket(nth).objects.clone();
         copy.bucket(nth).service().is_harmed = true;
         copy.bucket(nth).divert_to(ALL, real);
     }
-    copy.always_end_waits(WaitKind::OldDisks);
-    copy.start(ALL).run_for(seconds(3));
+    for replica in ALL {
+        copy.reboot([replica]).run_for(seconds(3));
+    }
     copy.commit_blocks(own_blocks as _).run_for(seconds(10));
     copy.crash(ALL);
     cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));

@@ -107,7 +107,7 @@ impl Requests {
                 Some(rejection) => sequencer.refuse(cx, rejection),
                 None => sequencer.shed(cx, false),
             }
-            if control.is_none() && !support.fencing.is_acceptance_due() {
+            if control.is_none() {
                 return;
             }
         }
@@ -148,11 +148,6 @@ impl Requests {
         if let Some(round_trip) = replication.node().round_trip() {
             sequencer.on_round_trip(cx, round_trip);
         }
-        let stamp = time.latest.unwrap_or(time.earliest);
-        let control = support
-            .fencing
-            .acceptance(cx.levels.in_force(), stamp)
-            .or(control);
         let window = cx.tuning.window_blocks;
         let commit = replication.log().commit();
         let apply_lag = support.cluster.fitness().apply_lag(cx);

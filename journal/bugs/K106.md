@@ -1,0 +1,15 @@
+# K106: `accept-disks` gives up a store that nobody read
+
+**Status:** fixed
+
+**Found by** an independent review of cold starts and plans, by a model.
+
+**How it showed.** The operator gave up one payment in one store, and waived another. That came back with 19 more, and nothing halted.
+
+**Cause.** The decision excused every block with an earlier timestamp.
+
+**Fix.** `accept-disks` is removed, and the halt names `mendlog recover --branch`. A plan lists each loss by its hash, and begins an incarnation, so cursors, seals and receipt keys all change. See [the decision](../only-a-plan-gives-up.md).
+
+**Test.** `the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_only_by_a_plan`, and on real processes `a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments`.
+
+**Cost.** The cluster must be stopped to end the halt. A ledger that has already logged `AcceptDisks` keeps its effects.
