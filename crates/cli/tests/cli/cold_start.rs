@@ -176,15 +176,11 @@ async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
             .await
             .assert_fails(1, "founding file");
         assert!(before == contents(&cluster.data(replica)));
-        fs::remove_file(
-            cluster
-                .root()
-                .join(format!("certs/replica-{replica}.founding")),
-        )
-        .unwrap();
+        let file = format!("certs/replica-{replica}.founding");
+        fs::copy(trial.root().join(&file), cluster.root().join(&file)).unwrap();
     }
 
-    // Three machines have lost their files as well, and run the other ledger.
+    // Three machines have the other ledger's files as well, and run it.
     cluster.start(0..3).settle().await;
 
     cluster

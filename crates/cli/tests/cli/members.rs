@@ -544,15 +544,29 @@ async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_resta
     cluster.stop(0..6);
     (0..6).for_each(|it| copy_directory(&cluster.data(it), &real(it)));
     (0..6).for_each(|it| copy_directory(&copy(it), &cluster.data(it)));
+    // The copy stands for other machines, so neither side has the other's watermarks.
+    let change_machines = || {
+        for member in 0..6 {
+            let file = format!("certs/replica-{member}.founding.watermark-{member}");
+            std::fs::write(root.join(file), "").unwrap();
+        }
+    };
+    change_machines();
 
     cluster.start(0..10).settle().await;
     operate(&cluster, "member replace 0=6 1=7 2=8 3=9 --force").assert_ok();
     cluster.assert_converges().await;
     cluster.kill(0..6).settle().await;
     (0..6).for_each(|it| copy_directory(&real(it), &cluster.data(it)));
-    Ran::of(&mut cluster.start_command(0)).assert_fails(1, "have committed other entries");
+    change_machines();
+    cluster.start([0]);
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.trouble.contains("members have changed") => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
 
-    cluster.kill(6..10).start(0..6).settle().await;
+    cluster.kill([0]).kill(6..10).start(0..6).settle().await;
     expect(&cluster, "seat", &[0, 1, 2, 3, 4, 5], SERVING).await;
     assert_eq!(balance(&cluster).await, 10);
 }
