@@ -15,6 +15,8 @@ failed flush never left a write that could be read and not saved.
 again every block of an interrupted repair. The superblock was already written anew before a replica acted.
 
 The first fix missed `recover` and a resumed `restore`, which skipped every log block that read back (W20, found by an independent test of the fix). They now write those again too.
+It also read the blocks a second time, and passed over any whose read failed (W24, from the same test). A start now writes the very blocks that it adopted,
+as `case_6_reads_that_fail_during_a_start_leave_no_adopted_block_in_the_cache_alone` checks.
 
 **Not changed.** Blocks that were being fetched into blank places are still only flushed. Losing those is a lost write on one disk, of blocks that a peer has.
 

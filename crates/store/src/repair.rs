@@ -6,7 +6,6 @@
 //! new blocks in a repair file. After a crash, the next start finishes the repair from that file.
 
 use std::io;
-use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -61,13 +60,6 @@ impl Store {
             self.disk().remove(file).ok();
         }
         Ok(())
-    }
-
-    /// Makes the intact log blocks at `indexes` durable by writing them again. A flush would not
-    /// do: if an earlier one failed, even in another process, they may exist only in a cache.
-    pub fn rewrite_log(&self, indexes: Range<u64>) -> io::Result<()> {
-        let found = self.survey(Address::Log(indexes.start), indexes.count());
-        self.repair(&Vec::from_iter(found.into_iter().flatten()), true)
     }
 
     /// Finishes the repairs that a crash interrupted. Nothing else may be using the store.

@@ -4,6 +4,7 @@
 //! Only intact blocks are evidence. A block that is blank, damaged or missing could have held
 //! anything, so it never shows that the log ends there.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
@@ -11,7 +12,7 @@ use mendlog_base::{Hash, Head, View};
 use mendlog_store::{Address, Block, BlockRef, EndMark, FileName, Flaw, LogBlock, Store, splice};
 use mendlog_vsr::HardState;
 
-use crate::Founding;
+use crate::{Founding, UNRECORDED_BLOCKS};
 
 /// How many log blocks are read at a time when searching for the end of the log.
 pub(super) const STRIDE: u64 = 256;
@@ -143,6 +144,8 @@ pub(super) struct UnrecordedTail {
     pub log_view: View,
     pub used: UsedBlocks,
     pub last_unreadable: Option<u64>,
+    /// The last intact blocks of the chain, as many as one write can have added.
+    pub last_write: VecDeque<Block>,
     /// The log view in the superblock.
     recorded_view: View,
     /// How many blocks the log is known to have had, or to have been getting, in that view.
@@ -181,6 +184,7 @@ impl UnrecordedTail {
             log_view: hard_state.log_view,
             used: UsedBlocks::find(store, recorded.blocks)?,
             last_unreadable: None,
+            last_write: VecDeque::new(),
             recorded_view: hard_state.log_view,
             reach: recorded.blocks,
             fences: Vec::new(),
@@ -192,6 +196,7 @@ impl UnrecordedTail {
                     return Ok(tail);
                 }
                 for (found, index) in survey(store, first, &file)?.into_iter().zip(first..) {
+                    let is_intact = found.is_ok();
                     let block = match found {
                         Ok(block) => Some(block),
                         Err(flaw) if in_doubt => tail.salvage(store, index, chain.hash, flaw),
@@ -204,6 +209,11 @@ impl UnrecordedTail {
                     let view = block.stamp().view;
                     if follows || in_doubt && view == hard_state.log_view && view == tail.log_view {
                         chain = block.head();
+                        tail.last_write
+                            .extend(is_intact.then(|| block.block().clone()));
+                        if tail.last_write.len() as u64 > UNRECORDED_BLOCKS {
+                            tail.last_write.pop_front();
+                        }
                         if block.ends_batch() && may_adopt(hard_state, view) {
                             tail.head = chain;
                             tail.log_view = view;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use mendlog_base::Head;
 use mendlog_state::Epoch;
 use mendlog_store::superblock::{self, Doubt, Reading};
-use mendlog_store::{Address, Disk, LedgerId, Store};
+use mendlog_store::{Address, Block, Disk, LedgerId, Store};
 use mendlog_vsr::Quorums;
 
 use super::log_end::{UnrecordedTail, UsedBlocks, is_installed, log_files};
@@ -237,7 +237,16 @@ fn recover_without_superblock(
 ///
 /// A replica that counts as empty keeps its blocks, and serves them to any peer that asks for them
 /// by hash.
-pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+pub fn resolve(state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+    Ok(resolve_with_last_write(state, reading, store)?.0)
+}
+
+/// Like [`resolve`], and also returns the blocks that it took from the last write to the log.
+fn resolve_with_last_write(
+    mut state: State,
+    reading: Reading,
+    store: &Store,
+) -> io::Result<(Recovered, Vec<Block>)> {
     let absent = account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
     // A newer superblock may have been lost. The replica can have acked blocks beyond this
@@ -288,7 +297,9 @@ pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<
     if !state.critical.hard_state.lost_state {
         obstacle = unread_record;
     }
-    Ok(Recovered {
+    let mut last_write = Vec::from(tail.last_write);
+    last_write.retain(|it| it.address().index() < state.head.blocks);
+    let found = Recovered {
         has_superblock: true,
         state,
         reading,
@@ -297,7 +308,8 @@ pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<
         remnants: Remnants::default(),
         obstacle,
         absent,
-    })
+    };
+    Ok((found, last_write))
 }
 
 /// Whether a superblock that is newer than the one that was read may have been written.
@@ -332,17 +344,14 @@ fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Op
 /// destroy those blocks together with the next superblock. A failed flush may have dropped the
 /// blocks, so after an error the caller must read the disk again.
 fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
-    let found = resolve(recorded, reading, store)?;
+    let (found, last_write) = resolve_with_last_write(recorded, reading, store)?;
     // End marks that follow the recorded head were flushed before the superblock was written.
     let is_recorded = found.used.debris_end == recorded.head.blocks;
     let end = if is_recorded { 0 } else { found.used.end };
     let files = log_files(store, recorded.head.blocks..end)?;
     store.flush_log(files.into_iter().map(|blocks| blocks.start))?;
     superblock::flush(store.disk())?;
-    let head = found.state.head.blocks;
-    let last_write = head.saturating_sub(UNRECORDED_BLOCKS);
-    for blocks in log_files(store, recorded.head.blocks.max(last_write)..head)? {
-        store.rewrite_log(blocks)?;
-    }
+    // If a flush has failed, even in another process, these may exist only in a cache.
+    store.repair(&last_write, true)?;
     Ok(found)
 }

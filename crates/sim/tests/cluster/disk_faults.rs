@@ -184,6 +184,33 @@ fn after_failed_flushes(size: u8) -> (Cluster, mendlog_ledger::Request) {
 }
 
 #[test]
+fn case_6_reads_that_fail_during_a_start_leave_no_adopted_block_in_the_cache_alone() {
+    for after in 0.. {
+        let (mut cluster, request) = after_failed_flushes(1);
+        let (fault, files) = (Fault::FailedRead, Files::Log);
+        let burst = [after, 0].map(|after| mendlog_sim::ArmedFault {
+            fault,
+            after,
+            files,
+        });
+        cluster
+            .stop([A])
+            .tamper([A], |drive| drive.armed_faults.extend(burst));
+        let unused = std::mem::take(&mut cluster.start([A]).world.drive(ReplicaId(A)).armed_faults);
+        assert!(
+            cluster
+                .assert_converges()
+                .ask(A, Call::Write(request))
+                .is_ok()
+        );
+        cluster.crash([A]).assert_verifies(A);
+        if !unused.is_empty() {
+            break;
+        }
+    }
+}
+
+#[test]
 fn case_6_a_recovery_writes_again_what_the_replicas_failed_to_flush() {
     let (mut cluster, _) = after_failed_flushes(3);
     let sources = cluster.stop(0..3).recovery_sources(0..3).unwrap();
