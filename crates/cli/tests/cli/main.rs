@@ -32,6 +32,7 @@ mod members;
 mod metrics;
 mod mistakes;
 mod moves;
+mod open_clocks;
 mod open_guards;
 mod opening;
 mod operating;

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::ops::Range;
+use std::time::Duration;
 
 use mendlog_client::api::Role;
 use mendlog_client::{AccountId, Transfer};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ran, eventually};
@@ -15,7 +17,7 @@ use crate::recover::copy_directory;
 use crate::roles::run_as;
 
 /// Six founders, with certificates and addresses for `members` in all.
-async fn founded(members: usize) -> Cluster {
+pub async fn founded(members: usize) -> Cluster {
     let mut cluster = Cluster::formatted(6);
     cluster.make_room_for(members);
     cluster.certify();
@@ -28,11 +30,11 @@ fn archive(cluster: &Cluster) -> String {
     format!("--archive=file://{}/store", cluster.root().display())
 }
 
-fn operate(cluster: &Cluster, line: &str) -> Ran {
+pub fn operate(cluster: &Cluster, line: &str) -> Ran {
     run_as(cluster, "operator", line)
 }
 
-fn add(cluster: &mut Cluster, members: Range<usize>) {
+pub fn add(cluster: &mut Cluster, members: Range<usize>) {
     for member in members {
         let address = cluster.peer_address(member);
         operate(cluster, &format!("member add {member} {address}")).assert_ok();
@@ -61,7 +63,7 @@ async fn expect(cluster: &Cluster, place: &str, members: &[u64], states: &[&str]
 
 const SERVING: &[&str] = &["primary", "backup"];
 
-async fn pay(cluster: &Cluster) -> u64 {
+pub async fn pay(cluster: &Cluster) -> u64 {
     let paid = cluster
         .client()
         .submit(vec![Transfer::new(AccountId(1), AccountId(2), 5)])
@@ -569,4 +571,94 @@ async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_resta
     cluster.kill([0]).kill(6..10).start(0..6).settle().await;
     expect(&cluster, "seat", &[0, 1, 2, 3, 4, 5], SERVING).await;
     assert_eq!(balance(&cluster).await, 10);
+}
+
+/// Waits until these members have receipt keys, and saves their list as `keys`.
+pub async fn save_keys(cluster: &Cluster, members: [usize; 6]) {
+    let addresses = members.map(|it| cluster.address(it)).join(",");
+    let keys = eventually(async || {
+        match operate(cluster, &format!("receipt keys --addresses {addresses}")) {
+            ran if ran.code == Some(0) => Ok(ran.stdout),
+            ran => Err(ran.stderr),
+        }
+    });
+    fs::write(cluster.root().join("keys"), keys.await).unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "too few of the earlier members have signed it")]
+async fn known_bug_r4_a_member_can_be_replaced_after_a_recovery_has_finished_a_replacement() {
+    let mut cluster = Cluster::formatted(6);
+    cluster.make_room_for(9);
+    cluster.certify();
+    // The primary must not miss the two members that are about to be frozen.
+    cluster.add_flags([archive(&cluster), "--timeout=10s".into()]);
+    cluster.start(0..6).settle().await;
+    open_accounts(&cluster.client()).await;
+    add(&mut cluster, 6..8);
+    while cluster.settle().await != 0 {
+        operate(&cluster, "hand-over --to 0").assert_ok();
+    }
+    expect(&cluster, "standby", &[6, 7], &["whole"]).await;
+    cluster.assert_converges().await;
+
+    let durable = async || cluster.replica(1).status().await.unwrap().durable_position;
+    let before = durable().await;
+    for member in [2, 3] {
+        cluster.signal(member, Signal::STOP);
+    }
+    let pairs = [(4, 6), (5, 7)].map(|(old, new)| json!({"leaver": old, "successor": new}));
+    let change = json!({"replace": pairs, "force": true});
+    cluster
+        .curl("certs/operator", "ReplicaService/ChangeMembers", &change)
+        .unwrap();
+    eventually(async || {
+        (durable().await > before)
+            .then_some(())
+            .ok_or("the change is not logged".into())
+    })
+    .await;
+    cluster.kill(0..8);
+    for member in [2, 3] {
+        fs::remove_dir_all(cluster.data(member)).unwrap();
+        fs::create_dir(cluster.data(member)).unwrap();
+    }
+
+    let recover = "recover --data 0 1 2 3 6 7 --replica 0,1,2,3,6,7 --gone 0,1,2,3,4,5";
+    confirm(&cluster, recover).assert_ok();
+    let seated = [0, 1, 2, 3, 6, 7];
+    cluster.start(seated);
+    expect(&cluster, "seat", &[0, 1, 2, 3, 6, 7], SERVING).await;
+    operate(&cluster, "open").assert_ok();
+    cluster.settle().await;
+    save_keys(&cluster, seated).await;
+    add(&mut cluster, 8..9);
+    let replace = "member replace 3=8 --force --proofs proofs --deadline 5s";
+    let last_step = eventually(async || match operate(&cluster, replace) {
+        ran if ran.code == Some(0) || ran.stderr.contains("have signed it") => Ok(ran),
+        ran => Err(ran.stderr),
+    });
+    last_step.await.assert_ok();
+    cluster
+        .run("receipt add-keys proofs/member-8.tlog-proof --keys keys -o keys")
+        .assert_ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "four voters with right disks do not serve")]
+async fn known_bug_k55_a_member_that_missed_three_replacements_finds_the_successors() {
+    let mut cluster = founded(9).await;
+    open_accounts(&cluster.client()).await;
+    cluster.assert_converges().await;
+    cluster.stop([5]).settle().await;
+    add(&mut cluster, 6..9);
+    operate(&cluster, "member replace 0=6 1=7 2=8 --force").assert_ok();
+    cluster.assert_converges().await;
+
+    cluster.kill(0..5).start([5]);
+    let client = cluster.client().with_deadline(Duration::from_secs(10));
+    let paid = client
+        .pay(Transfer::new(AccountId(1), AccountId(2), 5))
+        .await;
+    paid.expect("four voters with right disks do not serve");
 }

@@ -449,3 +449,20 @@ async fn a_quiet_log_is_followed_past_the_deadline() {
     let (entries, ()) = tokio::join!(feed.next(), pay_later);
     assert_eq!(entries.unwrap().unwrap()[0].transfer().unwrap().amount, 5);
 }
+
+#[test]
+#[should_panic(expected = "was shut down with a payment in flight")]
+fn known_bug_k65_a_payment_is_unknown_if_its_clients_runtime_shuts_down() {
+    let [callers, clients] = [(); 2].map(|()| tokio::runtime::Runtime::new().unwrap());
+    let fake = callers.block_on(Fake::start(&[&[Step::Swallow]]));
+    let client = clients.block_on(async { fake.client(long_timeouts()) });
+    let shut_down = async {
+        while fake.received().is_empty() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        clients.shutdown_background();
+    };
+
+    let (paid, ()) = callers.block_on(async { tokio::join!(client.pay(of(1)), shut_down) });
+    assert!(matches!(paid, Err(Error::Unknown(_))), "{paid:?}");
+}

@@ -771,3 +771,18 @@ fn kept_ids_that_are_lost_from_every_disk_and_the_archive_are_recomputed() {
     assert_eq!(outcome(&mut cluster, undated), Outcome::DuplicateId);
     cluster.assert_converges().assert_guarantees_hold();
 }
+
+#[test]
+#[should_panic(expected = "the window is still longer")]
+fn known_bug_k49_the_window_has_its_usual_length_again_once_a_future_date_has_passed() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    forget_dated_ids(&mut cluster);
+    let mut early = dated_now(&cluster, transfer(1, 2, 1));
+    early.created_at = early.created_at.map(|date| date + seconds(29));
+    cluster.commit(early);
+    pay_for(&mut cluster, seconds(45));
+
+    let end = cluster.world.truth.commit_position();
+    pay_for(&mut cluster, seconds(15));
+    assert!(horizon(&cluster, A) >= end, "the window is still longer");
+}

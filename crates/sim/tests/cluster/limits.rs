@@ -892,7 +892,7 @@ fn check_expiries_beside_backlogs(flooders: std::ops::Range<u32>, count: usize) 
     assert_eq!(amount_held(&mut cluster, 10), 2000);
 
     cluster.run_for(due + seconds(4) - cluster.world.now());
-    assert!(send(&mut cluster, 2, transfer(10, 2, 1), 1).is_ok());
+    send(&mut cluster, 2, transfer(10, 2, 1), 1).expect("no room is left for a payment");
     assert_eq!(amount_held(&mut cluster, 10), 0, "the holds are late");
 }
 
@@ -904,4 +904,10 @@ fn one_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind() 
 #[test]
 fn four_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind() {
     check_expiries_beside_backlogs(20..24, 30_000);
+}
+
+#[test]
+#[should_panic(expected = "no room is left for a payment")]
+fn known_bug_k61_ten_banks_expiries_stop_no_payment_while_the_flushes_are_behind() {
+    check_expiries_beside_backlogs(20..30, 30_000);
 }

@@ -521,3 +521,42 @@ fn retired_disks_do_not_deny_a_cold_start_that_a_majority_have() {
     let refused = Cluster::plan_in_place(&sources, None);
     assert!(matches!(refused, Err(RestoreError::TwoLogs(_))));
 }
+
+/// Gives the cluster its usual time to recover, and says whether this member then takes a payment.
+fn comes_to_serve(cluster: &mut Cluster, member: u8) -> bool {
+    let request = cluster
+        .run_for(Cluster::RECOVERY)
+        .request(transfer(1, 2, 1));
+    cluster.ask(member, Call::Write(request)).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "the empty successor is not the fourth")]
+fn known_bug_k56_an_empty_successor_is_the_fourth_beside_three_running_voters() {
+    let mut cluster = with_standbys(Setup::of(6), 2);
+    cluster
+        .crash([4, 5])
+        .run_for(seconds(2))
+        .replace([(4, 6), (5, 7)]);
+    let paid = cluster.commit(transfer(1, 2, 5));
+    cluster.crash([1, 2, 6]).run_for(seconds(3));
+    cluster.wipe([6]).start([6]);
+    assert!(
+        comes_to_serve(&mut cluster, 0),
+        "the empty successor is not the fourth"
+    );
+    cluster.assert_holds(paid);
+}
+
+#[test]
+#[should_panic(expected = "the standby holds up the cold start")]
+fn known_bug_k57_a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks() {
+    let [mut cluster, copy] = with_a_copy();
+    cluster.commit_blocks(30).assert_converges().crash(0..8);
+    mount(&mut cluster, &copy, [6]);
+    cluster.start([6]).run_for(seconds(3)).start(0..5);
+    assert!(
+        comes_to_serve(&mut cluster, 0),
+        "the standby holds up the cold start"
+    );
+}

@@ -1,0 +1,71 @@
+//! Open bugs that take a wrong clock on a real replica. Each test is expected to fail.
+
+use std::fs::File;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use mendlog_client::{AccountId, Transfer};
+
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::load::open_accounts;
+
+/// A replica whose wall clock is wrong. It is killed when this is dropped.
+struct Skewed(Child);
+
+impl Skewed {
+    /// Preloads the library itself, since killing the `faketime` command would leave its child running.
+    fn start(cluster: &Cluster, replica: usize, offset: &str) -> Self {
+        let ask = ["-m", "-f", "+0", "printenv", "LD_PRELOAD"];
+        let library = Ran::of(Command::new("faketime").args(ask)).assert_ok();
+        let mut command = cluster.start_command(replica);
+        command
+            .env("LD_PRELOAD", library.trim())
+            .env("FAKETIME", offset)
+            .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+            .stderr(File::create(cluster.data(replica).with_extension("log")).unwrap());
+        Self(command.spawn().unwrap())
+    }
+}
+
+impl Drop for Skewed {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replica panicked")]
+async fn known_bug_k66_a_replica_whose_clock_is_before_1970_serves_or_says_why_not() {
+    let cluster = Cluster::certified(1);
+    let mut replica = Skewed::start(&cluster, 0, "@1960-01-01 00:00:00");
+    eventually(async || {
+        let is_over =
+            replica.0.try_wait().unwrap().is_some() || cluster.replica(0).status().await.is_ok();
+        is_over.then_some(()).ok_or("it is still starting".into())
+    })
+    .await;
+    let log = cluster.log(0);
+    assert!(!log.contains("panicked"), "the replica panicked: {log}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the payment waited behind the hold")]
+async fn known_bug_k60_a_hold_that_two_wrong_clocks_refuse_delays_no_payment_of_its_client() {
+    let mut cluster = Cluster::of(6).await;
+    open_accounts(&cluster.client()).await;
+    cluster.assert_converges().await;
+    cluster.stop(0..6).start([0, 1]);
+    let _fast = [2, 3].map(|replica| Skewed::start(&cluster, replica, "+10m"));
+    let payment = || Transfer::new(AccountId(1), AccountId(2), 1);
+    cluster.client().pay(payment()).await.unwrap();
+
+    let client = cluster.client();
+    let hurried = client.clone().with_deadline(Duration::from_secs(5));
+    let hold = Transfer::hold(AccountId(1), AccountId(2), 1, Duration::from_secs(60));
+    tokio::select! {
+        biased;
+        held = client.pay(hold) => panic!("the time is not in doubt: {held:?}"),
+        paid = hurried.pay(payment()) => paid.expect("the payment waited behind the hold"),
+    };
+}
