@@ -35,6 +35,17 @@ async fn machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_on
     cluster.stop(0..3);
     copy("", "new");
     copy("old", "");
+    cluster.start([0]);
+    let note = root.join("0/shortfall-1");
+    eventually(async || note.exists().then_some(()).ok_or("no note".into())).await;
+    cluster
+        .stop([0])
+        .run("recover --data 0 --save survey-0")
+        .assert_ok();
+    let plan = cluster
+        .run("recover --data 1 2 --survey survey-0")
+        .assert_ok();
+    assert!(plan.contains("machine saw position"), "{plan}");
 
     cluster.start(0..3);
 
@@ -72,4 +83,22 @@ async fn a_watermark_that_cannot_be_written_is_a_warning_and_stops_no_payment() 
     assert_warns(true).await;
     fs::remove_file(&path).unwrap();
     assert_warns(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the plan names no watermark")]
+async fn known_bug_w44_a_plan_hears_of_watermarks_before_any_start_on_the_old_disks() {
+    let mut cluster = with_founding_files(1).await;
+    let old = cluster.stop([0]).root().join("old");
+    copy_directory(&cluster.data(0), &old);
+    let payment = "pay --from 1 --to 2 --amount 9";
+    cluster.start([0]).run(payment).assert_ok();
+    copy_directory(&old, &cluster.stop([0]).data(0));
+
+    let plan = cluster.run("recover --data 0").assert_ok();
+
+    assert!(
+        plan.contains("machine saw position"),
+        "the plan names no watermark"
+    );
 }

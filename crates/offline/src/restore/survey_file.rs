@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, ReplicaId};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Disk, FORMAT_VERSION, FileName, OVERFLOW_BLOCKS, TableKind,
+    Address, BLOCK_SIZE, Disk, FORMAT_VERSION, FileName, NoteKind, OVERFLOW_BLOCKS, TableKind,
 };
 
 use super::sparse::{Blocks, STRIDE, add, read_file};
@@ -55,6 +55,7 @@ impl Survey {
                 it if it == first_file => Some(first_place),
                 FileName::LogFile(_) => (*file > first_file).then_some(0),
                 FileName::Recovery(_) | FileName::Repair { .. } => Some(0),
+                FileName::Note(NoteKind::Shortfall, _) => Some(0),
                 it if is_table(it, TableKind::Manifest) => Some(0),
                 _ => (indexes.contains(&file) || epoch == Some(file)).then_some(0),
             };

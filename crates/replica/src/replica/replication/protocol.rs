@@ -101,7 +101,10 @@ impl Replication {
             && self.has_been_whole
             && self.log.is_anchored()
             && self.is_commit_confirmed(cx);
-        let shortfall = self.shortfall(cx, &support.cluster).map(|it| it.1);
+        // A plan may be given only this disk, so note what it lacks whether or not a peer has that.
+        let is_starting = support.cluster.active().is_none() && !self.node.is_caught_up();
+        let shortfall = is_starting.then(|| self.watermarks.shortfall(cx, self.log.head().blocks));
+        let shortfall = shortfall.flatten().map(|it| it.1);
         self.watermarks.poll_note(cx, shortfall, is_serving);
         if is_serving {
             let own = OwnLog {
