@@ -136,8 +136,11 @@ check(
     plan,
 )
 damage(5)
-apply(c, ALL, plan_of(c, ALL))
+apply(c, ALL, plan := plan_of(c, ALL))
 c.start(*ALL)
+# The plan lists again the blocks that the first recovery set aside.
+code, text = c.cli("open", "--deadline", "30s")
+check("P126", "a plan with anything under GIVEN UP leaves the ledger closed", listed(plan, "branch") and "Opened" in text, text)
 check("P126", "it is served once its bytes are put back", c.await_spare() and not missing(c, acked))
 
 # A copy of the cluster goes on further than the real one.

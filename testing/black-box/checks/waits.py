@@ -72,7 +72,8 @@ for directory in c.data:
 c.start(*ALL)
 pay_batches(c, 3, 10)
 c.data = [f"{directory}.old" for directory in c.data]
-restart()
+# The machines go back too, so that only the stores know better.
+restart(lambda: [os.remove(it) for it in glob.glob(f"{c.certs}/*watermark*")])
 wait = c.await_wait()
 codes = {c.call(i, "GetAccounts", {"ids": [1]}).get("code") for i in ALL}
 is_halted = codes == {"unavailable"} and "recover --branch" in wait.get("command", "")
