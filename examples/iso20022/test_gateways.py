@@ -312,6 +312,25 @@ class Gateways(unittest.TestCase):
         self.command("bank-2", "bank sign-off")
         self.assertEqual(self.result(self.payer.pay(1)), "RJCT AB08")
 
+    def test_a_message_that_the_operator_sent_first_is_set_aside(self) -> None:
+        uetr = str(uuid.uuid4())
+        contents = message("pacs.008", uetr, 100).replace("Rechnung 88 für März".encode(), b"R88")
+        (self.home / "attachment").write_bytes(contents)
+        root = ElementTree.fromstring(contents)
+        date, reference = (root.findtext(".//{*}" + name) for name in ("AccptncDtTm", "EndToEndId"))
+        flags = f"--id={uetr} --created-at={date} --reference={reference} --attachment=attachment --timeout={TIMEOUT}s"
+        self.command("operator", f"hold --firm --from=1 --to=2 --amount=100 {flags}")
+        self.payee.receive("pacs.008", uetr)
+        name = self.payer.put(contents)
+        self.payer.wait_for("the message to go", lambda: not (self.payer.home / "in" / name).exists())
+        self.assertIn("the operator has already sent it", (self.payer.home / f"bad/{name}.why").read_text())
+        self.assertEqual(self.balance(2), 100)
+
+        # A repeat of the bank's own message is not set aside.
+        name = self.payer.put((self.payer.home / f"sent/{self.settle()}.xml").read_bytes())
+        self.payer.wait_for("the repeat to go", lambda: not (self.payer.home / "in" / name).exists())
+        self.assertFalse((self.payer.home / "bad" / name).exists())
+
     def test_an_answer_quotes_any_text_exactly(self) -> None:
         for text in ("\U00020bb7\u7530 88", "a\r\nb\tc", "<&>\"']]>", " x ", " ", "\x85\u2028", "&amp;&#65;"):
             uetr = str(uuid.uuid4())

@@ -179,7 +179,23 @@ abstract class Gateway {
         receipt = refused.receipt();
       }
       if (progress.awaitBegun(receipt.position(), incarnation)) {
+        if (receipt.accepted() && receipt.earlier()) {
+          requireOwn(receipt.position(), incarnation);
+        }
         return receipt;
+      }
+    }
+  }
+
+  /** The feed answers only this bank's entries, and a repeat may have found the operator's. */
+  private void requireOwn(long position, long incarnation) {
+    var before = new Feed.Cursor(position - 1, incarnation);
+    try (Feed feed = ledger.feed(Feed.Query.after(before).through(position))) {
+      for (Feed.Page page : feed) {
+        BadMessage.require(
+            page.entries().stream().allMatch(this::isOwn),
+            "the operator has already sent it, as entry %s, so it may have been paid"
+                .formatted(position));
       }
     }
   }
