@@ -2,8 +2,11 @@
 
 /// Letters that can follow a number's digits without being its unit.
 const ORDINALS: [&str; 4] = ["st", "nd", "rd", "th"];
-/// The units of one letter: thousands, millions, pence and cents.
-const SHORT_UNITS: [&str; 4] = ["k", "m", "p", "c"];
+/// The letters that end a code, as in `12b`. Any other may be a unit, as in `25,50F`.
+const CODE_LETTERS: [&str; 3] = ["a", "b", "x"];
+const MONTHS: [&str; 12] = [
+    "jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec",
+];
 /// What stands for no decimals, as in `25,-`.
 const DASHES: [char; 4] = ['-', '–', '—', '='];
 
@@ -17,7 +20,10 @@ pub fn may_be_one_number(amount: &str, next: &str) -> bool {
         _ if whole.is_empty() => return false,
         0 if rest.starts_with(DASHES) => rest.trim_start_matches(DASHES),
         1 | 2 => rest,
+        3 if digits == "000" => return true,
         3 if whole.len() <= 3 => rest.strip_prefix('.').map_or(rest, |it| split_digits(it).1),
+        // Three decimals count only with a unit, since `2500,417` is the plain way to pay invoice 417.
+        3 if !rest.is_empty() => rest,
         _ => return false,
     };
     // No list of currencies' names could be complete, so any words after a space may be one.
@@ -31,10 +37,10 @@ fn split_digits(text: &str) -> (&str, &str) {
 
 /// False for the rest of a code or a date, as in `12b`, `1st`, `02-Jan` or `12/2027`.
 fn may_be_unit(attached: &str) -> bool {
-    let has_letters = attached.contains(|it: char| it.is_ascii_alphabetic());
+    let after_separator = attached.strip_prefix(['-', '/', '_', '.']);
     let is_code = attached.contains(|it: char| it.is_ascii_digit())
-        || (has_letters && attached.starts_with(['-', '/', '_', '.']))
-        || (has_letters && attached.len() == 1 && !SHORT_UNITS.contains(&attached))
+        || after_separator.is_some_and(|it| MONTHS.contains(&it))
+        || CODE_LETTERS.contains(&attached)
         || ORDINALS.contains(&attached);
     !is_code
 }

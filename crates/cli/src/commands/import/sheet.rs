@@ -565,6 +565,15 @@ mod tests {
             "25,-",
             "25,-- EUR",
             "+25,000",
+            "25,000F",
+            "25,50F",
+            "25,000x12",
+            "25,000/month",
+            "25,500/month",
+            "25,000-GBP",
+            "25,50-EUR",
+            "1250,000",
+            "1250,500 KWD",
         ] {
             let error = error_of(&file(amount), Some("may"));
             assert!(error.contains("may be one number"), "{amount}: {error}");
@@ -581,6 +590,15 @@ mod tests {
         ] {
             assert_eq!(ids(&file(&format!("25,{reference}")), "may").len(), 1);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "three decimals were taken for a reference")]
+    fn known_bug_w43_three_decimals_with_no_unit_are_refused() {
+        assert!(
+            may_be_one_number("1250", "500"),
+            "three decimals were taken for a reference"
+        );
     }
 
     #[test]
