@@ -215,6 +215,39 @@ async fn known_bug_k27_a_command_from_before_level_3_pays_no_altered_line() {
     assert_eq!(balance(&cluster, 2).await, 5, "the line was paid twice");
 }
 
+#[tokio::test]
+async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
+    let cluster = with_short_window_and_banks().await;
+    let mut said = String::new();
+    for limit in 0..20 {
+        let set = format!("limits set --bank 1 --undated-ids {limit}");
+        run_as(&cluster, "operator", &set).assert_ok();
+        let ran = import_as(&cluster, "bank-1", "--name may", ",1,2,5,pay,Rent\n");
+        if ran.code == Some(0) {
+            break;
+        }
+        assert!(ran.stderr.contains("of undated IDs"), "{}", ran.stderr);
+        said += &ran.stderr;
+    }
+    assert!(said.contains("for want of the import's turn"), "{said}");
+    assert!(said.contains("the end of an import's turn"), "{said}");
+    run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 99").assert_ok();
+    let longer = ",1,2,5,pay,Rent\n,1,2,70,pay,Gas\n";
+    import_as(&cluster, "bank-1", "--name may", longer).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 75);
+}
+
+#[tokio::test]
+#[should_panic(expected = "plain lines met the limit")]
+async fn known_bug_w42_plain_lines_do_not_use_up_the_limit_of_undated_ids() {
+    let cluster = with_short_window_and_banks().await;
+    run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 20").assert_ok();
+    let lines = Vec::from_iter((0..30).map(|it| format!(",1,2,1,pay,e{it}\n")));
+    let ran = import_as(&cluster, "bank-1", "--name may", &lines.concat());
+    assert!(!ran.stderr.contains("undated"), "plain lines met the limit");
+    ran.assert_ok();
+}
+
 /// One payment that the user means to make, whatever becomes of its line.
 #[derive(Clone, Debug)]
 struct Line {

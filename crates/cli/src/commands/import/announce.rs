@@ -215,7 +215,12 @@ async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
     if missing.is_empty() {
         return Ok(());
     }
-    let refusals = client.submit(missing).await?;
+    log(client, missing).await
+}
+
+/// Logs markers, and fails unless the ledger has kept their IDs.
+pub async fn log(client: &Client, entries: Vec<Transfer>) -> Result {
+    let refusals = client.submit(entries).await?;
     // This is the one refusal that leaves its ID unused, so a later run would not find the marker.
     if refusals.outcomes.contains(&Outcome::TooManyUndatedIds) {
         return Err(Error::new("you have reached your limit of undated IDs")

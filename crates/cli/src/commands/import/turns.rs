@@ -9,12 +9,13 @@ use std::collections::{BTreeMap, HashSet};
 
 use mendlog_client::{AccountId, Client, Sender, Transfer, TransferKind, Uuid};
 
+use super::announce;
 use super::derived_id::DerivedId;
 use super::earlier::Comparison;
 use super::markers;
 use super::senders::Senders;
 use super::uses::Uses;
-use crate::error::{Error, Exit, Result};
+use crate::error::{Context, Error, Exit, Result};
 
 /// How many turns a sender can take under one name within the ID window. They are all looked up,
 /// because the ledger forgets old ones, which leaves gaps.
@@ -203,7 +204,8 @@ impl Queue<'_> {
                 .exit(Exit::Usage)
             })?;
             let turn = markers::turn(&self.subject, slot, self.version);
-            self.log(vec![turn]).await?;
+            let logged = self.log(vec![turn]).await;
+            logged.context("nothing was imported, for want of the import's turn")?;
             self.read_turns().await?;
         }
         let first = self.open.first().ok_or_else(|| {
@@ -222,6 +224,7 @@ impl Queue<'_> {
         self.ended.extend(over.iter().map(|it| it.position));
         self.log(over.iter().map(|it| self.end_of(it)).collect())
             .await
+            .context("the end of an import's turn could not be logged")
     }
 
     fn end_of(&self, turn: &Turn) -> Transfer {
@@ -235,7 +238,6 @@ impl Queue<'_> {
             *entry = entry.clone().with_id_and_date(entry.id, self.file.started);
             entry.debit = self.shown_to.unwrap_or(entry.debit);
         }
-        let _refusals = self.client.submit(entries).await?;
-        Ok(())
+        announce::log(self.client, entries).await
     }
 }
