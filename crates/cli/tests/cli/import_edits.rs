@@ -218,6 +218,7 @@ async fn known_bug_k27_a_command_from_before_level_3_pays_no_altered_line() {
 #[tokio::test]
 async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
     let cluster = with_short_window_and_banks().await;
+    forget(&cluster).await;
     let mut said = String::new();
     for limit in 0..20 {
         let set = format!("limits set --bank 1 --undated-ids {limit}");
@@ -241,6 +242,7 @@ async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
 #[should_panic(expected = "plain lines met the limit")]
 async fn known_bug_w42_plain_lines_do_not_use_up_the_limit_of_undated_ids() {
     let cluster = with_short_window_and_banks().await;
+    forget(&cluster).await;
     run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 20").assert_ok();
     let lines = Vec::from_iter((0..30).map(|it| format!(",1,2,1,pay,e{it}\n")));
     let ran = import_as(&cluster, "bank-1", "--name may", &lines.concat());
