@@ -31,7 +31,7 @@ So the rule goes by the log alone: no epoch may be archived.
 
 - The job that dates the log, for a dead store's lag, first ran at every start. That moved the simulator's schedule, and a test of downloads counted 776 blocks against a bound of 720. It now runs only for a store that is failing or unconfirmed.
 - The simulator's `Open` passes no gate. A test that salvaged to an earlier position without its store now halted, rightly, since nothing had given those entries up. It logs them first, as the gate does.
-- The test that crosses the operator's steps with the stores' states found a loss that the design missed. A restore and `open` both believed a lagging listing, and the plan's `superseded` mark then excused the store. `open` now waits until a healthy store has been compared.
+- The test that crosses the operator's steps with the stores' states found a loss that the design missed. A restore and `open` both believed a lagging listing, and the plan's `superseded` mark then excused the store. `open` now waits until a healthy store has been compared. The same test then found it after a recovery and a waiver, so a late comparison no longer trusts the mark of its own incarnation's plan.
 
 ## Costs
 

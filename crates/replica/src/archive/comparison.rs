@@ -97,6 +97,8 @@ pub(super) struct Request {
     pub is_closed: bool,
     /// Whether the level lets that check log what it gives up. If not, it has the last word.
     pub logs_losses: bool,
+    /// Whether this process has had to compare the bucket with a running cluster's log.
+    pub is_late: bool,
     /// The end of the committed log on this disk, once that has the ledger's opening.
     pub opened_on_disk: Option<Head>,
     /// Where this replica listens, if the cluster waits for the bucket to know that.
@@ -253,7 +255,14 @@ impl Request {
         // The plan that marked an incarnation in this bucket has listed what it gave up here.
         let mut superseded = roster.incarnations();
         superseded.retain(|it| it.ledger == own.ledger && it.is_superseded);
-        earlier.retain(|&number| superseded.iter().all(|it| it.incarnation != number));
+        for marked in superseded.iter().map(|it| it.incarnation) {
+            // This incarnation's plan may have believed a listing that lagged, and the cluster has
+            // served without this bucket's answer. Its list is in the log, so it can be checked.
+            let is_doubted = self.is_late
+                && self.logs_losses
+                && archive.for_incarnation(marked).superseded_by()? == Some(own.incarnation);
+            earlier.retain(|&it| it != marked || is_doubted);
+        }
         if !earlier.is_empty() && archive.has_compared()? {
             earlier.clear();
         }

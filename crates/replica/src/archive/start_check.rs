@@ -56,6 +56,8 @@ pub(super) struct StartCheck {
     twin: Option<u64>,
     /// How many comparisons in a row have failed, and why the last one did.
     failures: (u32, String),
+    /// See [`Request::is_late`].
+    is_late: bool,
     is_running: bool,
     due_at: Instant,
     /// When to ask only about addresses, if this replica still cannot compare the log then.
@@ -87,6 +89,7 @@ impl StartCheck {
             opened_by: None,
             twin: None,
             failures: (0, String::new()),
+            is_late: false,
             is_running: false,
             due_at: Instant(0),
             locate_at: Instant(0),
@@ -188,6 +191,7 @@ impl StartCheck {
         if !is_due {
             return;
         }
+        self.is_late |= subject == Subject::RunningLog;
         let request = Request {
             subject,
             has_log,
@@ -264,6 +268,7 @@ impl StartCheck {
             buckets: readable.map(|it| it.1.archive().shared_bucket()).collect(),
             accepted_at: stores.disks_accepted_at(),
             is_closed: is_closed(replica),
+            is_late: self.is_late,
             logs_losses: cx.levels.in_force() >= Level::FINALITY,
             opened_on_disk: self
                 .opened_by
