@@ -517,12 +517,18 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
+| [V4](V4.md) | A pruned proposal cannot be approved while the archive is down | open |
 | [V5](V5.md) | A restore to a position calls a store that it has read not read | fixed |
-| [W1](W1.md) | A payee's look-up of a new payment searches the archive | fixed |
+| [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
+| [W2](W2.md) | The clients cannot list open holds while the archive is down | open |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
 | [W4](W4.md) | During the upgrade to level 5, a listed hold's post loses its reference | fixed |
 | [W10](W10.md) | A proposed post settles another sender's hold | fixed |
 | [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
+| [W25](W25.md) | A wait for a log ends if its notes cannot be read for over ten seconds | open |
+| [W26](W26.md) | A chain whose root CA has expired is let in | open |
+| [W27](W27.md) | An ASCII line that is appended to a UTF-16 deny list denies nobody | open |
+| [W40](W40.md) | `pay --id` by the other sender pays a forgotten ID again | fixed |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |

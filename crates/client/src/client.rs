@@ -44,6 +44,8 @@ pub struct Client {
     numbering: Arc<Numbering>,
     pipeline: mpsc::UnboundedSender<Command>,
     deadline: Duration,
+    /// Without TLS every caller is the operator, so there is only one sender.
+    has_tls: bool,
 }
 
 /// The sender whose transfer IDs a look-up refers to. Each bank has its own namespace of IDs, and
@@ -133,6 +135,7 @@ impl Client {
             .into_iter()
             .map(|address| Address::parse(address.as_ref()));
         let deadline = options.deadline.min(MAX_DEADLINE);
+        let has_tls = options.tls.is_some();
         let route = Route::new(addresses.collect::<Result<_>>()?, options)?;
         let numbering = Arc::new(Numbering::new());
         Ok(Self {
@@ -140,6 +143,7 @@ impl Client {
             route,
             numbering,
             deadline,
+            has_tls,
         })
     }
 

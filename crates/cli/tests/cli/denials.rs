@@ -193,3 +193,27 @@ async fn without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4(
         cluster.assert_no_last_resort();
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the appended line denies nobody")]
+async fn known_bug_w27_an_ascii_line_that_is_appended_to_a_utf_16_file_is_in_force() {
+    let cluster = Cluster::secure(1).await;
+    let saved = "\u{feff}bank-1\r\n"
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes);
+    let draft = cluster.root().join("draft");
+    fs::write(&draft, Vec::from_iter(saved.chain(*b"bank-2\n"))).unwrap();
+    fs::rename(draft, cluster.root().join("deny-list")).unwrap();
+    let denied = eventually(async || {
+        let denied = cluster.replica(0).status().await.unwrap().denied;
+        (!denied.is_empty())
+            .then_some(denied)
+            .ok_or("the file is unread".to_owned())
+    })
+    .await;
+    assert_eq!(
+        denied,
+        ["bank-1", "bank-2"],
+        "the appended line denies nobody"
+    );
+}

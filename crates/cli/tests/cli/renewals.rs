@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use mendlog_client::{AccountId, Transfer};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType,
@@ -255,4 +256,27 @@ async fn a_connection_does_not_outlive_its_intermediate_certificate() {
     feed.next().await.unwrap();
 
     assert_logs(&cluster, "whose certificate has expired", 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a bank paid under an expired root")]
+async fn known_bug_w26_a_chain_whose_root_has_expired_is_refused() {
+    let cluster = Cluster::certified(1);
+    let (mut root, key) = (CertificateParams::default(), p256());
+    root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    root.not_after = (SystemTime::now() - Duration::from_secs(86_400)).into();
+    let bundle = read(&cluster, "certs/ca.pem") + &root.self_signed(&key).unwrap().pem();
+    write(&cluster, "certs/ca.pem", &bundle);
+    let expired = Authority {
+        issuer: Issuer::new(root, key),
+        chain: String::new(),
+    };
+    let name = format!("urn:mendlog:{NAME}:bank-1").try_into().unwrap();
+    let params = sound_but(|it| it.subject_alt_names = vec![SanType::URI(name)]);
+    expired.issue(&cluster, "bank-1", &params, &p256());
+    let cluster = cluster.start_with_banks().await;
+
+    let payment = Transfer::new(AccountId(1), AccountId(2), 1);
+    let paid = cluster.client_as("certs/bank-1").pay(payment).await;
+    assert!(paid.is_err(), "a bank paid under an expired root");
 }

@@ -1,13 +1,16 @@
 //! Sends transfers whose IDs the caller has chosen, and may have used at any time before.
 //!
 //! The ledger refuses only the IDs that it remembers. So everything that sends or proposes such a
-//! transfer first asks [`Client::judge`] what history says about its sender and ID.
+//! transfer first asks [`Client::judge`] what history says about its ID, from either sender that
+//! can debit its account.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::find::Wanted;
 use crate::idempotency::{Owners, chains};
 use crate::transfer::date_now;
 use crate::validation::check_transfers;
-use crate::{Client, Found, Period, Receipt, Result, Sender, Transfer};
+use crate::{Client, Entry, Found, Period, Receipt, Result, Sender, Transfer};
 
 /// What history says about some transfers that are about to be sent.
 struct Verdict {
@@ -32,8 +35,9 @@ impl Client {
             .await
     }
 
-    /// Like [`resubmit`](Self::resubmit), but does not trust `created_at`: an ID that you have used
-    /// with any date is not paid again. This may fail with [`Error::SearchTooLong`].
+    /// Like [`resubmit`](Self::resubmit), but does not trust `created_at`: an ID that has been used
+    /// with any date, by the debit account's bank or by the operator, is not paid again.
+    /// This may fail with [`Error::SearchTooLong`].
     pub async fn resubmit_by_id(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
         self.send_unless_found(transfers, &ids_alone(transfers))
             .await
@@ -49,9 +53,20 @@ impl Client {
 
     async fn judge(&self, transfers: &[Transfer], wanted: &[Wanted]) -> Result<Verdict> {
         check_transfers(transfers)?;
-        let uses = self
+        let mut uses = self
             .find(Some(Sender::Own), Period::default(), wanted)
             .await?;
+        if self.has_tls && uses.in_use.found.window_start > 0 {
+            let own = Owners::new([&uses.in_use.found.entries[..], &uses.archived].concat());
+            // A date that the caller vouches for makes the ledger refuse a late repeat by itself.
+            let unpaid = transfers.iter().zip(wanted).filter(|&(it, &(id, date))| {
+                date.is_none() && it.kind.hold_id().is_none() && !own.was_accepted(id)
+            });
+            let unpaid = Vec::from_iter(unpaid.map(|(it, _)| it));
+            uses.archived
+                .extend(self.forgotten_uses_by_others(&unpaid).await?);
+            uses.archived.sort_by_key(|it| it.position);
+        }
         let keeps_undated = uses.in_use.keeps_undated;
         let archived = Owners::new(uses.archived.clone());
         let owners = Owners::new(uses.whole().entries);
@@ -75,6 +90,48 @@ impl Client {
             receipts,
             keeps_undated,
         })
+    }
+
+    /// Asks the cluster whether the caller is a bank.
+    pub async fn is_bank(&self) -> Result<bool> {
+        // Only the operator is shown the default limits, which belong to no bank.
+        let limits = self.limits(None).await?;
+        Ok(limits.iter().all(|it| it.bank.is_some()))
+    }
+
+    /// An account can be debited by its bank and by the operator. Finds the entries that only the
+    /// archive has, in which the one that is not the caller used a transfer's ID and debit account.
+    async fn forgotten_uses_by_others(&self, transfers: &[&Transfer]) -> Result<Vec<Entry>> {
+        if transfers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let is_bank = self.is_bank().await?;
+        let debited = BTreeSet::from_iter(transfers.iter().map(|it| it.debit));
+        let accounts = self.accounts(&Vec::from_iter(debited)).await?;
+        let banks: HashMap<_, _> = accounts
+            .iter()
+            .map(|it| (it.account.id, it.account.bank))
+            .collect();
+        let mut by_bank = BTreeMap::<u32, Vec<Wanted>>::new();
+        for transfer in transfers {
+            if let Some(&bank) = banks.get(&transfer.debit) {
+                by_bank.entry(bank).or_default().push((transfer.id, None));
+            }
+        }
+        let mut entries = Vec::new();
+        for (bank, wanted) in by_bank {
+            let other = match is_bank {
+                true => Sender::Operator,
+                false => Sender::Bank(bank),
+            };
+            let uses = self.find(Some(other), Period::default(), &wanted).await?;
+            entries.extend(uses.archived);
+        }
+        // A payment that is passed on keeps its UETR, but debits another account.
+        let debits: HashSet<_> = transfers.iter().map(|it| (it.id, it.debit)).collect();
+        let is_shared = |it: &Transfer| debits.contains(&(it.id, it.debit));
+        entries.retain(|it| it.transfer().is_some_and(is_shared));
+        Ok(entries)
     }
 
     async fn send_unless_found(

@@ -178,7 +178,7 @@ pub async fn run(args: Args) -> Result {
 /// Connects, unless the two-person rule would refuse every line and so use up its ID.
 async fn connect(args: &Args) -> Result<Client> {
     let client = args.cluster.client()?;
-    let is_operator = args.cluster.has_tls() && !senders::is_bank(&client).await?;
+    let is_operator = args.cluster.has_tls() && !client.is_bank().await?;
     if is_operator && client.proposals().await?.approval_required {
         return Err(
             Error::new("an operator cannot import while the two-person rule is in force")

@@ -18,17 +18,10 @@ pub struct Senders {
     banks: HashMap<AccountId, u32>,
 }
 
-/// Asks the cluster whether the caller is a bank.
-pub async fn is_bank(client: &Client) -> Result<bool> {
-    // Only the operator is shown the default limits, which belong to no bank.
-    let limits = client.limits(None).await?;
-    Ok(limits.iter().all(|it| it.bank.is_some()))
-}
-
 impl Senders {
     /// Asks the cluster about the caller, and about the accounts that `lines` debit.
     pub async fn read(client: &Client, lines: &[Transfer]) -> Result<Self> {
-        let is_bank = is_bank(client).await?;
+        let is_bank = client.is_bank().await?;
         let debited: BTreeSet<AccountId> = lines.iter().map(|it| it.debit).collect();
         let mut banks = HashMap::new();
         for accounts in Vec::from_iter(debited).chunks(LINES_PER_REQUEST) {

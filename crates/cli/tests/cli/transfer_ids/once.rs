@@ -12,7 +12,7 @@ use crate::load::pay_all;
 use crate::roles::run_as;
 
 /// One replica with TLS, an archive and an ID window of two seconds, which offers up to `level`.
-async fn at_level(level: u8) -> Cluster {
+pub async fn at_level(level: u8) -> Cluster {
     let mut cluster = Cluster::unformatted(1, &["--geometry=tiny"]);
     cluster.certify();
     let mut format = cluster.member("format", 0);
@@ -174,6 +174,40 @@ async fn a_bank_and_the_operator_make_one_payment_under_one_id() {
         }
     }
     other.pay(pay(3, 1, 1).with_id(second.id)).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
+    for (level, choice, first, second) in [
+        (5, Some("--bank 1"), "bank-1", "operator"),
+        (5, Some("--default"), "operator", "bank-1"),
+        (4, None, "bank-1", "operator"),
+    ] {
+        let mut cluster = at_level(level).await;
+        if let Some(whose) = choice {
+            let line = format!("limits set {whose} --id-with-date 1");
+            run_as(&cluster, "operator", &line).assert_ok();
+        }
+        let id = Uuid::new_v4();
+        let payer = cluster.client_as(&format!("certs/{first}"));
+        payer
+            .pay(dated_now(&pay(1, 2, 5).with_id(id)))
+            .await
+            .unwrap();
+        forget(&cluster).await;
+        if level < 5 {
+            raise(&mut cluster, 5).await;
+        }
+
+        let line = |amount, id| format!("pay --from 1 --to 2 --amount {amount} --id {id}");
+        let said = run_as(&cluster, second, &line(5, id)).assert_ok();
+        assert!(said.starts_with("already paid"), "{second}: {said}");
+        run_as(&cluster, second, &line(6, id)).assert_fails(6, "already used");
+        run_as(&cluster, second, &line(70, Uuid::new_v4())).assert_ok();
+        let onward = format!("pay --from 2 --to 3 --amount 1 --id {id}");
+        run_as(&cluster, "bank-2", &onward).assert_ok();
+        assert_eq!(balance(&cluster, 2).await, 74);
+    }
 }
 
 #[tokio::test]

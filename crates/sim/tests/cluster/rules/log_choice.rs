@@ -295,8 +295,8 @@ fn rule_19_a_backup_whose_note_is_late_for_two_cold_starts_still_catches_up() {
         .assert_converges();
 }
 
-/// Makes the replicas' notes unreadable for three seconds after their start.
-fn start_with_unreadable_notes(cluster: &mut Cluster, replicas: &[u8]) {
+/// Makes the replicas' notes unreadable for `outage` seconds after their start.
+fn start_with_unreadable_notes(cluster: &mut Cluster, replicas: &[u8], outage: u64) {
     let mut notes = Vec::new();
     for &replica in replicas {
         for file in cluster.files(replica) {
@@ -306,7 +306,7 @@ fn start_with_unreadable_notes(cluster: &mut Cluster, replicas: &[u8]) {
             }
         }
     }
-    cluster.start(replicas.to_vec()).run_for(seconds(3));
+    cluster.start(replicas.to_vec()).run_for(seconds(outage));
     for (replica, file) in notes {
         cluster.tamper([replica], |it| it.medium.put_back((file, 0), 0..0));
     }
@@ -316,7 +316,18 @@ fn start_with_unreadable_notes(cluster: &mut Cluster, replicas: &[u8]) {
 fn rule_8_a_wait_does_not_end_because_its_notes_cannot_be_read_for_a_moment() {
     let (mut cluster, x) = waiting_without_the_holder();
 
-    start_with_unreadable_notes(cluster.crash(ALL), &[A, B, C, D, F]);
+    start_with_unreadable_notes(cluster.crash(ALL), &[A, B, C, D, F], 3);
+    assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+    cluster.start([E]).run_for(seconds(20));
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+#[test]
+#[should_panic(expected = "broke the guarantee Durable")]
+fn known_bug_w25_a_wait_does_not_end_because_its_notes_cannot_be_read_for_long() {
+    let (mut cluster, x) = waiting_without_the_holder();
+
+    start_with_unreadable_notes(cluster.crash(ALL), &[A, B, C, D, F], 40);
     assert_eq!(cluster.run_for(seconds(20)).leader(), None);
     cluster.start([E]).run_for(seconds(20));
     cluster.end_wait(WaitKind::Log).assert_holds(x);
@@ -328,7 +339,7 @@ fn rule_19_a_copy_stays_out_although_the_notes_cannot_be_read_for_a_moment() {
     cluster.run_for(seconds(1)).crash(ALL);
     cluster.mount_foreign([E], &staging(six()));
 
-    start_with_unreadable_notes(&mut cluster, &ALL);
+    start_with_unreadable_notes(&mut cluster, &ALL, 3);
     cluster.assert_waits(WaitKind::Log);
 }
 

@@ -1,0 +1,92 @@
+//! Calls about what is recent or still open, which should not need the archive.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use mendlog_client::{Change, Uuid};
+
+use super::once::at_level;
+use super::{banks, hold, pay};
+use crate::cluster::{Cluster, eventually};
+use crate::id_window::forget;
+use crate::load::pay_all;
+use crate::roles::run_as;
+
+/// Prunes what has been logged so far, and takes the store down.
+async fn prune_and_lose_the_store(cluster: &mut Cluster) {
+    cluster.add_flags(["--keep=0s", "--prune-with-one-store"].map(String::from));
+    cluster.kill([0]).start([0]).settle().await;
+    forget(cluster).await;
+    let operator = cluster.client();
+    eventually(async || {
+        pay_all(&operator, (0..5000).map(|_| pay(3, 4, 1)).collect()).await;
+        let is_pruned = !cluster.data(0).join("log-00000000").exists();
+        is_pruned.then_some(()).ok_or("not pruned".to_owned())
+    })
+    .await;
+    // The restart empties the caches. It comes first, since a cold start waits for the store.
+    cluster.kill([0]).start([0]).settle().await;
+    operator.pay(pay(3, 4, 1)).await.unwrap();
+    let store = cluster.root().join("archive");
+    fs::rename(&store, cluster.root().join("away")).unwrap();
+    fs::write(store, "").unwrap();
+    operator.pay(pay(3, 4, 1)).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the approval needs the archive")]
+async fn known_bug_v4_a_pruned_proposal_is_approved_while_the_archive_is_down() {
+    let mut cluster = at_level(5).await;
+    let alice = cluster.client_as("certs/operator-alice");
+    let change = Change::Transfers(vec![pay(1, 2, 5)]);
+    let position = alice.propose(change).await.unwrap().first_position;
+    prune_and_lose_the_store(&mut cluster).await;
+
+    let client = Uuid::new_v4().to_string();
+    let request = serde_json::json!({"clientId": client, "requestNumber": 1, "position": position});
+    let answer = cluster.curl("certs/operator-bob", "LedgerService/Approve", &request);
+    assert_ne!(
+        answer,
+        Err("unavailable".into()),
+        "the approval needs the archive"
+    );
+    answer.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the look-up needs the archive")]
+async fn known_bug_w1_a_payee_looks_up_new_random_ids_without_searching_the_archive() {
+    let cluster = at_level(5).await;
+    run_as(&cluster, "operator", "limits set --bank 1 --id-with-date 1").assert_ok();
+    let dated = || pay(1, 2, 5).with_id_and_date(Uuid::new_v4(), SystemTime::now());
+    banks(&cluster)[0].pay(dated()).await.unwrap();
+    forget(&cluster).await;
+
+    // A search for this many IDs would be refused as too long.
+    let recent = Vec::from_iter((0..3000).map(|_| dated()));
+    let ids = Vec::from_iter(recent.iter().map(|it| it.id.to_string())).join(" ");
+    pay_all(&banks(&cluster)[0], recent).await;
+    let ran = run_as(&cluster, "bank-2", &format!("lookup {ids} --deadline 60s"));
+    assert!(
+        !ran.stderr.contains("archive"),
+        "the look-up needs the archive: {}",
+        ran.stderr
+    );
+    ran.assert_ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the list needs the archive: Unavailable")]
+async fn known_bug_w2_a_pruned_hold_is_listed_while_the_archive_is_down() {
+    let mut cluster = at_level(5).await;
+    let held = hold(1, 2, 5).with_reference("invoice");
+    banks(&cluster)[0].pay(held).await.unwrap();
+    prune_and_lose_the_store(&mut cluster).await;
+
+    let [payer, ..] = banks(&cluster);
+    let bare = payer.holds_without_references(false, None, None, 10).await;
+    assert_eq!(bare.unwrap().len(), 1);
+    let payer = payer.with_deadline(Duration::from_secs(10));
+    let listed = payer.open_holds(None, None, 10).await;
+    assert_eq!(listed.expect("the list needs the archive").len(), 1);
+}
