@@ -6,6 +6,7 @@ use tempfile::TempDir;
 
 use crate::cluster::{Cluster, eventually};
 use crate::load::open_accounts;
+use crate::recover::copy_directory;
 
 fn url(store: &TempDir) -> String {
     format!("file://{}", store.path().display())
@@ -123,4 +124,38 @@ async fn one_replica_that_reaches_the_store_does_not_clear_a_majority_that_has_m
 
     cluster.run("account show 1").assert_ok();
     assert!((0..2).all(|it| is_recorded(&store, &cluster.address(it))));
+}
+
+/// Copies a stopped replica to other addresses, and serves there. The original must then not serve.
+fn assert_a_copy_excludes(original: &mut Cluster, store: &TempDir) {
+    let mut copy = Cluster::unformatted(1, &[]);
+    copy_directory(&original.data(0), &copy.data(0));
+    use_store(&mut copy, store).start([0]);
+    copy.run("account show 1").assert_ok();
+    let read = original.start([0]).run("account show 1");
+    assert_ne!(read.code, Some(0), "both serve");
+}
+
+#[tokio::test]
+#[should_panic(expected = "both serve")]
+async fn known_bug_k3_machines_that_a_cluster_has_left_do_not_serve() {
+    let (mut cluster, store) = moved(1).await;
+    cluster.start([0]).settle().await;
+
+    assert_a_copy_excludes(cluster.stop([0]), &store);
+}
+
+#[tokio::test]
+#[should_panic(expected = "both serve")]
+async fn known_bug_k16_only_one_of_two_sites_serves_from_one_plan() {
+    let (mut cluster, store) = moved(1).await;
+    let recover = format!("recover --data 0 --gone 0 --archive {}", url(&store));
+    let plan = cluster.run(&recover).assert_ok();
+    let (_, rest) = plan.split_once("TOKEN: ").unwrap();
+    let token = rest.split_whitespace().next().unwrap();
+    cluster
+        .run(&format!("{recover} --confirm {token}"))
+        .assert_ok();
+
+    assert_a_copy_excludes(&mut cluster, &store);
 }

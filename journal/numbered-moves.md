@@ -1,0 +1,47 @@
+# Numbered moves
+
+**This is not in the product yet.** It was built, and passed the scripts of K3 and K16 and seven tests on real processes. It was held back because the whole suite had not passed with it:
+`store_states::a_recovery::loses_no_payment_of_a_bucket_in_silence` failed once, for a reason that was not found.
+
+## The problem
+
+A store kept each replica's addresses as an unordered set. After a move it knew both the old machines and the new, so both could start, and both paid ([K3](bugs/K3.md)). Two sites that filled their
+directories from one plan did the same ([K16](bugs/K16.md)). Neither needed a fault. Their logs were equal, so no comparison of logs could help.
+
+## What was considered
+
+The first three were rejected in reviews by reading, by models. Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Log an entry at every cold start, and race to upload it | Full disks or a full store would stop a plain power cut. Each of two sites can win in its own store |
+| Number the cold starts in the stores, in the background | A rolling move has no cold start. A write that nobody waits for excludes nobody. A staging copy's write would make the real cluster's next power cut wait |
+| A lease | A running cluster would depend on a store |
+| Number each member's homes | A start at the same addresses only reads. The cold start already needed a located majority, and two majorities share a member |
+
+Three things differ from the reviewed design.
+
+- **The disk keeps tokens, not a number.** With one number in the note, a store that was added, emptied, waived or put back from a backup disagrees with it. Now each store counts for itself, and a disk may follow any record whose token it has.
+- **A replica that takes over from an unknown disk draws a new token.** Reusing its old one would let the disk that it displaced, which descends from it, claim again.
+- **The disk remembers the records that it has held.** Otherwise left machines that start under a waiver take the ledger back in the background when the store returns. The first attempt remembered the waiver's name instead. A test waived the store under one URL and brought it back under another, and the left machine stopped the right one. The second noted a record only after claiming it, and failed the same test. It passed once the note came first.
+
+## Hostile histories
+
+- *A power cut between the note and the record.* The note has both tokens, and the claim is made again.
+- *A move back.* The returning disk has the latest token, so that is move three. The disks that stayed are still displaced, unless they are at the latest addresses.
+- *Two sites split the members three and three.* Neither serves, and a new plan is needed. That is safe, and needs both to start within one round trip to the store.
+- *Old disks at new addresses, with one store lagging and one down.* No claim is made until every store agrees or is waived, so they do not displace the real cluster.
+- *The newcomer, or a left machine that is only waiting, answers the enquiry.* Only a replica that serves does. That is why it is not a restore's roll call.
+- *A lost `homes` note.* It matters only in a cold move, where that replica counts once the others serve.
+
+## What cannot be told apart
+
+- A copy at identical addresses on another network; or a power cut.
+- A copy that is given the real stores while the cluster is off or cannot write to them; or a move. The real cluster then needs a plan, or exits when it next reads the store.
+- Left machines that run the previous release read no records. A move made before the upgrade left both sets of addresses, and the first machines to serve under this release win.
+- With no archive, nothing is shared, so nothing excludes the old machines.
+
+## Cost
+
+A cold move takes ten seconds more. A plan's first start must write to each store, or have it waived. Each cold start makes one more listing and a few reads in each store, beside its comparison.
+Each probe makes one more listing, which could be shared with the roster's. Nothing is on the payment's path.
