@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, NAME, Ran, eventually};
 use crate::load::open_accounts;
 use crate::mistakes::contents;
 use crate::payments::json_of;
-use crate::restore::declaring_gone;
+use crate::restore::{confirmed, declaring_gone};
 
 const PAY: &str = "pay --from 1 --to 2 --amount 7";
 
@@ -106,7 +106,7 @@ async fn a_cold_start_waits_for_an_unmounted_store_until_it_is_back_or_waived() 
 }
 
 #[tokio::test]
-async fn old_disks_stay_halted_through_a_rolling_restart_until_they_are_accepted() {
+async fn old_disks_stay_halted_through_a_rolling_restart_until_a_plan_gives_up_the_entries() {
     let mut cluster = stopped().await;
     let root = cluster.root().to_owned();
     let snapshot = |replica: usize| root.join(format!("snapshot-{replica}"));
@@ -126,11 +126,17 @@ async fn old_disks_stay_halted_through_a_rolling_restart_until_they_are_accepted
         assert_waits(cluster.stop([replica]).start([replica]), "old_disks").await;
     }
 
-    run_named_command(&cluster, &wait);
+    let recover = format!(
+        "recover --branch {} --data 0 1 2 --archive=file://{}/store",
+        wait.subject,
+        root.display()
+    );
+    let recover = confirmed(cluster.stop(0..3), &recover);
+    let plan = declaring_gone(&cluster, &recover).assert_ok();
+    assert!(plan.contains("GIVEN UP"), "{plan}");
 
+    cluster.start(0..3).run("open").assert_ok();
     cluster.run(PAY).assert_ok();
-    let log = cluster.run("log").assert_ok();
-    assert!(log.contains("accepted the disks"), "{log}");
     cluster.kill(0..3).start(0..3).run(PAY).assert_ok();
 }
 

@@ -36,7 +36,7 @@ fn incarnation(cluster: &Cluster, restore: &str) -> Value {
 }
 
 /// The command, with the confirmation of its plan.
-fn confirmed(cluster: &Cluster, restore: &str) -> String {
+pub fn confirmed(cluster: &Cluster, restore: &str) -> String {
     format!("{restore} --confirm {}", incarnation(cluster, restore))
 }
 
@@ -696,10 +696,8 @@ async fn a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments
     let mut cluster = running(&[]).await;
     let early = cluster.root().join("early");
     copy(&cluster.stop([0]).data(0), &early);
-    cluster.add_flags([format!(
-        "--archive=file://{}/store",
-        cluster.root().display()
-    )]);
+    let archive = format!("--archive=file://{}/store", cluster.root().display());
+    cluster.add_flags([archive.clone()]);
     pay(cluster.start([0]), 1).await;
     crate::opening::uploaded(&cluster).await;
     crate::recover::copy_directory(&early, &cluster.stop([0]).data(0));
@@ -716,7 +714,7 @@ async fn a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments
         command.map(|it| it.replace("mendlog", "")).ok_or(trouble)
     })
     .await;
-    let recover = confirmed(cluster.stop([0]), &format!("{command} --data 0"));
+    let recover = confirmed(cluster.stop([0]), &format!("{command} --data 0 {archive}"));
     let plan = declaring_gone(&cluster, &recover).assert_ok();
     assert!(plan.contains("GIVEN UP"), "{plan}");
     cluster.start([0]).run("open").assert_ok();
