@@ -149,3 +149,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [only-a-plan-gives-up.md](only-a-plan-gives-up.md) | Only a plan gives up archived entries |
 | [parsing-checkpoints.md](parsing-checkpoints.md) | Parsing a checkpoint before relying on it |
 | [watermarks.md](watermarks.md) | Watermarks: a floor for the log, off the data disk |
+| [numbered-moves.md](numbered-moves.md) | Numbered moves |

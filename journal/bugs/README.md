@@ -413,6 +413,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 |---|---|---|
 | [K1](K1.md) | Two old disks start before the holders | fixed |
 | [K2](K2.md) | A reboot onto the old volumes loses payments | fixed |
+| [K3](K3.md) | Machines that a cluster has left form a second ledger | open |
 | [K4](K4.md) | `restore --yes` from directories that the cluster has left loses payments | fixed |
 | [K5](K5.md) | A waived store returns after a recovery, and its payments stay lost | fixed |
 | [K6](K6.md) | A store that is added after a recovery has payments that stay lost | fixed |
@@ -423,6 +424,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K11](K11.md) | Standbys with a copy's disks serve its ledger | fixed |
 | [K12](K12.md) | Retired machines form a second cluster | fixed |
 | [K13](K13.md) | Four disks of another ledger serve it | fixed |
+| [K16](K16.md) | Two sites fill one plan, and both pay | open |
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
 | [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
 | [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | open |
@@ -442,10 +444,25 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K37](K37.md) | `archive verify` fails for good if entries turn up after `open` | fixed |
 | [K39](K39.md) | `archive verify` calls sound log blocks damaged if their index is lost | fixed |
 | [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
+| [K43](K43.md) | Retired members' keys can sign a false receipt | open |
+| [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | open |
+| [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
+| [K46](K46.md) | A starting replica knows no logged denial | open |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
 | [K48](K48.md) | Whoever can read the log can forge a return | open |
+| [K49](K49.md) | One future date lengthens the ID window for good | open |
+| [K51](K51.md) | Banks' caps are shown without a certificate | open |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
+| [K55](K55.md) | A member that missed replacements cannot find the successors | open |
+| [K56](K56.md) | An empty successor cannot be the fourth voter | open |
+| [K57](K57.md) | A copy's disk on a standby holds up a cold start | open |
+| [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | open |
+| [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | open |
+| [K62](K62.md) | A renewal that drops a host raises no alert | open |
+| [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | open |
+| [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | open |
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
+| [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
 | [L2](L2.md) | Three replicas drop acknowledged payments beside one old disk | fixed |
@@ -461,6 +478,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [M8](M8.md) | `archive verify` passes a store that has lost all of a restored log | fixed |
 | [M9](M9.md) | `archive repair` exits with 0 and leaves a run missing | fixed |
 | [M10](M10.md) | The last store is dropped although standbys have pruned | fixed |
+| [M11](M11.md) | After `accept-disks`, a feed skips payments | fixed |
+| [M12](M12.md) | After `accept-disks`, two receipts verify at one position | fixed |
 | [M13](M13.md) | A waived store at a new URL never halts the cluster | fixed |
 | [M14](M14.md) | Folder objects make a bucket impossible to restore | fixed |
 | [M15](M15.md) | A linked directory in a store hides its payments | fixed |
@@ -499,6 +518,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [R1](R1.md) | `member replace` reports a replacement that never happened | fixed |
 | [R2](R2.md) | `member add` takes the number of a voter that is down | fixed |
 | [R3](R3.md) | A retired founder stops serving, and cannot be removed | fixed |
+| [R4](R4.md) | No proof of a key is saved after a recovery has finished a replacement | open |
 | [R5](R5.md) | `scrub` passes a replica that lacks committed payments | fixed |
 | [T1](T1.md) | A failed flush, a restart and a power cut lose a payment | fixed |
 | [T2](T2.md) | `scrub` reports a repair that the disk dropped | fixed |
@@ -529,6 +549,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W26](W26.md) | A chain whose root CA has expired is let in | open |
 | [W27](W27.md) | An ASCII line that is appended to a UTF-16 deny list denies nobody | open |
 | [W40](W40.md) | `pay --id` by the other sender pays a forgotten ID again | fixed |
+| [W41](W41.md) | A paid pacs.008 gets no answer if the operator sent it first | fixed |
+| [W42](W42.md) | At level 5, imports stop after a sender's millionth line | open |
+| [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | open |
+| [W44](W44.md) | A plan does not hear of the watermarks | open |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |

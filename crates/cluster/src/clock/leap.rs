@@ -80,8 +80,10 @@ impl Clocks {
     pub fn accept_step(&mut self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> bool {
         let time = self.by_majority(cx, reachable, logged);
         let stepped = time.and_then(|it| {
+            // A recent entry can keep the bounds much closer together than the step is long.
+            let is_own_step = it.latest.is_none() && self.doubted_step().is_some();
             it.possible
-                .filter(|&upper| upper - it.earliest > MAX_CLOCK_STEP)
+                .filter(|&upper| is_own_step || upper - it.earliest > MAX_CLOCK_STEP)
         });
         self.accepted = self.accepted.max(stepped.unwrap_or_default());
         stepped.is_some()

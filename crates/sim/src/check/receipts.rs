@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::{Position, ReplicaId};
-use mendlog_ledger::{Caller, MacKey};
+use mendlog_ledger::{Caller, MacKey, Operation, Outcome};
 use mendlog_receipt::{Checkpoint, Frontier, KeyName, Keys, Origin, Signer, TreeHash};
 use mendlog_replica::FixedKey;
 use mendlog_state::{Answer, Entry, Found, LeafEncoder, NoProof, Query};
@@ -145,10 +145,17 @@ impl ModelTree<'_> {
                 let entry = &self.entries[(shown.position - self.first) as usize];
                 let (leaf, opening) = self.encoder.leaf(entry);
                 let is_own = caller == Caller::Operator || entry.sender() == Some(caller);
+                // Where the leaf's reason would mislead, the opening has to prove the true one.
+                let needs_opening = match entry.result {
+                    Some((_, Outcome::NeedsApproval | Outcome::ProposalNotOpen)) => true,
+                    Some((Operation::Transfer(_), _)) | None => false,
+                    Some((_, outcome)) => outcome.for_counterparty() != outcome,
+                };
                 let keys = self.keys(receipt.signed.checkpoint.origin);
                 keys.verify_receipt(&receipt.to_string()).is_ok()
                     && receipt.leaf == leaf
-                    && receipt.opening == (with_request && is_own).then_some(opening)
+                    && receipt.opening
+                        == ((with_request || needs_opening) && is_own).then_some(opening)
             }
             (&Query::Consistency { old_size, .. }, Found::Consistency(consistency)) => {
                 coverage.reach(Mark::ConsistencyVerified);
