@@ -191,6 +191,11 @@ func verifyReceipt(keys []key, text string) (*checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, k := range keys {
+		if k.origin != c.origin && k.origin != k.ledger {
+			return nil, fmt.Errorf("the list also has keys of %s, a restored log that may have given this entry up", k.origin)
+		}
+	}
 	return c, tlog.CheckRecord(proof, c.tree.N, c.tree.Hash, index, tlog.RecordHash(leaf))
 }
 

@@ -149,11 +149,7 @@ impl Clocks {
         let confirming = self
             .recent_peer_clocks(cx, reachable)
             .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
-        // An accepted time confirms a step only if it is nearer to the time after it.
-        let is_accepted = self
-            .doubted_step()
-            .is_some_and(|step| self.own.wall - self.accepted <= MAX_CLOCK_STEP.min(step / 2));
-        if confirming.count() >= wrong || is_accepted {
+        if confirming.count() >= wrong || self.confirms_step(self.accepted) {
             self.stepped = self.stepped.min(0);
         }
         if self.doubted_step().is_some() {
@@ -232,6 +228,12 @@ impl Clocks {
     fn doubted_step(&self) -> Option<Duration> {
         let step = Duration::from_nanos(self.stepped.try_into().ok()?);
         (step > MAX_CLOCK_STEP).then_some(step)
+    }
+
+    /// Whether an accepted time confirms a doubted step. It must be nearer to the time after it.
+    fn confirms_step(&self, accepted: Timestamp) -> bool {
+        self.doubted_step()
+            .is_some_and(|step| self.own.wall - accepted <= MAX_CLOCK_STEP.min(step / 2))
     }
 
     /// The own wall clock, less any step that is in doubt. Either this or the clock itself may be

@@ -81,9 +81,9 @@ impl Clocks {
         let time = self.by_majority(cx, reachable, logged);
         let stepped = time.and_then(|it| {
             // A recent entry can keep the bounds much closer together than the step is long.
-            let is_own_step = it.latest.is_none() && self.doubted_step().is_some();
+            let is_own_step = |upper| it.latest.is_none() && self.confirms_step(upper);
             it.possible
-                .filter(|&upper| is_own_step || upper - it.earliest > MAX_CLOCK_STEP)
+                .filter(|&upper| is_own_step(upper) || upper - it.earliest > MAX_CLOCK_STEP)
         });
         self.accepted = self.accepted.max(stepped.unwrap_or_default());
         stepped.is_some()
