@@ -10,6 +10,9 @@
 
 **Fix.** From level 5 the operator's transfer also takes its ID among those of the debit account's bank. [The design](../one-id-one-payment.md) has the options.
 
+At first the operator was told of a conflict, in about one race of sixteen, although the payment was made once. Within a batch the bank's entry wins
+even if it is the later one, and the look-up accepted only an earlier owner.
+
 **Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, and a conformance case.
 
 **Cost, and what is left.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS, which has not been timed. The rule covers all of a bank's accounts, and not only the one. It does not cover what the operator sent below level 5, whose keys name no account: `known_bug_k26_a_bank_does_not_pay_again_what_the_operator_paid_below_level_5`. Only that part is open.

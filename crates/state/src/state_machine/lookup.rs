@@ -75,7 +75,8 @@ impl StateMachine {
                 let (_, hold) = self.with_ledger(|it| it.open_hold(bank, transfer.id));
                 let owner = self.read(position, |reader| {
                     let owner = owners(reader, window.clone(), include_kept, bank, &[transfer.id])?;
-                    let owner = owner[0].or(hold).filter(|&it| it < entry.position);
+                    // Within a batch the banks claim first, so the owner may be the later entry.
+                    let owner = owner[0].or(hold).filter(|&it| it <= position);
                     Ok(entries_at(reader, owner.as_slice())?.pop())
                 })?;
                 if let Some(owner) = owner {
