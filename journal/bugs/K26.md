@@ -10,8 +10,8 @@
 
 **Fix.** From level 5 the operator's transfer also takes its ID among those of the debit account's bank. [The design](../one-id-one-payment.md) has the options.
 
-At first the operator was told of a conflict, in about one race of sixteen, although the payment was made once. Within a batch the bank's entry wins
-even if it is the later one, and the look-up accepted only an earlier owner.
+At first the operator was told of a conflict in about one race of ten, although the payment was made once. Within a batch the bank's entry won
+even if it was the later one. Letting the look-up return that later owner did not help, since every client ignores one. Contested IDs are now claimed in log order.
 
 **Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, and a conformance case.
 

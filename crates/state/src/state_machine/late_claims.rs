@@ -1,10 +1,11 @@
 //! The transfers whose IDs can be claimed only when their own request's turn comes.
 //!
 //! `apply` normally claims all of a batch's IDs before it runs any request, because an ID belongs to
-//! its first entry whatever the outcome. There are two exceptions, which depend on the ledger:
+//! its first entry whatever the outcome. There are three exceptions, which depend on the ledger:
 //!
 //! - An open hold owns its ID even after the ID window, but may close partway through the batch.
 //! - A transfer that gets [`TooManyUndatedIds`](mendlog_ledger::Outcome) leaves its ID unused.
+//! - The operator may [take a bank's ID](super::shared_ids) earlier in the batch.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,6 +36,12 @@ impl LateClaims {
         if !senders.is_empty() {
             let theirs = decoded.transfer_ids().filter(|it| senders.contains(&it.1));
             late.extend(theirs.map(|(position, ..)| position));
+            late.sort_unstable();
+        }
+        let shared = &search_result.shared_ids;
+        if !shared.is_empty() {
+            let contested = search_result.claims.iter().filter(|it| shared.has(it.0));
+            late.extend(contested.map(|it| it.1));
             late.sort_unstable();
         }
         if late.is_empty() {

@@ -75,8 +75,7 @@ impl StateMachine {
                 let (_, hold) = self.with_ledger(|it| it.open_hold(bank, transfer.id));
                 let owner = self.read(position, |reader| {
                     let owner = owners(reader, window.clone(), include_kept, bank, &[transfer.id])?;
-                    // Within a batch the banks claim first, so the owner may be the later entry.
-                    let owner = owner[0].or(hold).filter(|&it| it <= position);
+                    let owner = owner[0].or(hold).filter(|&it| it < entry.position);
                     Ok(entries_at(reader, owner.as_slice())?.pop())
                 })?;
                 if let Some(owner) = owner {

@@ -34,6 +34,11 @@ impl SharedIds {
         self.0.is_empty()
     }
 
+    /// Whether the batch may claim `key`.
+    pub fn has(&self, key: Key) -> bool {
+        self.0.contains_key(&key)
+    }
+
     /// Makes the claims of the request that is about to run, and adds to its `taken` flags. The
     /// request must have made its claims among its sender's own IDs.
     #[inline]
