@@ -189,8 +189,11 @@ func TestARealCluster(t *testing.T) {
 		must(t, err)
 		return found
 	}
+	keysBeforeTheRestore := keys
 	proofFrom := func(trusted string) string {
-		return c.post("GetConsistency", fmt.Sprintf(`{"oldSize": %d}`, verified("", trusted).tree.N), "proof")
+		old, err := verify(keysBeforeTheRestore, "", trusted)
+		must(t, err)
+		return c.post("GetConsistency", fmt.Sprintf(`{"oldSize": %d}`, old.tree.N), "proof")
 	}
 
 	receipt := c.run("receipt", "get", "--position", kept, "--with-request")
