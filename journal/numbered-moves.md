@@ -1,8 +1,5 @@
 # Numbered moves
 
-**This is not in the product yet.** It was built, and passed the scripts of K3 and K16 and seven tests on real processes. It was held back because the whole suite had not passed with it:
-`store_states::a_recovery::loses_no_payment_of_a_bucket_in_silence` failed once, for a reason that was not found.
-
 ## The problem
 
 A store kept each replica's addresses as an unordered set. After a move it knew both the old machines and the new, so both could start, and both paid ([K3](bugs/K3.md)). Two sites that filled their

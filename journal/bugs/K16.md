@@ -1,6 +1,6 @@
 # K16: two sites fill one plan, and both pay
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the known losses on real processes, by a model.
 
@@ -8,10 +8,10 @@
 
 **Cause.** A start only read the stores, so nothing made one of them lose.
 
-**Proposed fix.** A plan's first start [claims each member's first home](../numbered-moves.md) in every store, in one order.
+**Fix.** A plan's first start [claims each member's first home](../numbered-moves.md) in every store, in one order.
 
-**Test.** `known_bug_k16_only_one_of_two_sites_serves_from_one_plan`
+**Test.** `of_two_sites_that_start_from_one_plan_only_one_serves`
 
-**Its cost.** That start waits for a store that refuses writes.
+**Cost.** That start waits for a store that refuses writes.
 
-**What it would leave.** Two sites with the very same addresses look like one.
+**What is left.** Two sites with the very same addresses look like one.

@@ -1,6 +1,6 @@
 # K3: machines that a cluster has left form a second ledger
 
-**Status:** open
+**Status:** fixed, with an archive
 
 **Found by** an independent test of the known losses on real processes, by a model.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The store knew both sets of addresses, and not which came later.
 
-**Proposed fix.** [Each member's homes are numbered](../numbered-moves.md), and only a majority at its latest homes can start cold.
+**Fix.** [Each member's homes are numbered](../numbered-moves.md), and only a majority at its latest homes can start cold.
 
-**Test.** `known_bug_k3_machines_that_a_cluster_has_left_do_not_serve`
+**Test.** `machines_that_a_cluster_has_left_do_not_serve_until_it_moves_back`, `a_copy_with_the_real_store_neither_serves_nor_displaces_a_running_cluster`, `a_replica_that_was_cut_off_while_its_cluster_moved_stops`
 
-**Its cost.** A cold move takes ten seconds more.
+**Cost.** A cold move takes ten seconds more.

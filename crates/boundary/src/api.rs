@@ -684,6 +684,9 @@ pub enum StopReason {
     /// incarnation's number.
     #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
+    /// A store says that this member has moved to another machine.
+    #[error("the archive says that this member has moved to other addresses, on another disk")]
+    Displaced,
     /// The disk has pruned history that no peer has reached, and that the archive does not have.
     #[error(
         "this disk has pruned history that no other replica has reached and that the archive does not have, so it \
@@ -714,6 +717,10 @@ impl StopReason {
             Self::Unexpected { .. } => {
                 "check that the right disk is mounted. Only if this replica is meant to leave its ledger for the one \
                  on this disk, delete the file that --founding-file names, which by default lies beside --tls-key"
+            }
+            Self::Displaced => {
+                "find out what else is running with this --archive, and keep this directory; see \"Moving a stopped \
+                 cluster\" in docs/operations.md"
             }
             Self::Removed => {
                 "its machine and its disk are no longer needed, and its number cannot be used again"

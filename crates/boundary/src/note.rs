@@ -71,6 +71,11 @@ impl Note {
         self.is_dirty
     }
 
+    /// Whether the disk has the latest contents.
+    pub fn is_flushed(&self) -> bool {
+        !self.is_dirty && !self.is_writing
+    }
+
     /// Whether a change is on its way to the disk. It is not once an attempt has failed.
     pub fn is_pending(&self) -> bool {
         (self.is_dirty || self.is_writing) && !self.has_failed

@@ -175,11 +175,13 @@ pub enum NoteKind {
     Division = 9,
     /// A watermark for which a cold start is waiting.
     Shortfall = 10,
+    /// The addresses at which the member has lived, with the tokens that the stores have for them.
+    Homes = 11,
 }
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Environment,
         Self::Landmarks,
         Self::Hashes,
@@ -189,6 +191,7 @@ impl NoteKind {
         Self::Time,
         Self::Division,
         Self::Shortfall,
+        Self::Homes,
     ];
 
     fn word(self) -> &'static str {
@@ -202,6 +205,7 @@ impl NoteKind {
             Self::Time => "time",
             Self::Division => "division",
             Self::Shortfall => "shortfall",
+            Self::Homes => "homes",
         }
     }
 }

@@ -36,8 +36,8 @@ fn accept_writes(store: &TempDir) {
     fs::remove_file(store.path().join(".incoming")).unwrap();
 }
 
-/// A stopped cluster whose disks last ran at other addresses, and the store that has recorded those.
-async fn moved(replicas: usize) -> (Cluster, TempDir) {
+/// A running cluster, and the store that has recorded its addresses.
+async fn recorded(replicas: usize) -> (Cluster, TempDir) {
     let store = tempfile::tempdir().unwrap();
     let mut before = Cluster::formatted(replicas);
     use_store(&mut before, &store).start(0..replicas);
@@ -54,7 +54,50 @@ async fn moved(replicas: usize) -> (Cluster, TempDir) {
             .map_or(Ok(()), Err)
     })
     .await;
+    await_homes(&store, 0..replicas, 1).await;
     before.assert_converges().await;
+    (before, store)
+}
+
+/// Waits until the store has the record with this number for each of the members.
+async fn await_homes(store: &TempDir, members: std::ops::Range<usize>, number: u64) {
+    for member in members {
+        let end = format!("-home-{member}-{number}");
+        eventually(async || {
+            let mut objects = store.path().join("incarnations").read_dir().unwrap();
+            let is_there = objects.any(|it| it.unwrap().path().to_string_lossy().ends_with(&end));
+            is_there.then_some(()).ok_or(end.clone())
+        })
+        .await;
+    }
+}
+
+/// New machines with copies of a stopped cluster's disks.
+fn copy_of(cluster: &Cluster, store: &TempDir) -> Cluster {
+    let mut copy = Cluster::unformatted(cluster.all().len(), &[]);
+    for replica in copy.all() {
+        copy_directory(&cluster.data(replica), &copy.data(replica));
+    }
+    use_store(&mut copy, store);
+    copy
+}
+
+const PAY: &str = "pay --from 1 --to 2 --amount 1";
+
+async fn assert_refuses(cluster: &Cluster, why: &str) {
+    for replica in cluster.all() {
+        eventually(async || match cluster.replica(replica).status().await {
+            Ok(status) if status.trouble.contains(why) => Ok(()),
+            other => Err(format!("{other:?}")),
+        })
+        .await;
+    }
+    assert_ne!(cluster.run(&format!("{PAY} --deadline 1s")).code, Some(0));
+}
+
+/// A stopped cluster whose disks last ran at other addresses, and the store that has recorded those.
+async fn moved(replicas: usize) -> (Cluster, TempDir) {
+    let (mut before, store) = recorded(replicas).await;
     before.stop(0..replicas);
     let mut after = Cluster::unformatted(replicas, &[]);
     for replica in after.all() {
@@ -126,36 +169,82 @@ async fn one_replica_that_reaches_the_store_does_not_clear_a_majority_that_has_m
     assert!((0..2).all(|it| is_recorded(&store, &cluster.address(it))));
 }
 
-/// Copies a stopped replica to other addresses, and serves there. The original must then not serve.
-fn assert_a_copy_excludes(original: &mut Cluster, store: &TempDir) {
-    let mut copy = Cluster::unformatted(1, &[]);
-    copy_directory(&original.data(0), &copy.data(0));
-    use_store(&mut copy, store).start([0]);
-    copy.run("account show 1").assert_ok();
-    let read = original.start([0]).run("account show 1");
-    assert_ne!(read.code, Some(0), "both serve");
+#[tokio::test]
+async fn machines_that_a_cluster_has_left_do_not_serve_until_it_moves_back() {
+    let (mut old, store) = recorded(3).await;
+    let mut new = copy_of(old.stop(0..3), &store);
+    new.start(0..3).run("account show 1").assert_ok();
+    await_homes(&store, 0..3, 2).await;
+    new.stop(0..3);
+
+    assert_refuses(old.start(0..3), "has been left behind").await;
+
+    old.stop(0..3);
+    (0..3).for_each(|it| copy_directory(&new.data(it), &old.data(it)));
+    old.start(0..3).run("account show 1").assert_ok();
+    await_homes(&store, 0..3, 3).await;
+    assert_refuses(new.start(0..3), "has been left behind").await;
+    old.run(PAY).assert_ok();
 }
 
 #[tokio::test]
-#[should_panic(expected = "both serve")]
-async fn known_bug_k3_machines_that_a_cluster_has_left_do_not_serve() {
-    let (mut cluster, store) = moved(1).await;
-    cluster.start([0]).settle().await;
+async fn a_copy_with_the_real_store_neither_serves_nor_displaces_a_running_cluster() {
+    let (mut real, store) = recorded(1).await;
+    let mut copy = copy_of(real.stop([0]), &store);
+    real.start([0]).settle().await;
 
-    assert_a_copy_excludes(cluster.stop([0]), &store);
+    assert_refuses(copy.start([0]), "is being served at other addresses").await;
+
+    real.stop([0]).start([0]).run(PAY).assert_ok();
 }
 
 #[tokio::test]
-#[should_panic(expected = "both serve")]
-async fn known_bug_k16_only_one_of_two_sites_serves_from_one_plan() {
-    let (mut cluster, store) = moved(1).await;
+async fn a_replica_that_was_cut_off_while_its_cluster_moved_stops() {
+    let (mut old, store) = recorded(1).await;
+    let mut new = copy_of(old.stop([0]), &store);
+    let route = old.root().join("route");
+    let flag = format!("--archive=file://{}", route.display());
+    old.flags = Box::new(move |_| vec!["--insecure".into(), flag.clone()]);
+    old.start([0]);
+    eventually(async || {
+        old.run(&format!("waive-store file://{}", route.display()));
+        old.run(&format!("waive-store {}", url(&store)));
+        let read = old.run("account show 1 --deadline 1s");
+        (read.code == Some(0)).then_some(()).ok_or(read.stderr)
+    })
+    .await;
+    new.start([0]).run("account show 1").assert_ok();
+
+    fs::remove_dir_all(&route).ok();
+    std::os::unix::fs::symlink(store.path(), &route).unwrap();
+
+    old.wait_for_exit(0).await;
+    assert!(old.log(0).contains("has moved to other addresses"));
+}
+
+#[tokio::test]
+async fn of_two_sites_that_start_from_one_plan_only_one_serves() {
+    let (mut cluster, store) = recorded(1).await;
     let recover = format!("recover --data 0 --gone 0 --archive {}", url(&store));
-    let plan = cluster.run(&recover).assert_ok();
-    let (_, rest) = plan.split_once("TOKEN: ").unwrap();
-    let token = rest.split_whitespace().next().unwrap();
+    let plan = cluster.stop([0]).run(&recover).assert_ok();
+    let token = plan
+        .split_once("TOKEN: ")
+        .unwrap()
+        .1
+        .split_whitespace()
+        .next()
+        .unwrap();
     cluster
         .run(&format!("{recover} --confirm {token}"))
         .assert_ok();
+    let mut sites = [(); 2].map(|()| copy_of(&cluster, &store));
 
-    assert_a_copy_excludes(&mut cluster, &store);
+    sites.iter_mut().for_each(|it| _ = it.start([0]));
+
+    let winner = eventually(async || {
+        let serves = |it: &Cluster| it.run("account show 1 --deadline 1s").code == Some(0);
+        sites.iter().position(serves).ok_or("neither serves".into())
+    })
+    .await;
+    assert_refuses(&sites[1 - winner], "has been left behind").await;
 }

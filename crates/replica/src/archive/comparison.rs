@@ -2,16 +2,14 @@
 //! decides when it runs.
 //!
 //! It writes only to a bucket that has not contradicted the log: one object that shows whether the
-//! listings are current, one that says that the earlier incarnations have been compared, and the new
-//! addresses of a replica that has moved.
+//! listings are current, and one that says that the earlier incarnations have been compared.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mendlog_archive::{
-    Addresses, Archive, Bucket, BucketId, Identity, MetadataError, Object, Outage, OutageCause,
-    Roster,
+    Archive, Bucket, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
 };
 use mendlog_base::{Hash, Head, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, Sources};
@@ -78,7 +76,7 @@ pub(super) struct Request {
     pub subject: Subject,
     pub founding: Founding,
     pub lineage: Lineage,
-    /// Whether this replica has the log. If not, it only asks whether the bucket knows its addresses.
+    /// Whether this replica has the log. If not, it only asks whose the bucket is.
     pub has_log: bool,
     pub commit: Head,
     /// The end of the archived epochs, or the prune floor if that is later.
@@ -101,8 +99,6 @@ pub(super) struct Request {
     pub is_late: bool,
     /// The end of the committed log on this disk, once that has the ledger's opening.
     pub opened_on_disk: Option<Head>,
-    /// Where this replica listens, if the cluster waits for the bucket to know that.
-    pub addresses: Option<Addresses>,
     /// The number of the twin object that this process writes, and then expects to see listed.
     pub twin: u64,
     /// Whether an earlier comparison may have written it.
@@ -126,7 +122,7 @@ impl Request {
             Some(_) => {}
         }
         if !self.has_log {
-            return self.locate(archive).map(Found::Verdict);
+            return Ok(Found::Verdict(Verdict::Uncompared));
         }
         // Read the marker by name first, because a listing can be stale.
         if let Some(by) = archive.superseded_by()? {
@@ -180,14 +176,6 @@ impl Request {
         }
         // A share that was unmounted meanwhile would have listed nothing.
         archive.expect_bucket(id)?;
-        if let Some(addresses) = &self.addresses {
-            let roster = Roster::read(bucket)?;
-            if roster.has_moved(archive, addresses)?
-                && roster.record_addresses(archive, addresses).is_err()
-            {
-                return Ok(Found::Verdict(Verdict::Unrecorded));
-            }
-        }
         let doubt = self.doubt.get();
         let is_final = !self.is_closed || !self.logs_losses;
         if !earlier.is_empty() && is_final && doubt.is_none() {
@@ -195,15 +183,6 @@ impl Request {
             _ = archive.put_compared();
         }
         Ok(Found::Agrees { id, beyond, doubt })
-    }
-
-    /// The answer to a replica that cannot compare the log.
-    fn locate(&self, archive: &Archive) -> Result<Verdict, Outage> {
-        let roster = Roster::read(archive.bucket())?;
-        Ok(match &self.addresses {
-            Some(addresses) if roster.has_moved(archive, addresses)? => Verdict::Asking,
-            _ => Verdict::Uncompared,
-        })
     }
 
     /// Fails unless the bucket lists a new object at once. Otherwise it may have entries that it has

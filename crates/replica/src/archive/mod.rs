@@ -27,6 +27,7 @@
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
 //! | `inventory` | Lists old epochs, to find history that a bucket has lost |
 //! | `recorded` | Keeps the log's set of stores up to date, and proves the others whole before one is dropped |
+//! | `moves` | Numbers this member's moves, so that only one machine can stand for it |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
@@ -45,6 +46,7 @@ mod epoch_markers;
 mod inventory;
 mod log_audit;
 mod log_upload;
+mod moves;
 mod news;
 mod pass;
 mod passes;
@@ -71,6 +73,8 @@ use mendlog_store::{Address, Damage, FileName, Store};
 use backlog::Backlog;
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
+pub(crate) use moves::Unsettled;
+use moves::{Moves, Visited};
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
@@ -105,6 +109,8 @@ pub(crate) struct Archiver {
     lost_block: Option<u64>,
     lineage: Lineage,
     start_checks: Vec<StartCheck>,
+    /// `None` if the replica has no addresses to record.
+    moves: Option<Moves>,
     base_finder: BaseFinder,
     recorded: Recorded,
     /// What this replica would log about the stores, if it is the primary, and the marks on which
@@ -164,6 +170,10 @@ pub(crate) struct ReplicaContext<'a> {
     pub uncleared_start: Option<Head>,
     /// Whether enough of that log has been applied to compare the buckets with it.
     pub can_judge_start: bool,
+    /// Whether a store has contradicted that log.
+    pub is_halted: bool,
+    /// The stores that the operator has waived for it.
+    pub waived: &'a [String],
     /// Whether the prune floor would rise, if the next epoch had been rechecked.
     pub would_prune: bool,
     /// Whether the cluster would serve as it should with this replica's state machine closed.
@@ -208,6 +218,8 @@ enum JobResult {
     Target(usize, Outcome),
     /// The job compared the bucket with this index with the log of a cold start.
     Checked(usize, Checked),
+    /// The job read this member's homes in the bucket with this index.
+    Visited(usize, Visited),
     Recompute(Attempt),
     Base(BaseSearch, Result<Option<Checkpoint>, Miss>),
 }
@@ -218,6 +230,8 @@ pub(crate) enum Discovery {
     Damage(Damage),
     /// A restore has replaced this cluster. The value is the new incarnation's number.
     Superseded(u64),
+    /// Another machine has taken this member's place.
+    Displaced,
 }
 
 impl Archiver {
@@ -237,6 +251,7 @@ impl Archiver {
             recompute: Recompute::default(),
             lost_block: None,
             lineage: Lineage::default(),
+            moves: None,
             base_finder: BaseFinder::default(),
             recorded: Recorded::default(),
             store_change: None,
@@ -259,15 +274,36 @@ impl Archiver {
     }
 
     /// The name of each bucket, with its answer about a log.
-    pub fn verdicts(&self, subject: Subject) -> Vec<(String, Verdict)> {
+    pub fn verdicts(&self, now: Instant, subject: Subject) -> Vec<(String, Verdict)> {
+        let verdict = |(nth, check): (usize, &StartCheck)| {
+            let compared = check.verdict(subject);
+            (self.moves.as_ref()).map_or(compared, |it| it.verdict(now, nth, compared))
+        };
         let names = self
             .config
             .buckets
             .iter()
             .map(|it| StoreName::of(it.name()).to_string());
         names
-            .zip(self.start_checks.iter().map(|it| it.verdict(subject)))
+            .zip(self.start_checks.iter().enumerate().map(verdict))
             .collect()
+    }
+
+    /// Reads the disk's note of where this member has lived.
+    pub fn recall_homes(&mut self, cx: &Context) {
+        self.moves = Moves::open(cx, &self.config);
+    }
+
+    /// Handles the result of writing that note.
+    pub fn on_homes_written(&mut self, cx: &mut Context, result: std::io::Result<()>) {
+        if let Some(moves) = &mut self.moves {
+            moves.on_written(cx, result);
+        }
+    }
+
+    /// Why this replica does not count toward a cold start, if the cause is where it runs.
+    pub fn unsettled(&self, now: Instant) -> Option<Unsettled> {
+        self.moves.as_ref()?.unsettled(now)
     }
 
     /// Whether there is an archive.
@@ -465,6 +501,14 @@ impl Archiver {
             for (nth, check) in self.start_checks.iter_mut().enumerate() {
                 check.poll(cx, replica, nth, connected, &self.lineage);
             }
+            if let Some(moves) = &mut self.moves {
+                let subject = replica
+                    .uncleared_start
+                    .map_or(Subject::RunningLog, Subject::Start);
+                moves.poll(cx, replica, &connected.targets, |nth| {
+                    self.start_checks[nth].verdict(subject)
+                });
+            }
         }
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
             return;
@@ -585,6 +629,10 @@ impl Archiver {
                 return self.start_checks[nth]
                     .on_checked(cx, checked)
                     .map(Discovery::Superseded);
+            }
+            JobResult::Visited(nth, visited) => {
+                let must_stop = self.moves.as_mut()?.on_visited(cx, nth, visited);
+                return must_stop.then_some(Discovery::Displaced);
             }
             JobResult::Base(search, result) => {
                 self.base_finder.on_finished(cx, search, result);

@@ -195,7 +195,6 @@ impl StartCheck {
         let request = Request {
             subject,
             has_log,
-            addresses: (target.addresses.clone()).filter(|_| subject != Subject::RunningLog),
             ..self.request(cx, replica, founding, nth, connected, lineage)
         };
         self.twin = Some(request.twin);
@@ -274,7 +273,6 @@ impl StartCheck {
                 .opened_by
                 .filter(|&it| it <= on_disk.blocks)
                 .map(|_| on_disk),
-            addresses: None,
             twin: self.twin.unwrap_or_else(|| draw(cx, nth)),
             is_repeated: self.twin.is_some(),
             doubt: None.into(),

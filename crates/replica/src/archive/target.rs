@@ -51,6 +51,8 @@ pub(super) struct Target {
     pub addresses: Option<Addresses>,
     /// Whether the last probe found that this replica has moved, and could not record that.
     has_old_addresses: bool,
+    /// What the last probe listed of this member's homes.
+    pub listed_homes: mendlog_archive::ListedHomes,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
     /// Whether it has been compared with the log, and so may take uploads and be recorded.
@@ -207,6 +209,7 @@ impl Target {
             identity,
             addresses: None,
             has_old_addresses: false,
+            listed_homes: Default::default(),
             id: None,
             is_admitted: false,
             probe: Probing::default(),

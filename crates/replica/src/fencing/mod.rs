@@ -173,6 +173,11 @@ impl Fencing {
         self.start.checked()
     }
 
+    /// The stores that the operator has waived for this cold start.
+    pub fn waived_stores(&self) -> &[String] {
+        self.start.waived()
+    }
+
     /// Whether the latest view has lost its clearance, so that its primary must resign.
     pub fn is_revoked(&self) -> bool {
         self.start.is_revoked()

@@ -6,8 +6,8 @@
 //!   throughout, and one of them holds every acknowledged entry. This is the test by which a view
 //!   change tells a cold start (rule 3), except that catching up in a waiting cluster does not count;
 //! - or else, at a cold start, its primary finds that every store has answered or been waived, and
-//!   that none has contradicted the log. Unless one is waived, the stores must also know where a
-//!   majority listens, since a restore looks for running replicas there.
+//!   that none has contradicted the log. Those that are not waived must also know a
+//!   majority by their present addresses, so that no other machines can stand for the same members.
 //!
 //! A store that is not [checked](super::checked), such as one that was waived or added later, is compared
 //! while the cluster runs. If it turns out to contradict the log, the clearance is *revoked*:
@@ -40,6 +40,8 @@ pub(crate) struct StartFacts {
     pub answers: Vec<(String, Verdict)>,
     /// What the view's log records of the stores, once it has been applied.
     pub recorded: Option<Recorded>,
+    /// Whether this replica is moving, or a store says that another machine stands for its member.
+    pub is_unsettled: bool,
     /// Whether anything but the stores keeps a cold start from serving.
     pub has_other_wait: bool,
 }
@@ -150,6 +152,11 @@ impl Start {
         } else {
             self.upgraded.without(peer)
         };
+    }
+
+    /// The stores that the operator has waived for this cold start.
+    pub fn waived(&self) -> &[String] {
+        &self.waived
     }
 
     /// Whether the latest view has lost its clearance, so that its primary must resign.
@@ -351,7 +358,10 @@ impl Start {
         let is_cleared = self.is_cleared();
         self.has_served |= is_cleared && is_caught_up;
         let facts = facts.filter(|_| !is_cleared);
-        let is_member = is_cleared || facts.as_ref().is_some_and(|it| it.is_anchored);
+        let is_member = is_cleared
+            || facts
+                .as_ref()
+                .is_some_and(|it| it.is_anchored && !it.is_unsettled);
         let election = self.election.as_ref().filter(|_| is_member);
         self.checked.has_changed = false;
         let (stores, owed) = match is_cleared {
@@ -458,9 +468,10 @@ impl Start {
             .chain(members.map(|it| &it.said.stores[..]))
             .collect();
         // A minority may have been started without the archive, or may not know of a halt.
+        let me = (!facts.is_unsettled).then_some(cx.me);
         let has_majority = cx
             .members
-            .is_majority(self.select(cx, is_member).with(cx.me));
+            .is_majority(self.select(cx, is_member).iter().chain(me).collect());
         let unknown = Recorded {
             stores: Vec::new(),
             is_complete: false,
@@ -478,14 +489,17 @@ impl Start {
                 verdict: Some(Verdict::Asking),
             });
         }
-        if self.has_addresses && has_majority && self.awaited.is_empty() && self.waived.is_empty() {
-            let is_located = |it: &[(String, Verdict)]| stores::unaware(it, &answers).is_none();
+        if self.has_addresses && has_majority && self.awaited.is_empty() {
+            let is_located =
+                |it: &[(String, Verdict)]| stores::unaware(it, &answers, &self.waived).is_none();
             let mut located = self.select(cx, |it| is_member(it) && is_located(&it.said.stores));
-            if is_located(&facts.answers) {
+            if me.is_some() && is_located(&facts.answers) {
                 located.insert(cx.me);
             }
             if !cx.members.is_majority(located) {
-                let unaware = answers.iter().find_map(|it| stores::unaware(it, &answers));
+                let unaware = answers
+                    .iter()
+                    .find_map(|it| stores::unaware(it, &answers, &self.waived));
                 self.awaited.extend(unaware);
             }
         }
@@ -496,7 +510,8 @@ impl Start {
         }
         if let Some(store) = self.awaited.first() {
             let is_late = cx.due(election.since + START_CHECK_PATIENCE);
-            self.wait = (is_late && facts.recorded.is_some()).then(|| store_wait(store));
+            self.wait = (is_late && facts.recorded.is_some() && (has_majority || me.is_some()))
+                .then(|| store_wait(store));
             return false;
         }
         if facts.has_other_wait || facts.recorded.is_none() || !has_majority {

@@ -110,12 +110,18 @@ pub(super) fn awaited(
 
 /// A store that may know a replica only by addresses that it has left, given that replica's `own`
 /// answers. That is one that would not record a move, or else any, if only other replicas are answered.
-pub(super) fn unaware(own: &[(String, Verdict)], all: &[&[(String, Verdict)]]) -> Option<Awaited> {
-    let is_answered = |it: &[(String, Verdict)]| it.iter().any(|it| it.1.id().is_some());
-    let is_located = is_answered(own) || own.iter().any(|it| it.1 == Verdict::Uncompared);
-    let is_left_out = !is_located && all.iter().any(|it| is_answered(it));
-    let refusal = own.iter().find(|it| it.1 == Verdict::Unrecorded);
-    let (name, _) = refusal.or(own.first().filter(|_| is_left_out))?;
+pub(super) fn unaware(
+    own: &[(String, Verdict)],
+    all: &[&[(String, Verdict)]],
+    waived: &[String],
+) -> Option<Awaited> {
+    let counts = |it: &&(String, Verdict)| !waived.contains(&it.0);
+    let own = || own.iter().filter(counts);
+    let mut all = all.iter().copied().flatten().filter(counts);
+    let is_located = own().any(|it| it.1.id().is_some() || it.1 == Verdict::Uncompared);
+    let is_left_out = !is_located && all.any(|it| it.1.id().is_some());
+    let refusal = own().find(|it| it.1 == Verdict::Unrecorded);
+    let (name, _) = refusal.or(own().next().filter(|_| is_left_out))?;
     Some(Awaited {
         name: name.clone(),
         verdict: Some(Verdict::Unrecorded),
@@ -159,7 +165,7 @@ mod tests {
     fn a_replica_that_cannot_compare_the_log_is_located_but_vouches_for_nothing() {
         let [behind, sound] =
             [Verdict::Uncompared, Verdict::Agrees(BucketId(1))].map(|it| [("a".to_owned(), it)]);
-        assert_eq!(unaware(&behind, &[&behind, &sound]), None);
+        assert_eq!(unaware(&behind, &[&behind, &sound], &[]), None);
         assert_eq!(awaited_names("a=uncompared; a=empty", Some(""), ""), "a");
     }
 

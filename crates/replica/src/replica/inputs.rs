@@ -13,7 +13,10 @@ use super::life_cycle::Stage;
 use crate::job::Finished;
 use crate::message::Body;
 use crate::request::CallSource;
-use crate::{Call, CallToken, Done, Effect, Event, Message, Now, Rejection, Reply, Unavailability};
+use crate::{
+    Call, CallToken, Done, Effect, Event, Message, Now, Rejection, Reply, StopReason,
+    Unavailability,
+};
 
 impl Replica {
     /// Accepts a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with
@@ -242,16 +245,19 @@ impl Replica {
             | Finished::Swept(_)
             | Finished::FetchedFromArchive(_)
             | Finished::Archive(_)
+            | Finished::NoteWritten(NoteKind::Homes, _)
             | Finished::StatementsIndexed(_)
             | Finished::Listed(_) => {
                 let peers = support.cluster.peers();
                 let recorded = replication.superblock_writer().critical();
-                let successor =
+                let reason =
                     support
                         .upkeep
                         .on_finished(cx, finished, &mut support.apply, peers, recorded);
-                if let Some(by) = successor {
-                    self.supersede(by);
+                match reason {
+                    Some(StopReason::Superseded(by)) => self.supersede(by),
+                    Some(reason) => self.stop(reason),
+                    None => {}
                 }
             }
             Finished::HashLookedUp(..)

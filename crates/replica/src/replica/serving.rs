@@ -118,9 +118,18 @@ impl Replica {
                         self.replication.is_prefix_of(&self.cx, &self.support, it)
                     }),
                 answers: self.start_to_check().map_or(Vec::new(), |it| {
-                    self.support.upkeep.archiver().verdicts(Subject::Start(it))
+                    self.support
+                        .upkeep
+                        .archiver()
+                        .verdicts(self.cx.now, Subject::Start(it))
                 }),
                 recorded: self.recorded_stores(start),
+                is_unsettled: self
+                    .support
+                    .upkeep
+                    .archiver()
+                    .unsettled(self.cx.now)
+                    .is_some(),
                 has_other_wait: self.wait().is_some()
                     || self.start_to_lead().is_some()
                         && self
@@ -193,6 +202,9 @@ impl Replica {
             is_cleared: self.support.fencing.is_cleared(),
             start_to_check: self.start_to_check(),
             can_judge_start: self.state_at_start().is_some(),
+            is_halted: (self.start_to_check())
+                .is_some_and(|it| Some(it.blocks) <= self.support.fencing.halted_at()),
+            waived: self.support.fencing.waived_stores().to_vec(),
             can_be_spared: self.can_be_spared(),
             wall: self.support.cluster.clocks().own_wall(),
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Position, ReplicaId, View};
 use mendlog_datadir::superblock::{Critical, State};
 use mendlog_state::Epoch;
-use mendlog_store::Address;
+use mendlog_store::{Address, NoteKind};
 use mendlog_vsr::Node;
 
 use self::statement_indexing::StatementIndexing;
@@ -29,7 +29,7 @@ use crate::permits::Permits;
 use crate::repair::{BucketSource, Repairer, StepId};
 use crate::scrub::Scrubber;
 use crate::superblock_writer::SuperblockWriter;
-use crate::{CallToken, PruneReason};
+use crate::{CallToken, PruneReason, StopReason};
 
 /// Owns repair, scrubbing, the archive and pruning.
 pub(super) struct Upkeep {
@@ -50,6 +50,10 @@ pub(super) struct Standing {
     pub start_to_check: Option<Head>,
     /// Whether the state machine has applied that log.
     pub can_judge_start: bool,
+    /// Whether a store has contradicted that log.
+    pub is_halted: bool,
+    /// The stores that the operator has waived for it.
+    pub waived: Vec<String>,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
     /// The time on this replica's own clock.
@@ -60,6 +64,7 @@ impl Upkeep {
     /// Resumes the scrub, and the search for whatever the superblock records as lost.
     pub fn new(cx: &mut Context, state: &State, mut archiver: Archiver) -> Self {
         archiver.resume_loss(state.lost_in_archive);
+        archiver.recall_homes(cx);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(cx, state.scrubbed);
         if let Some(loss) = state.critical.loss {
@@ -226,8 +231,7 @@ impl Upkeep {
         self.block_server.on_request_blocks(from, request);
     }
 
-    /// Handles the result of one of this owner's jobs. Returns the incarnation that has replaced
-    /// this cluster, if the job has found one.
+    /// Handles the result of one of this owner's jobs. Returns why the replica must stop, if it must.
     pub fn on_finished(
         &mut self,
         cx: &mut Context,
@@ -235,7 +239,7 @@ impl Upkeep {
         apply: &mut Apply,
         peers: &Peers,
         recorded: Option<&Critical>,
-    ) -> Option<u64> {
+    ) -> Option<StopReason> {
         let repairer = &mut self.repairer;
         match finished {
             Finished::Served(served) => {
@@ -257,9 +261,13 @@ impl Upkeep {
                     Some(Discovery::Damage(damage)) => {
                         apply.checkpoints().report(cx, repairer, damage)
                     }
-                    Some(Discovery::Superseded(by)) => return Some(by),
+                    Some(Discovery::Superseded(by)) => return Some(StopReason::Superseded(by)),
+                    Some(Discovery::Displaced) => return Some(StopReason::Displaced),
                     _ => {}
                 }
+            }
+            Finished::NoteWritten(NoteKind::Homes, result) => {
+                self.archiver.on_homes_written(cx, result)
             }
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(step) => {
@@ -305,6 +313,8 @@ impl Upkeep {
             applied: apply.applied(),
             uncleared_start: standing.start_to_check,
             can_judge_start: standing.can_judge_start,
+            is_halted: standing.is_halted,
+            waived: &standing.waived,
             would_prune: self.pruner.would_prune(apply.checkpoints()),
             can_be_spared: standing.can_be_spared,
             wall: standing.wall,

@@ -253,8 +253,10 @@ impl Target {
                 is_new,
                 was_emptied,
                 has_old_addresses,
+                homes,
             } => {
                 self.has_old_addresses = has_old_addresses;
+                self.listed_homes = homes;
                 if is_new {
                     if was_emptied && self.id.is_some() {
                         cx.event(Event::BucketEmptied(self.name()));
