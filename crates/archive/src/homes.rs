@@ -9,11 +9,28 @@ use crate::bucket::list_all;
 use crate::metadata::{self, MetadataError};
 use crate::{Addresses, Archive, Outage, Roster, key};
 
-/// One stay of a member at one set of addresses.
+/// Where a member runs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    /// Where it listens.
+    pub addresses: Addresses,
+    /// Tells apart machines that have the same addresses on different networks, if this one has an ID.
+    pub machine: Option<u64>,
+}
+
+impl Place {
+    /// Whether nothing shows the two places to differ.
+    pub fn matches(&self, other: &Self) -> bool {
+        let machines = self.machine.zip(other.machine);
+        self.addresses == other.addresses && machines.is_none_or(|it| it.0 == it.1)
+    }
+}
+
+/// One stay of a member at one place.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Home {
-    /// Where the member listens.
-    pub addresses: Addresses,
+    /// Where the member runs.
+    pub place: Place,
     /// A random number, which only the member's disk and its later copies have.
     pub token: u64,
 }
@@ -84,7 +101,8 @@ impl<'a> Homes<'a> {
 impl Archive {
     /// Creates a member's record with this number. It does nothing if another machine has been first.
     pub fn claim_home(&self, number: u64, home: &Home) -> Result<(), Outage> {
-        let key = format!("{}{number}", self.home_prefix(home.addresses.replica));
+        let member = home.place.addresses.replica;
+        let key = format!("{}{number}", self.home_prefix(member));
         metadata::write(self.bucket(), &key, home).map(drop)
     }
 

@@ -29,7 +29,7 @@ mod unreadable;
 
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
-pub use homes::{Home, Homes, ListedHomes};
+pub use homes::{Home, Homes, ListedHomes, Place};
 pub use key::{Object, is_archive_key, part_blocks};
 pub use memory::MemoryBucket;
 pub use metadata::{

@@ -685,7 +685,7 @@ pub enum StopReason {
     #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
     /// A store says that this member has moved to another machine.
-    #[error("the archive says that this member has moved to other addresses, on another disk")]
+    #[error("the archive says that this member has moved to another machine")]
     Displaced,
     /// The disk has pruned history that no peer has reached, and that the archive does not have.
     #[error(

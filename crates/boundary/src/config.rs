@@ -118,6 +118,8 @@ pub struct ArchiveConfig {
     pub scratch: Option<Arc<dyn Scratch>>,
     /// Where this replica listens. It records that in the buckets, so that a restore can ask it.
     pub addresses: Option<Addresses>,
+    /// An ID that stays with this machine when its data disk is copied or moved.
+    pub machine: Option<u64>,
 }
 
 impl ArchiveConfig {
@@ -133,6 +135,7 @@ impl Default for ArchiveConfig {
             keep: Duration::MAX,
             scratch: None,
             addresses: None,
+            machine: None,
         }
     }
 }

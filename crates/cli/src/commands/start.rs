@@ -125,6 +125,7 @@ pub async fn run(args: Args) -> Result {
     args.require_archive()?;
     let founding_file = args.founding_file()?;
     options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
+    options.config.archive.machine = founding_file.as_ref().and_then(FoundingFile::machine_id);
     let watermark_name = format!("watermark-{}", args.member.replica);
     let watermark_path = founding_file.as_ref().map(|it| it.sibling(&watermark_name));
     let watermark_file = watermark_path.map(WatermarkWriter::open).transpose()?;

@@ -219,7 +219,7 @@ async fn a_replica_that_was_cut_off_while_its_cluster_moved_stops() {
     std::os::unix::fs::symlink(store.path(), &route).unwrap();
 
     old.wait_for_exit(0).await;
-    assert!(old.log(0).contains("has moved to other addresses"));
+    assert!(old.log(0).contains("has moved to another machine"));
 }
 
 #[tokio::test]
@@ -247,4 +247,74 @@ async fn of_two_sites_that_start_from_one_plan_only_one_serves() {
     })
     .await;
     assert_refuses(&sites[1 - winner], "has been left behind").await;
+}
+
+#[tokio::test]
+async fn a_left_machine_does_not_serve_although_the_new_one_has_its_addresses_and_files() {
+    let (mut cluster, store) = recorded(1).await;
+    let root = cluster.stop([0]).root().to_owned();
+    let start_on = |cluster: &mut Cluster, machine: &str| {
+        let file = root.join(machine).join("founding");
+        use_store(cluster, &store)
+            .add_flags([format!("--founding-file={}", file.display())])
+            .start([0]);
+    };
+    fs::create_dir(root.join("old")).unwrap();
+    start_on(&mut cluster, "old");
+    await_homes(&store, 0..1, 2).await;
+    copy_directory(&cluster.stop([0]).data(0), &root.join("left"));
+    copy_directory(&root.join("old"), &root.join("new"));
+    start_on(&mut cluster, "new");
+    cluster.run("account show 1").assert_ok();
+
+    copy_directory(&root.join("left"), &cluster.stop([0]).data(0));
+    start_on(&mut cluster, "old");
+
+    assert_refuses(&cluster, "has been left behind").await;
+}
+
+/// Restarts the last of three replicas on the machine with this name.
+fn restart_on(cluster: &mut Cluster, store: &TempDir, machine: &str) {
+    let file = cluster.root().join(machine);
+    use_store(cluster, store)
+        .add_flags([format!("--founding-file={}", file.display())])
+        .start([2]);
+    use_store(cluster, store);
+}
+
+#[tokio::test]
+async fn a_member_that_goes_back_to_its_earlier_machine_rejoins_a_running_cluster() {
+    let (mut cluster, store) = recorded(3).await;
+    let left = cluster.root().join("left");
+    restart_on(cluster.stop([2]), &store, "old");
+    await_homes(&store, 2..3, 2).await;
+    cluster.settle().await;
+    copy_directory(&cluster.stop([2]).data(2), &left);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    fs::create_dir(cluster.data(2)).unwrap();
+    restart_on(&mut cluster, &store, "new");
+    await_homes(&store, 2..3, 3).await;
+    cluster.settle().await;
+
+    copy_directory(&left, &cluster.stop([2]).data(2));
+    restart_on(&mut cluster, &store, "old");
+
+    await_homes(&store, 2..3, 4).await;
+    cluster.kill(0..3).start(0..2);
+    restart_on(&mut cluster, &store, "old");
+    cluster.run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn a_power_cut_with_a_site_down_and_one_new_address_needs_no_operator() {
+    let (mut cluster, store) = recorded(6).await;
+    let mut elsewhere = copy_of(cluster.kill(0..6), &store);
+    let mut peers = Vec::from_iter(cluster.all().map(|it| cluster.peer_address(it)));
+    peers[3] = elsewhere.peer_address(3);
+    cluster.peers = Some(peers.join(","));
+    elsewhere.peers.clone_from(&cluster.peers);
+
+    elsewhere.start([3]);
+
+    cluster.start(0..3).run(PAY).assert_ok();
 }

@@ -9,8 +9,8 @@ mod visit;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_archive::{Addresses, BucketId, Home};
-use mendlog_base::Instant;
+use mendlog_archive::{BucketId, Home, Place};
+use mendlog_base::{Instant, ReplicaSet};
 use mendlog_ledger::StoreName;
 use mendlog_store::NoteKind;
 
@@ -39,7 +39,7 @@ pub(crate) enum Unsettled {
 
 /// This member's homes, on its disk and in each bucket.
 pub(super) struct Moves {
-    addresses: Addresses,
+    place: Place,
     note: Note,
     noted: Noted,
     buckets: Vec<BucketState>,
@@ -49,6 +49,8 @@ pub(super) struct Moves {
     is_claiming: bool,
     /// The home for which this process has drawn a token.
     drawn: Option<Home>,
+    /// The buckets that the cluster was already using when this process joined it, once that is known.
+    joined_beside: Option<Vec<BucketId>>,
 }
 
 /// The contents of the `homes` note.
@@ -57,8 +59,8 @@ struct Noted {
     incarnation: u64,
     /// Every home that this disk has had or claimed, oldest first.
     homes: Vec<Home>,
-    /// Each record that this disk has claimed or found to be its own: its bucket, its number and its addresses.
-    held: Vec<(BucketId, u64, Addresses)>,
+    /// Each record that this disk has claimed or found to be its own: its bucket, its number and its place.
+    held: Vec<(BucketId, u64, Place)>,
 }
 
 struct BucketState {
@@ -66,7 +68,7 @@ struct BucketState {
     seen: Option<Seen>,
     /// Whether `seen` is from the last visit, and that ended during the present start.
     is_fresh: bool,
-    /// Whether the replica was displaced during a start, so that a majority has cleared it regardless.
+    /// Whether the replica was already displaced when a cluster that is at home took it in.
     was_passed_over: bool,
     enquiry: Enquiry,
     /// When a rival that was cleared just before this replica's claim will have seen it.
@@ -105,13 +107,17 @@ impl Moves {
         let (note, noted) = Note::read(&cx.found_notes, owner, NoteKind::Homes);
         let names = config.buckets.iter().map(|it| StoreName::of(it.name()));
         Some(Self {
-            addresses,
+            place: Place {
+                addresses,
+                machine: config.machine,
+            },
             note,
             noted: noted.unwrap_or_default(),
             buckets: names.map(BucketState::new).collect(),
             is_starting: false,
             is_claiming: false,
             drawn: None,
+            joined_beside: None,
         })
     }
 
@@ -143,7 +149,7 @@ impl Moves {
     fn standing(&self, bucket: &BucketState) -> Option<Standing> {
         let seen = bucket.seen.as_ref()?;
         Some(match (&seen.home, seen.knows_addresses) {
-            (Some(home), _) if home.addresses == self.addresses => Standing::AtHome,
+            (Some(home), _) if home.place.matches(&self.place) => Standing::AtHome,
             (Some(home), _) if self.noted.homes.contains(home) => Standing::Moved,
             (Some(_), _) => Standing::Displaced,
             (None, Some(false)) => Standing::Moved,
@@ -170,17 +176,40 @@ impl Moves {
             for bucket in &mut self.buckets {
                 bucket.is_fresh = false;
                 bucket.visited_at = None;
+                bucket.enquiry = Enquiry::NotMade;
             }
         }
         self.is_claiming = false;
         if is_starting {
             self.poll_start(cx, replica, targets, compared);
-        } else if replica.is_trusted {
+        } else if replica.is_trusted && self.note_joining(cx, replica) {
             for (nth, target) in targets.iter().enumerate() {
                 self.poll_running(cx, replica, nth, target);
             }
         }
         self.note.poll(cx, Lane::Read, &self.noted);
+    }
+
+    /// Notes which buckets a witness set of the peers are using. Those peers would have stopped if the
+    /// cluster had moved away from them. Returns false until a majority has been heard.
+    fn note_joining(&mut self, cx: &Context, replica: ReplicaContext) -> bool {
+        if self.joined_beside.is_some() {
+            return true;
+        }
+        let gossip = replica.peers.gossip(cx);
+        let heard: ReplicaSet = gossip.clone().map(|it| it.0).collect();
+        let uses = gossip.flat_map(|(peer, said)| {
+            let buckets = said.archive.buckets.into_iter().flatten();
+            buckets.filter(|it| it.is_fit).map(move |it| (peer, it.id))
+        });
+        let is_used = |id: &BucketId| {
+            let users = uses.clone().filter(|it| it.1 == *id).map(|it| it.0);
+            cx.members.is_witness_set(users.collect())
+        };
+        if cx.members.is_majority(heard.with(cx.me)) {
+            self.joined_beside = Some(uses.clone().map(|it| it.1).filter(is_used).collect());
+        }
+        self.joined_beside.is_some()
     }
 
     fn poll_start(
@@ -268,12 +297,18 @@ impl Moves {
             if bucket.has_rested(cx, MAX_BUCKET_RETRY_WAIT) {
                 self.visit(cx, nth, target, Errand::Look);
             }
-        } else if is_serving
-            && target.is_admitted
-            && self.standing(bucket) != Some(Standing::AtHome)
-        {
+        } else if is_serving && target.is_admitted && !self.is_recorded(bucket) {
             self.claim(cx, nth, target);
         }
+    }
+
+    /// Whether the bucket's latest record says all that this replica knows of its place.
+    fn is_recorded(&self, bucket: &BucketState) -> bool {
+        let home = bucket.seen.as_ref().and_then(|it| it.home.as_ref());
+        home.is_some_and(|it| {
+            it.place.matches(&self.place)
+                && (it.place.machine.is_some() || self.place.machine.is_none())
+        })
     }
 
     /// Creates the next record, once the disk has its token.
@@ -282,10 +317,10 @@ impl Moves {
         // The disk that displaced this one may descend from it, and so have all its tokens.
         let may_reuse = self.standing(bucket) != Some(Standing::Displaced);
         let last = self.noted.homes.last();
-        let reused = last.filter(|it| may_reuse && it.addresses == self.addresses);
+        let reused = last.filter(|it| may_reuse && it.place == self.place);
         let Some(home) = self.drawn.as_ref().or(reused).cloned() else {
             let home = Home {
-                addresses: self.addresses.clone(),
+                place: self.place.clone(),
                 token: draw(cx, nth),
             };
             self.drawn = Some(home.clone());
@@ -302,7 +337,7 @@ impl Moves {
     }
 
     fn hold(&mut self, id: BucketId, number: u64) {
-        let record = (id, number, self.addresses.clone());
+        let record = (id, number, self.place.clone());
         if !self.noted.held.contains(&record) {
             self.noted.held.push(record);
             self.note.change();
@@ -319,7 +354,7 @@ impl Moves {
     fn visit(&mut self, cx: &mut Context, nth: usize, target: &Target, errand: Errand) {
         self.buckets[nth].is_visiting = true;
         let archive = target.archive().clone();
-        let addresses = self.addresses.clone();
+        let addresses = self.place.addresses.clone();
         cx.run(Lane::Archive, "visit homes", move |_| {
             let seen = errand.run(&archive, &addresses);
             let result = JobResult::Visited(nth, Visited { errand, seen });
@@ -349,8 +384,9 @@ impl Moves {
             }
             Errand::Look | Errand::Answer | Errand::Claim(..) => {}
         }
-        bucket.seen = Some(seen.clone());
-        if let Some(home) = seen.home.filter(|it| it.addresses == self.addresses) {
+        let earlier = bucket.seen.replace(seen.clone());
+        let is_first_look = earlier.is_none_or(|it| it.id != seen.id);
+        if let Some(home) = seen.home.filter(|it| it.place.matches(&self.place)) {
             bucket.was_passed_over = false;
             self.hold(seen.id, seen.number);
             self.remember(home);
@@ -358,9 +394,12 @@ impl Moves {
         if self.standing(&self.buckets[nth]) != Some(Standing::Displaced) {
             return false;
         }
-        self.buckets[nth].was_passed_over |= self.is_starting;
+        let has_rejoined =
+            is_first_look && self.joined_beside.iter().flatten().any(|&it| it == seen.id);
+        self.buckets[nth].was_passed_over |= self.is_starting || has_rejoined;
         // A bucket that has been put back from a backup shows an earlier record, which is no rival's.
-        let here = (self.noted.held.iter()).filter(|it| it.0 == seen.id && it.2 == self.addresses);
+        let here =
+            (self.noted.held.iter()).filter(|it| it.0 == seen.id && it.2.matches(&self.place));
         let is_overtaken = here.map(|it| it.1).max().is_some_and(|it| it < seen.number);
         is_overtaken && !self.buckets[nth].was_passed_over
     }

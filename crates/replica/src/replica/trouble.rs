@@ -176,9 +176,9 @@ impl Replica {
         self.support.fencing.uncleared_start()?;
         let advice = "see \"Moving a stopped cluster\" in docs/operations.md";
         Some(match self.support.upkeep.archiver().unsettled(self.cx.now)? {
-            Unsettled::Moving => "this replica is recording its new addresses in the archive, which takes about ten seconds".into(),
+            Unsettled::Moving => "this replica is recording its move in the archive, which takes about ten seconds".into(),
             Unsettled::Displaced(store) => format!(
-                "the store {store} says that this member lives at other addresses, on another disk, so this machine \
+                "the store {store} says that this member lives on another machine, with another disk, so this machine \
                  has been left behind; {advice}"
             ),
             Unsettled::Copied(store) => format!(

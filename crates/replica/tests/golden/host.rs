@@ -81,6 +81,7 @@ impl Host {
                 keep: Duration::MAX,
                 scratch: None,
                 addresses: None,
+                machine: None,
             },
             key_seed: KeySeed([7; 32]),
             uptime: None,

@@ -329,6 +329,7 @@ impl World {
                 room: self.replay_room,
             })),
             addresses: None,
+            machine: None,
         };
         let offered = self.machine(me).offered;
         let seed = self.rng.any();

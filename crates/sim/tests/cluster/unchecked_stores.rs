@@ -137,3 +137,25 @@ fn old_disks_halt_for_an_incarnation_that_is_known_only_by_its_blocks() {
 
     cluster.start(ALL).assert_waits(WaitKind::OldDisks);
 }
+
+#[test]
+fn a_waived_store_halts_a_recovered_cluster_for_payments_that_it_had_not_listed_for_the_plan() {
+    let unlisted = rolled_back()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
+    let mut cluster = stopped();
+    let sources = cluster.recovery_sources(ALL).unwrap();
+    let plan = cluster.recover_from(&sources, None);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster
+        .start(ALL)
+        .end_wait(WaitKind::Store)
+        .open(&plan)
+        .assert_serves();
+
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(unlisted));
+    cluster.bucket(0).heal();
+
+    cluster.assert_waits(WaitKind::OldDisks);
+}
