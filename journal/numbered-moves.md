@@ -16,11 +16,13 @@ The first three were rejected in reviews by reading, by models. Only the last wa
 | A lease | A running cluster would depend on a store |
 | Number each member's homes | A start at the same addresses only reads. The cold start already needed a located majority, and two majorities share a member |
 
-Three things differ from the reviewed design.
+Five things differ from the reviewed design.
 
 - **The disk keeps tokens, not a number.** With one number in the note, a store that was added, emptied, waived or put back from a backup disagrees with it. Now each store counts for itself, and a disk may follow any record whose token it has.
 - **A replica that takes over from an unknown disk draws a new token.** Reusing its old one would let the disk that it displaced, which descends from it, claim again.
 - **The disk remembers the records that it has held.** Otherwise left machines that start under a waiver take the ledger back in the background when the store returns. The first attempt remembered the waiver's name instead. A test waived the store under one URL and brought it back under another, and the left machine stopped the right one. The second noted a record only after claiming it, and failed the same test. It passed once the note came first.
+- **A home names a machine, not only addresses.** Two container clusters give their replicas the same host names, so by addresses a move between them was a power cut. The ID lies beside the founding file, and includes its file's time of birth, because operators copy that whole directory. An ID that changes by accident costs only a move.
+- **One member may go back.** At first any replica that found a later record than its own exited. So a machine that was put back in place of its replacement could not rejoin a running cluster. It now stays if a witness set of its peers were using that store when it joined, since left machines would have stopped by then.
 
 ## Hostile histories
 
@@ -33,7 +35,7 @@ Three things differ from the reviewed design.
 
 ## What cannot be told apart
 
-- A copy at identical addresses on another network; or a power cut.
+- A copy at identical addresses on another network, with no founding files or with images of the system disks; or a power cut.
 - A copy that is given the real stores while the cluster is off or cannot write to them; or a move. The real cluster then needs a plan, or exits when it next reads the store.
 - Left machines that run the previous release read no records. A move made before the upgrade left both sets of addresses, and the first machines to serve under this release win.
 - With no archive, nothing is shared, so nothing excludes the old machines.
@@ -41,4 +43,4 @@ Three things differ from the reviewed design.
 ## Cost
 
 A cold move takes ten seconds more. A plan's first start must write to each store, or have it waived. Each cold start makes one more listing and a few reads in each store, beside its comparison.
-Each probe makes one more listing, which could be shared with the roster's. Nothing is on the payment's path.
+Each probe makes one more listing, which could be shared with the roster's. A new machine with a new disk does not count in a cold start until each store that answers has its record. Nothing is on the payment's path.

@@ -60,7 +60,7 @@ async fn recorded(replicas: usize) -> (Cluster, TempDir) {
 }
 
 /// Waits until the store has the record with this number for each of the members.
-async fn await_homes(store: &TempDir, members: std::ops::Range<usize>, number: u64) {
+pub async fn await_homes(store: &TempDir, members: std::ops::Range<usize>, number: u64) {
     for member in members {
         let end = format!("-home-{member}-{number}");
         eventually(async || {
