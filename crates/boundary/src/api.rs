@@ -191,6 +191,12 @@ pub enum Rejection {
         "the bank is over its limit of bytes a second in attachments and notes; send the same request again later"
     )]
     AttachmentRateLimit,
+    /// A return has a valid seal, but quotes a payment that the log does not have. Clients get
+    /// `INVALID_ARGUMENT`. No replica sends this to another.
+    #[error(
+        "a return's original is not a payment that the ledger has logged, and nothing ran; send what GetReturnable gives, unchanged"
+    )]
+    ForgedReturn,
 }
 
 /// Which queue or quota had no room for a call.
@@ -280,13 +286,16 @@ impl Rejection {
             // These say that the write may have run.
             Self::Overloaded(_) | Self::Unavailable(_) | Self::DataLoss => false,
             // These are themselves the results of look-ups.
-            Self::NumberUsed | Self::LevelNotOffered(_) | Self::LevelTooLow(_) => false,
+            Self::NumberUsed
+            | Self::LevelNotOffered(_)
+            | Self::LevelTooLow(_)
+            | Self::ForgedReturn => false,
         }
     }
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 29] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -315,6 +324,7 @@ impl Rejection {
         Self::LevelTooLow(Level::SAFEGUARDS),
         Self::IdWindowFull,
         Self::AttachmentRateLimit,
+        Self::ForgedReturn,
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -348,6 +358,7 @@ impl Rejection {
             Self::LevelTooLow(_) => "level_too_low",
             Self::IdWindowFull => "id_window_full",
             Self::AttachmentRateLimit => "attachment_rate_limit",
+            Self::ForgedReturn => "forged_return",
         }
     }
 }

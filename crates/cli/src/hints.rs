@@ -59,7 +59,10 @@ mod tests {
         for rejection in Rejection::ALL {
             let is_retried = !matches!(
                 rejection,
-                Rejection::NumberUsed | Rejection::LevelNotOffered(_) | Rejection::LevelTooLow(_)
+                Rejection::NumberUsed
+                    | Rejection::LevelNotOffered(_)
+                    | Rejection::LevelTooLow(_)
+                    | Rejection::ForgedReturn
             );
             let is_recognized = super::is_from_replica(&rejection.to_string());
             assert_eq!(is_recognized, is_retried, "{rejection}");

@@ -24,7 +24,9 @@ use tokio::time::Instant;
 use crate::level::FINALITY;
 use crate::link::Failure;
 use crate::request::{Answered, Items, Numbering, Request, level_of};
-use crate::{Error, MAX_REQUEST_SIZE, Options, Receipts, Result, Transfer, Unresolved};
+use crate::{
+    Error, MAX_REQUEST_SIZE, Options, Receipts, Result, Transfer, TransferKind, Unresolved,
+};
 
 /// No further request is sent while this many transfers are in flight. This many are enough to keep
 /// a cluster busy. More would only lengthen the cluster's queues, and increase what must be resent
@@ -106,6 +108,19 @@ pub(crate) enum Command {
     /// Resend a write whose outcome is unknown. It must be one of this client's own requests,
     /// because the stream identifies requests by number alone.
     Resolve(Box<Unresolved>, Caller),
+}
+
+impl Command {
+    /// Whether the request that this command sends has a return.
+    pub fn has_returns(&self) -> bool {
+        let transfers = match self {
+            Self::Pay(payment) => &payment.transfers,
+            Self::Resolve(write, _) => write.request.transfers().unwrap_or_default(),
+        };
+        transfers
+            .iter()
+            .any(|it| matches!(it.kind, TransferKind::Return { .. }))
+    }
 }
 
 /// An unanswered request, and the range of its items that belongs to each caller.

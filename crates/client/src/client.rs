@@ -43,6 +43,9 @@ pub struct Client {
     route: Arc<Route>,
     numbering: Arc<Numbering>,
     pipeline: mpsc::UnboundedSender<Command>,
+    /// A second pipeline, for calls with returns. A return may wait for the archive, so other
+    /// payments must share neither its request nor its stream.
+    return_pipeline: mpsc::UnboundedSender<Command>,
     deadline: Duration,
     /// Without TLS every caller is the operator, so there is only one sender.
     has_tls: bool,
@@ -140,6 +143,7 @@ impl Client {
         let numbering = Arc::new(Numbering::new());
         Ok(Self {
             pipeline: Pipeline::spawn(route.clone(), numbering.clone()),
+            return_pipeline: Pipeline::spawn(route.clone(), numbering.clone()),
             route,
             numbering,
             deadline,
@@ -478,8 +482,13 @@ impl Client {
 
     async fn command(&self, command: impl FnOnce(Caller) -> Command) -> Result<Answered> {
         let (reply, answer) = oneshot::channel();
-        self.pipeline
-            .send(command(Caller::new(self.deadline, reply)))
+        let command = command(Caller::new(self.deadline, reply));
+        let pipeline = match command.has_returns() {
+            true => &self.return_pipeline,
+            false => &self.pipeline,
+        };
+        pipeline
+            .send(command)
             .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
         answer
             .await

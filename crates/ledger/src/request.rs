@@ -72,6 +72,7 @@ struct Bulk {
     message_bytes: u32,
     /// Whether a transfer has an annex, or is of a kind from level 4.
     needs_level_4: bool,
+    has_returns: bool,
 }
 
 /// Checks a request's annexes, and adds up its sizes.
@@ -103,6 +104,7 @@ impl Sizes {
             return Err(Invalid(format!("transfers[{index}].{flaw}")));
         }
         self.bulk.needs_level_4 |= annex.size() > 0 || crate::codec::is_level_4_transfer(item);
+        self.bulk.has_returns |= matches!(transfer.kind, TransferKind::Return { .. });
         let is_note = matches!(transfer.kind, TransferKind::Note);
         self.bulk.annex_bytes += annex.size() as u32;
         self.bulk.message_bytes +=
@@ -244,6 +246,12 @@ impl Request {
     /// Whether any of the request's transfers is a hold.
     pub fn has_holds(&self) -> bool {
         self.first_hold_step() == Some(crate::HoldStep::Place)
+    }
+
+    /// Whether any of the request's transfers is a return.
+    #[inline]
+    pub fn has_returns(&self) -> bool {
+        self.bulk.has_returns
     }
 
     /// The earliest step of a hold that any of the request's transfers takes.

@@ -4,7 +4,8 @@
 //! Applying an entry must not read history, which a replica may have pruned. So a return quotes the
 //! payment's details (its [`Original`]) with a message authentication code (MAC) that the
 //! ledger gives to whoever may read that payment. Ordinary payments therefore cost nothing more to
-//! store or to apply.
+//! store or to apply. Whoever can read the log can derive the MAC's key, so a replica also compares
+//! a return with the logged payment before it forwards the request.
 //!
 //! The total returned is kept in memory, only for payments that have had a return, and only until
 //! they are too old to be returned again. A limit for each bank bounds the number of such payments.

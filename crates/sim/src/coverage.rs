@@ -443,6 +443,9 @@ impl Mark {
             Rejection::NewClientLimit => Self::RefusedNewClient,
             Rejection::LevelNotOffered(_) => Self::RefusedRaise,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
+            Rejection::ForgedReturn => {
+                panic!("a return was called forged, but no client has the key")
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ mod directories;
 mod enquiries;
 mod faults;
 mod feeds;
+mod forged_returns;
 mod foundings;
 mod hand_over;
 mod host_limits;

@@ -3,9 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use mendlog_base::{Level, Position, Timestamp};
+use mendlog_base::Level;
 use mendlog_client::{AccountId, Client, ReceiptQuery, Transfer};
-use mendlog_ledger::{Caller, ClientId, KeySeed, MacKey, Original, RequestId, TransferId};
 use mendlog_receipt::{Checkpoint, Keys, PublicKey, Receipt, SignedCheckpoint, Signer, leaf_hash};
 use serde_json::json;
 
@@ -14,50 +13,6 @@ use crate::load::open_accounts;
 use crate::members::{self, operate};
 use crate::metrics::scrape;
 use crate::roles::run_as;
-
-#[tokio::test]
-#[should_panic(expected = "more was returned than was paid")]
-async fn known_bug_k48_a_reader_of_the_log_cannot_return_more_than_was_paid() {
-    let cluster = Cluster::of(1).await;
-    let client = cluster.client();
-    open_accounts(&client).await;
-    let (payer, payee) = (AccountId(1), AccountId(2));
-    client.pay(Transfer::new(payer, payee, 100)).await.unwrap();
-    let position = client.pay(Transfer::new(payer, payee, 1)).await.unwrap();
-    let mut payment = client.returnable(position).await.unwrap();
-
-    let first = client.read_log(0).next().await.unwrap().unwrap().remove(0);
-    let request = RequestId {
-        caller: Caller::Operator,
-        client: ClientId(first.client_id.as_u128()),
-        number: first.request_number,
-    };
-    let quoted = payment.original;
-    let mac = |key: &MacKey, amount| {
-        let original = Original {
-            id: TransferId(quoted.id.as_u128()),
-            position: Position(position),
-            time: Timestamp(quoted.time),
-            amount,
-            mac: 0,
-        };
-        let [payer, payee] = [payer, payee].map(|it| mendlog_ledger::AccountId(it.0));
-        key.mac(&original, payer, payee, 0)
-    };
-    let derive = |seed: &[u8]| {
-        let seed = KeySeed(seed.try_into().unwrap());
-        MacKey::derive(request, Timestamp(first.time), Some(&seed))
-    };
-    let log = fs::read(cluster.data(0).join("log-00000000")).unwrap();
-    let mut keys = log.windows(32).take(1 << 16).map(derive);
-    let key = keys
-        .find(|it| mac(it, 1) == quoted.seal)
-        .unwrap_or_default();
-
-    (payment.original.amount, payment.original.seal) = (50, mac(&key, 50));
-    let returned = client.pay(payment.pay_back(50)).await;
-    assert!(returned.is_err(), "more was returned than was paid");
-}
 
 #[tokio::test]
 #[should_panic(expected = "the denials were not refused")]

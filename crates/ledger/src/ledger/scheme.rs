@@ -86,6 +86,22 @@ impl Ledger {
         std::mem::take(&mut self.returns.accepted)
     }
 
+    /// Whether a return that quotes `original`, as a payment from `payer` to `payee`, could be
+    /// believed at `now` or later. A raise of the level may come first, so the MAC of either rule counts.
+    pub fn may_believe(
+        &self,
+        now: Timestamp,
+        original: &Original,
+        payer: AccountId,
+        payee: AccountId,
+    ) -> bool {
+        let key = self.returns.key.unwrap_or_default();
+        let incarnation = self.restores.sealed_in(original.position);
+        let is_sealed = original.mac == self.mac(original, payer, payee)
+            || original.mac == key.mac(original, payer, payee, incarnation);
+        is_sealed && now < self.return_deadline(original)
+    }
+
     /// Computes the message authentication code that proves that the ledger accepted the payment
     /// `original`, from `payer` to `payee`.
     fn mac(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {

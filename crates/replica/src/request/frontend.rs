@@ -7,6 +7,9 @@
 //! A refusal such as "the disks are full" is held back until a linearizable read has shown that the
 //! request has not run. The replica that refused it may be loading its state, or have been deposed.
 //!
+//! A write with returns is forwarded only once the payments that they quote have been read. Other
+//! writes pass it meanwhile, since that read may need the archive.
+//!
 //! Only the frontend knows a call's certificate, so it enforces the log's denials. It tells the
 //! primary which revision of them it has applied, and the primary ignores it while that is old.
 
@@ -39,6 +42,8 @@ pub(crate) struct Frontend {
     batch_slots: BatchSlots,
     /// The number of the first call that has not been offered to `admission` yet.
     unoffered: u64,
+    /// Calls before `unoffered` whose writes were held back then, and have yet to be offered.
+    checked: Vec<u64>,
     /// The view whose primary the writes in flight were sent to.
     sent_in: Option<View>,
     forward_at: Instant,
@@ -74,7 +79,7 @@ struct Open {
 
 /// What a call does once the state machine has reached its read index.
 enum Read {
-    /// Runs a client's query, or looks up a refused write.
+    /// Runs a client's query, looks up a refused write, or checks a write's returns.
     Query(Lookup),
     /// Checks the ledger's level for a write that needed a higher level than this replica knew of.
     Level(Request),
@@ -151,7 +156,14 @@ impl Frontend {
             return None;
         }
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
-            self.open(cx, source, Some(request));
+            if request.has_returns() {
+                // A payment may be later than this replica's state, so it needs a read index.
+                let call = self.open(cx, source, None);
+                let read = Read::Query(Lookup::Returns(call, request));
+                self.ungranted.push_back((node.begin_query(), call, read));
+            } else {
+                self.open(cx, source, Some(request));
+            }
             return None;
         }
         let origin = Origin::local(cx, self.open(cx, source, None));
@@ -393,7 +405,9 @@ impl Frontend {
             self.resend_at = cx.now + cx.tuning.gossip_period();
             self.collect_unanswered(cx, &mut outgoing);
         }
-        let has_work = self.unoffered < self.end() || self.admission.shed_at(&cx.tuning).is_some();
+        let has_work = self.unoffered < self.end()
+            || !self.checked.is_empty()
+            || self.admission.shed_at(&cx.tuning).is_some();
         if has_work && (cx.members.primary_of(view) == cx.me || cx.due(self.forward_at)) {
             self.collect_admitted(cx, halt, &mut outgoing);
             cx.wake_by(self.admission.shed_at(&cx.tuning));
@@ -440,7 +454,13 @@ impl Frontend {
                 }
                 (_, _, Read::Query(lookup)) => return Some(lookup),
                 (_, call, Read::Level(request)) => {
-                    self.check_level(cx, call, request, state_machine.stats().level)
+                    if request.level() > state_machine.stats().level {
+                        self.answer(cx, call, Err(Rejection::LevelTooLow(request.level())));
+                    } else if request.has_returns() {
+                        return Some(Lookup::Returns(call, request));
+                    } else {
+                        self.release(cx, call, request);
+                    }
                 }
             }
         }
@@ -460,18 +480,16 @@ impl Frontend {
         }
     }
 
-    /// Refuses a write that needs more than the ledger's `level`, or else has it forwarded.
-    fn check_level(&mut self, cx: &mut Context, call: CallId, request: Request, level: Level) {
-        if request.level() > level {
-            return self.answer(cx, call, Err(Rejection::LevelTooLow(request.level())));
-        }
+    /// Has a write forwarded that was held back for a check, unless its call has ended.
+    pub fn release(&mut self, cx: &mut Context, call: CallId, request: Request) {
         if let Some(Some(open)) = self.slot(call) {
             open.write = Some(Write {
                 request,
                 in_flight: None,
             });
-            // Later calls have already been offered to admission.
-            self.restart_admission(cx);
+            if call.0 < self.unoffered {
+                self.checked.push(call.0);
+            }
             cx.wake = cx.now;
         }
     }
@@ -507,6 +525,7 @@ impl Frontend {
     fn restart_admission(&mut self, cx: &Context) {
         self.admission.restart(&cx.tuning);
         self.unoffered = self.first;
+        self.checked.clear();
         for write in self
             .calls
             .iter_mut()
@@ -544,7 +563,9 @@ impl Frontend {
         outgoing: &mut Vec<(CallId, Request)>,
     ) {
         let mut released = self.admission.release(cx.now, &cx.tuning);
-        for number in self.unoffered.max(self.first)..self.end() {
+        let held_back = std::mem::take(&mut self.checked).into_iter();
+        let held_back = held_back.filter(|&number| number >= self.first);
+        for number in held_back.chain(self.unoffered.max(self.first)..self.end()) {
             if let Some(Open {
                 write: Some(write), ..
             }) = &self.calls[(number - self.first) as usize]

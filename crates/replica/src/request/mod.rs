@@ -86,6 +86,9 @@ pub(crate) enum Lookup {
     /// A refused write of this replica's own caller, whose read index has been applied. It gets its
     /// original answer if it has run, and otherwise this rejection.
     Refused(CallId, Request, Rejection),
+    /// A write with returns, of this replica's own caller, whose read index has been applied. It gets
+    /// its original answer if it has run. Otherwise it is forwarded, unless a return is forged.
+    Returns(CallId, Request),
 }
 
 /// Items grouped by the frontend that they are for, so that each frontend gets one message.

@@ -1,4 +1,5 @@
-//! Runs look-ups in the state machine: clients' reads, and the original answers to retried writes.
+//! Runs look-ups in the state machine: clients' reads, the original answers to retried writes, and
+//! the payments that returns quote.
 //! A look-up that meets a damaged block waits for the repair, and then runs again.
 //!
 //! Look-ups start in one of three queues, each [fair](super::fair_queue) between banks. *Point* reads
@@ -119,6 +120,8 @@ enum JobKind {
 enum Finding {
     Answer(Answer),
     Retry(RetryLookup),
+    /// A write that has not run has a return of a payment that the log lacks.
+    ForgedReturn,
     /// A read of pruned history was interrupted, or has more steps to do.
     Unfinished,
 }
@@ -167,7 +170,8 @@ impl Lookup {
             Self::Query(_, _, query) => query.items(),
             Self::Retry(_, request)
             | Self::OverLimit(_, request, _)
-            | Self::Refused(_, request, _) => request.count(),
+            | Self::Refused(_, request, _)
+            | Self::Returns(_, request) => request.count(),
         }
     }
 
@@ -176,7 +180,8 @@ impl Lookup {
             Self::Query(_, caller, _) => Tenant::of_reader(*caller),
             Self::Retry(_, request)
             | Self::OverLimit(_, request, _)
-            | Self::Refused(_, request, _) => Tenant::of(request),
+            | Self::Refused(_, request, _)
+            | Self::Returns(_, request) => Tenant::of(request),
         }
     }
 
@@ -185,6 +190,7 @@ impl Lookup {
         match self {
             Self::Query(_, _, query) => Kind::of(query),
             _ if self.items() > MAX_POINT_READ_ITEMS => Kind::Scan,
+            Self::Returns(..) => Kind::Entries,
             _ => Kind::Point,
         }
     }
@@ -197,7 +203,7 @@ impl Lookup {
     }
 
     fn is_cancelled(&self, frontend: &Frontend) -> bool {
-        matches!(self, Self::Query(call, ..) if !frontend.is_awaited(*call))
+        matches!(self, Self::Query(call, ..) | Self::Returns(call, _) if !frontend.is_awaited(*call))
     }
 
     fn run(&self, state_machine: &StateMachine) -> Result<Finding, Damage> {
@@ -210,6 +216,12 @@ impl Lookup {
             | Self::Refused(_, request, _) => {
                 state_machine.look_up_retry(request).map(Finding::Retry)
             }
+            Self::Returns(_, request) => match state_machine.look_up_retry(request)? {
+                RetryLookup::NeverRan if state_machine.has_forged_return(request)? => {
+                    Ok(Finding::ForgedReturn)
+                }
+                retry => Ok(Finding::Retry(retry)),
+            },
         }
     }
 
@@ -234,7 +246,13 @@ impl Lookup {
             (Self::Refused(call, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.answer(cx, call, Err(rejection))
             }
-            (Self::Refused(call, request, _), finding) => {
+            (Self::Returns(call, request), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
+                frontend.release(cx, call, request)
+            }
+            (Self::Returns(call, _), Ok(Finding::ForgedReturn)) => {
+                frontend.answer(cx, call, Err(Rejection::ForgedReturn))
+            }
+            (Self::Refused(call, request, _) | Self::Returns(call, request), finding) => {
                 Self::Retry(Origin::local(cx, call), request)
                     .conclude(cx, finding, frontend, answers)
             }
@@ -668,7 +686,7 @@ impl QueryScheduler {
         let (queue, items) = match (waiting.is_old, lookup) {
             (false, _) => (&mut self.queue(lookup.kind()).waiting, items),
             _ if waiting.is_search() => (&mut self.search_steps.waiting, turn),
-            (true, Lookup::Query(..)) => (&mut self.old.waiting, turn),
+            (true, Lookup::Query(..) | Lookup::Returns(..)) => (&mut self.old.waiting, turn),
             (true, _) => (&mut self.late_retries.waiting, turn),
         };
         queue.push(now, tenant, items, waiting);
@@ -714,7 +732,7 @@ impl Waiting {
             id: StepId::next(cx),
             tenant: self.lookup.tenant(),
             call: match self.lookup {
-                Lookup::Query(call, ..) => Some(call),
+                Lookup::Query(call, ..) | Lookup::Returns(call, _) => Some(call),
                 _ => None,
             },
             began: cx.now,

@@ -27,6 +27,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
         Rejection::Unavailable(_) => ErrorCode::Unavailable,
         Rejection::LevelNotOffered(_) | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
+        Rejection::ForgedReturn => ErrorCode::InvalidArgument,
         Rejection::DataLoss => ErrorCode::DataLoss,
     };
     ConnectError::new(code, refusal.to_string())

@@ -7,6 +7,7 @@ use mendlog_base::{Level, Position};
 use mendlog_ledger::{
     Account, BankId, BankStatus, Control, Operation, Outcome, Reason, Transfer, TransferKind,
 };
+use mendlog_replica::{Call, Rejection};
 use mendlog_sim::{Cluster, Setup, account, hold, seconds, transfer};
 use mendlog_state::{Found, MAX_EXPIRIES, Query};
 
@@ -70,7 +71,7 @@ fn every_cycle_can_be_read_after_pruning_and_a_restart() {
 }
 
 #[test]
-fn a_pruned_payment_is_returned_once_while_the_archive_is_out_of_reach() {
+fn a_pruned_payment_is_returned_once_and_only_a_new_return_waits_for_the_archive() {
     let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
     let request = cluster.request(transfer(1, 2, 100));
     let paid_at = cluster.write(&request).first;
@@ -90,17 +91,23 @@ fn a_pruned_payment_is_returned_once_while_the_archive_is_out_of_reach() {
     };
 
     cut_off_from_archive(&mut cluster, [A, B, C]);
-    assert_eq!(
-        *cluster.commit_all([back(60)]).outcomes,
-        [Outcome::Accepted]
-    );
+    let first = cluster.request(*back(60).as_transfer().unwrap());
+    let answer = cluster.ask(B, Call::Write(first.clone()));
+    assert!(matches!(answer, Err(Rejection::Unavailable(_))));
+    cluster.commit(transfer(1, 2, 1));
+    // The primary and the other backup apply the return without the archive.
+    cut_off_from_archive(&mut cluster, [A, C]).run_for(seconds(60));
+    assert!(cluster.ask(B, Call::Write(first.clone())).is_ok());
+    cut_off_from_archive(&mut cluster, [A, B, C]);
     cluster.commit_blocks(600);
     cluster.reboot([A, B, C]).waive_stores();
+    assert_eq!(*cluster.write(&first).outcomes, [Outcome::Accepted]);
+    cut_off_from_archive(&mut cluster, []).run_for(seconds(60));
     assert_eq!(
         *cluster.commit_all([back(41), back(40)]).outcomes,
         [Outcome::ReturnExceedsOriginal, Outcome::Accepted]
     );
-    cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
+    cluster.assert_guarantees_hold();
 }
 
 /// Looks up the payment from account 1 to account 2 at `position`, and makes a return of 5 of it.

@@ -149,14 +149,16 @@ fn returns_of(
     Ok(entries)
 }
 
-fn accepted_transfer(entry: &Entry) -> Option<Transfer> {
+/// The entry's transfer, if it has one that was accepted.
+pub(super) fn accepted_transfer(entry: &Entry) -> Option<Transfer> {
     match entry.result {
         Some((Operation::Transfer(transfer), Outcome::Accepted)) => Some(transfer),
         _ => None,
     }
 }
 
-fn entry_at(reader: &LogReader, position: Position) -> Result<Option<Entry>, Damage> {
+/// Reads one applied entry, with its outcome.
+pub(super) fn entry_at(reader: &LogReader, position: Position) -> Result<Option<Entry>, Damage> {
     let outcome = reader.record(position)?.outcome();
     Ok(reader.entries(&[(position, outcome)])?.pop())
 }

@@ -34,6 +34,32 @@ async fn prune_and_lose_the_store(cluster: &mut Cluster) {
 }
 
 #[tokio::test]
+async fn the_return_of_a_pruned_payment_waits_for_the_archive_and_no_payment_waits_with_it() {
+    let mut cluster = at_level(5).await;
+    let [payer, payee, _] = banks(&cluster);
+    let position = payer.pay(pay(1, 2, 5)).await.unwrap();
+    let payment = payee.returnable(position).await.unwrap();
+    prune_and_lose_the_store(&mut cluster).await;
+
+    // The first payment is made at the same instant as the return, so the two could share a request.
+    let mut returned = std::pin::pin!(payee.pay(payment.pay_back(5)));
+    let others = async {
+        for _ in 0..200 {
+            payee.pay(pay(2, 1, 1)).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = &mut returned => panic!("the payment was not read: {answer:?}"),
+        () = others => {}
+    }
+    let store = cluster.root().join("archive");
+    fs::remove_file(&store).unwrap();
+    fs::rename(cluster.root().join("away"), store).unwrap();
+    returned.await.unwrap();
+}
+
+#[tokio::test]
 #[should_panic(expected = "the approval needs the archive")]
 async fn known_bug_v4_a_pruned_proposal_is_approved_while_the_archive_is_down() {
     let mut cluster = at_level(5).await;

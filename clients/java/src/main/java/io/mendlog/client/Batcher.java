@@ -31,10 +31,9 @@ final class Batcher {
   private final Route route;
   private final int maxInFlight;
   private final int maxQueued;
-  private final String clientId = UUID.randomUUID().toString();
+  private final Numbering numbering;
   private final Deque<Write> queue = new ArrayDeque<>();
   private final Map<Request, Batch> inFlight = new IdentityHashMap<>();
-  private long lastNumber;
   private int queuedItems;
   private int itemsInFlight;
 
@@ -126,11 +125,27 @@ final class Batcher {
     }
   }
 
+  /** A client's ID and its last request number, which its batchers share. */
+  private static final class Numbering {
+    final String clientId = UUID.randomUUID().toString();
+    long last;
+  }
+
   Batcher(Route route, int maxInFlight, int maxQueued) {
+    this(route, maxInFlight, maxQueued, new Numbering());
+  }
+
+  private Batcher(Route route, int maxInFlight, int maxQueued, Numbering numbering) {
+    this.numbering = numbering;
     this.route = route;
     this.maxInFlight = maxInFlight;
     this.maxQueued = maxQueued;
     window = maxInFlight;
+  }
+
+  /** Another batcher of the same client, with a queue and a window of its own. */
+  Batcher sibling() {
+    return new Batcher(route, maxInFlight, maxQueued, numbering);
   }
 
   void submit(Write write) {
@@ -332,9 +347,9 @@ final class Batcher {
         && items.size() + queue.peek().count <= Config.MAX_ITEMS
         && size + queue.peek().size <= Request.MAX_SIZE);
 
-    lastNumber++;
+    numbering.last++;
     int count = write.offset + write.count;
-    var batch = new Batch(Request.of(clientId, lastNumber, items, count));
+    var batch = new Batch(Request.of(numbering.clientId, numbering.last, items, count));
     batch.waiting.addAll(writes);
     writes.forEach(member -> member.batch = batch);
     queuedItems -= count;

@@ -71,12 +71,18 @@ public final class Client implements AutoCloseable {
 
   private final Route route;
   private final Batcher batcher;
+
+  /** For writes with returns. A return may wait for the archive, and other payments must not. */
+  private final Batcher returnBatcher;
+
   private final Executor callbacks;
   private final long deadline;
 
-  private Client(Route route, Batcher batcher, Executor callbacks, Duration deadline) {
+  private Client(
+      Route route, Batcher batcher, Batcher returnBatcher, Executor callbacks, Duration deadline) {
     this.route = route;
     this.batcher = batcher;
+    this.returnBatcher = returnBatcher;
     this.callbacks = callbacks;
     this.deadline = positiveNanos(deadline, "the deadline");
   }
@@ -112,7 +118,7 @@ public final class Client implements AutoCloseable {
    * closing one closes both.
    */
   public Client withDeadline(Duration deadline) {
-    return new Client(route, batcher, callbacks, deadline);
+    return new Client(route, batcher, returnBatcher, callbacks, deadline);
   }
 
   /**
@@ -247,7 +253,7 @@ public final class Client implements AutoCloseable {
     Request request =
         Objects.requireNonNull(unknown.request, "send the transfers again with their IDs instead");
     var write = new Batcher.Write(unknown, deadline);
-    route.loop.execute(() -> batcher.resolve(write, request));
+    route.loop.execute(() -> batcherOf(request.transfers()).resolve(write, request));
     return deliver(() -> write.receipts, Function.identity());
   }
 
@@ -492,7 +498,8 @@ public final class Client implements AutoCloseable {
    */
   @Override
   public void close() {
-    CompletableFuture.supplyAsync(batcher::drain, route.loop)
+    CompletableFuture.supplyAsync(
+            () -> CompletableFuture.allOf(batcher.drain(), returnBatcher.drain()), route.loop)
         .thenCompose(Function.identity())
         .join();
     route.close();
@@ -507,8 +514,18 @@ public final class Client implements AutoCloseable {
   private CompletableFuture<List<Receipt>> write(List<? extends Message> items) {
     Validation.checkCount(items.size());
     var write = new Batcher.Write(items, deadline);
-    route.loop.execute(() -> batcher.submit(write));
+    Batcher chosen = batcherOf(items);
+    route.loop.execute(() -> chosen.submit(write));
     return write.receipts;
+  }
+
+  private Batcher batcherOf(List<? extends Message> items) {
+    for (Message item : items) {
+      if (item instanceof io.mendlog.v1.Transfer transfer && transfer.hasOriginal()) {
+        return returnBatcher;
+      }
+    }
+    return batcher;
   }
 
   private CompletableFuture<List<Receipt>> writeWhole(Message request, int count) {
@@ -725,7 +742,8 @@ public final class Client implements AutoCloseable {
       var route =
           new Route(
               List.copyOf(order), credentials, timeout, positiveNanos(returnAfter, "returnAfter"));
-      return new Client(route, new Batcher(route, maxInFlight, maxQueued), callbacks, deadline);
+      var batcher = new Batcher(route, maxInFlight, maxQueued);
+      return new Client(route, batcher, batcher.sibling(), callbacks, deadline);
     }
 
     private static boolean isAddress(String address) {
