@@ -413,7 +413,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 |---|---|---|
 | [K1](K1.md) | Two old disks start before the holders | fixed |
 | [K2](K2.md) | A reboot onto the old volumes loses payments | fixed |
-| [K3](K3.md) | Machines that a cluster has left form a second ledger | open |
+| [K3](K3.md) | Machines that a cluster has left form a second ledger | fixed |
 | [K4](K4.md) | `restore --yes` from directories that the cluster has left loses payments | fixed |
 | [K5](K5.md) | A waived store returns after a recovery, and its payments stay lost | fixed |
 | [K6](K6.md) | A store that is added after a recovery has payments that stay lost | fixed |
@@ -424,7 +424,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K11](K11.md) | Standbys with a copy's disks serve its ledger | fixed |
 | [K12](K12.md) | Retired machines form a second cluster | fixed |
 | [K13](K13.md) | Four disks of another ledger serve it | fixed |
-| [K16](K16.md) | Two sites fill one plan, and both pay | open |
+| [K16](K16.md) | Two sites fill one plan, and both pay | fixed |
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
 | [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
 | [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | open |
@@ -449,7 +449,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
 | [K46](K46.md) | A starting replica knows no logged denial | open |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
-| [K48](K48.md) | Whoever can read the log can forge a return | open |
+| [K48](K48.md) | Whoever can read the log can forge a return | fixed |
 | [K49](K49.md) | One future date lengthens the ID window for good | open |
 | [K51](K51.md) | Banks' caps are shown without a certificate | open |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
@@ -545,14 +545,14 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W4](W4.md) | During the upgrade to level 5, a listed hold's post loses its reference | fixed |
 | [W10](W10.md) | A proposed post settles another sender's hold | fixed |
 | [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
-| [W25](W25.md) | A wait for a log ends if its notes cannot be read for over ten seconds | open |
+| [W25](W25.md) | A wait for a log ends if its notes cannot be read for over ten seconds | fixed |
 | [W26](W26.md) | A chain whose root CA has expired is let in | open |
 | [W27](W27.md) | An ASCII line that is appended to a UTF-16 deny list denies nobody | open |
 | [W40](W40.md) | `pay --id` by the other sender pays a forgotten ID again | fixed |
 | [W41](W41.md) | A paid pacs.008 gets no answer if the operator sent it first | fixed |
 | [W42](W42.md) | At level 5, imports stop after a sender's millionth line | open |
 | [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | open |
-| [W44](W44.md) | A plan does not hear of the watermarks | open |
+| [W44](W44.md) | A plan does not hear of the watermarks | fixed |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |

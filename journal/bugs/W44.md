@@ -1,6 +1,6 @@
 # W44: a plan does not hear of the watermarks
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **Found by** an independent test of [watermarks](../watermarks.md), by a model.
 
@@ -10,8 +10,10 @@
 
 **Fix.** Surveys carry it. A starting replica writes it as soon as its own disk is short of a watermark.
 
-**What is left.** If no replica has started on the old disks, there is no note. `recover` and `restore` should read the watermark files, whose paths the data directories could record. That was not tried.
+That left disks on which no replica had started. So each data directory now names its machine's watermark file, and a survey reads that. The checker compares it by hash with the kept log, as it does a superblock's head. A flag for the path was rejected, since forgetting it would grant permission.
 
-**Test.** `machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_ones`, `known_bug_w44_a_plan_hears_of_watermarks_before_any_start_on_the_old_disks`
+**What no plan can know.** A disk that is read on another machine has no watermark beside it, and a snapshot from an earlier release names none.
 
-**Cost.** A replica that starts behind writes one more small note.
+**Test.** `machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_ones`, and `a_plan_hears_of_watermarks_before_any_start_on_the_old_disks`, which began as an expected failure.
+
+**Cost.** One more small file in each data directory, and a note if a replica starts behind.

@@ -75,7 +75,9 @@ impl fmt::Display for Wait {
         let command = self.decision.command();
         let purpose = match self.decision.kind {
             WaitKind::Log => "to start from it",
-            WaitKind::OldDisks => "to plan giving those entries up",
+            WaitKind::OldDisks => {
+                "to plan giving those entries up, with every store in this replica's --archive"
+            }
             _ => "to go on regardless",
         };
         write!(f, "{}; {purpose}, run `{command}`", self.doubt)

@@ -2,10 +2,7 @@
 //! check of its stores, and the retries, threads, progress display and error advice of `restore`
 //! and `archive verify`.
 
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -88,35 +85,11 @@ impl ArchiveFlags {
         is_intact.then_some(noted)
     }
 
-    /// Notes the stores in a replica's data directory, so that `recover` and `restore` read them even if
-    /// they are not told to. This waits until the replica has caught up, so a wrong disk is not changed.
-    pub async fn remember(mut self, data: PathBuf, replica: Handle) {
-        self.archive.retain(|url| !url.is_empty());
-        if self.archive.is_empty() {
-            return;
-        }
-        while replica.status().await.role == Role::Recovering {
-            tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
-        }
-        let write = move || {
-            if Self::remembered(&data).is_some_and(|it| it.archive == self.archive) {
-                return Ok(());
-            }
-            let text = self.archive.join("\n");
-            let mut options = File::options();
-            options.write(true).create(true).truncate(true).mode(0o600);
-            // A list that a power cut had cut short would hide a store from a later recovery.
-            let path = data.join(ARCHIVE_URLS_FILE);
-            let draft = path.with_added_extension("new");
-            let mut file = options.open(&draft)?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()?;
-            std::fs::rename(draft, &path)?;
-            output::flush_name(&path)
-        };
-        if let Ok(Err(error)) = spawn_blocking(write).await {
-            tracing::warn!(%error, "cannot write {ARCHIVE_URLS_FILE} in the data directory");
-        }
+    /// The note that [`remembered`](Self::remembered) reads, if there are any stores.
+    pub fn note(&self) -> Option<String> {
+        let mut urls = self.archive.clone();
+        urls.retain(|url| !url.is_empty());
+        (!urls.is_empty()).then(|| urls.join("\n"))
     }
 
     /// Creates a client for each store, without contacting it.

@@ -10,14 +10,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
-use mendlog_base::Hash;
 use mendlog_replica::Watermark;
 use mendlog_server::Handle;
 
 use crate::error::{Error, Result};
-
-const SLOT_SIZE: usize = 4096;
 
 /// The pause after each write. A watermark lags its commit point by this, and the time of a flush.
 const WRITE_PERIOD: Duration = Duration::from_millis(50);
@@ -49,8 +45,7 @@ impl WatermarkWriter {
                 );
             }
         };
-        let slots = bytes.chunks(SLOT_SIZE).filter_map(decode);
-        let newest = slots.max_by_key(|it| it.0);
+        let newest = Watermark::newest_in(&bytes);
         Ok(Self(Arc::new(Mutex::new(Slots { path, newest }))))
     }
 
@@ -102,13 +97,11 @@ impl Slots {
             return Ok(());
         }
         let sequence = self.newest.map_or(0, |it| it.0 + 1);
-        let checksum = Hash::of(&borsh::to_vec(&(sequence, watermark))?);
-        let mut slot = borsh::to_vec(&(checksum, sequence, watermark))?;
-        slot.resize(SLOT_SIZE, 0);
+        let slot = watermark.to_slot(sequence);
         let mut options = OpenOptions::new();
         let file = options.write(true).create(true).open(&self.path)?;
         let is_new = sequence == 0 || file.metadata()?.len() == 0;
-        file.write_all_at(&slot, sequence % 2 * SLOT_SIZE as u64)?;
+        file.write_all_at(&slot, sequence % 2 * Watermark::SLOT_SIZE as u64)?;
         file.sync_data()?;
         if let Some(directory) = self.path.parent().filter(|_| is_new) {
             File::open(directory)?.sync_all()?;
@@ -116,11 +109,6 @@ impl Slots {
         self.newest = Some((sequence, watermark));
         Ok(())
     }
-}
-
-fn decode(mut slot: &[u8]) -> Option<(u64, Watermark)> {
-    let (checksum, contents) = <(Hash, (u64, Watermark))>::deserialize(&mut slot).ok()?;
-    (Hash::of(&borsh::to_vec(&contents).ok()?) == checksum).then_some(contents)
 }
 
 #[cfg(test)]
@@ -154,7 +142,7 @@ mod tests {
         let file = OpenOptions::new().write(true).open(&path).unwrap();
         file.write_all_at(b"torn", 44).unwrap();
         assert_eq!(open().get(), Some(watermark(1)));
-        file.set_len(SLOT_SIZE as u64 + 9).unwrap();
+        file.set_len(Watermark::SLOT_SIZE as u64 + 9).unwrap();
         assert_eq!(open().get(), None);
     }
 }

@@ -72,6 +72,8 @@ pub struct Notes {
     copies: Vec<(NoteKind, [Option<NoteCopy>; 2])>,
     /// The error from a sector that cannot be read, and may hold the only intact copy of a note.
     pub bad_sector: Option<String>,
+    /// Whether such a sector may hide a wait for a log.
+    pub may_hide_wait: bool,
 }
 
 impl Notes {
@@ -103,6 +105,7 @@ impl Notes {
                 }
             }
             if copies == [None, None] {
+                notes.may_hide_wait |= kind == NoteKind::Wait && failure.is_some();
                 notes.bad_sector = notes.bad_sector.or(failure);
             }
             notes.copies.push((kind, copies));
@@ -196,7 +199,8 @@ fn checksum(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Has
     Hash::of(&covered.concat())
 }
 
-fn encode(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
+/// The blocks of one copy of a note.
+pub fn encode(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
     let header = Header {
         checksum: checksum(owner, kind, sequence, contents),
         sequence,

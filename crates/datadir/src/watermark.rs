@@ -2,7 +2,7 @@
 //! its data disk. See `docs/design/cold-start.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Head;
+use mendlog_base::{Hash, Head};
 
 use crate::Founding;
 
@@ -17,8 +17,31 @@ pub struct Watermark {
     pub lost: Option<Head>,
 }
 
+impl Watermark {
+    /// The size of each of the two slots in a watermark file.
+    pub const SLOT_SIZE: usize = 4096;
+
+    /// The slot that holds this as its file's write number `sequence`.
+    pub fn to_slot(self, sequence: u64) -> Vec<u8> {
+        let contents = borsh::to_vec(&(sequence, self)).expect("a watermark can be encoded");
+        let mut slot = [&Hash::of(&contents).0[..], &contents].concat();
+        slot.resize(Self::SLOT_SIZE, 0);
+        slot
+    }
+
+    /// The sequence number and the contents of a file's newest intact slot.
+    pub fn newest_in(file: &[u8]) -> Option<(u64, Self)> {
+        let decode = |mut slot: &[u8]| {
+            let (checksum, contents) = <(Hash, (u64, Self))>::deserialize(&mut slot).ok()?;
+            (Hash::of(&borsh::to_vec(&contents).ok()?) == checksum).then_some(contents)
+        };
+        let slots = file.chunks(Self::SLOT_SIZE).filter_map(decode);
+        slots.max_by_key(|it| it.0)
+    }
+}
+
 /// The contents of the `shortfall` note: a watermark for which a cold start is waiting. Through it a
-/// plan, which reads only the data disks, learns that they are old.
+/// plan that is made on another machine learns that the disk is old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shortfall {
     /// The founding whose start is waiting.

@@ -62,6 +62,12 @@ pub trait Disk: Send + Sync {
         Ok(self.read_overflow(index))
     }
 
+    /// Reads the watermark file of the machine on which this disk last served. It is empty if the disk
+    /// names none, or if this machine has no such file.
+    fn read_watermark_file(&self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
     /// Fails if the file exists and cannot be opened. The check reads no blocks, so a failure is
     /// never caused by a bad sector, and does not mean that the file's contents are damaged.
     fn check_access(&self, file: FileName) -> io::Result<()> {

@@ -2,8 +2,10 @@
 
 mod address_file;
 pub mod peers;
+mod settings_notes;
 
 use std::io::ErrorKind;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +14,8 @@ use mendlog_archive::Bucket;
 use mendlog_base::Level;
 use mendlog_replica::{ArchiveConfig, Cluster, Config, StopReason, WatermarkFile};
 use mendlog_server::{
-    IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError,
-    TlsFiles,
+    ARCHIVE_URLS_FILE, IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security,
+    Server, StartError, TlsFiles, WATERMARK_PATH_FILE,
 };
 
 use crate::archive::{ArchiveFlags, find_foreign_store};
@@ -128,7 +130,11 @@ pub async fn run(args: Args) -> Result {
     options.config.archive.machine = founding_file.as_ref().and_then(FoundingFile::machine_id);
     let watermark_name = format!("watermark-{}", args.member.replica);
     let watermark_path = founding_file.as_ref().map(|it| it.sibling(&watermark_name));
-    let watermark_file = watermark_path.map(WatermarkWriter::open).transpose()?;
+    let watermark_path = watermark_path.map(std::path::absolute).transpose()?;
+    let watermark_file = watermark_path
+        .clone()
+        .map(WatermarkWriter::open)
+        .transpose()?;
     if let Some(file) = &watermark_file {
         options.config.watermark = WatermarkFile::Kept(file.get());
     }
@@ -154,8 +160,17 @@ pub async fn run(args: Args) -> Result {
     let io = server.io().to_string();
     tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, io, "started");
 
-    let archive = args.archive.clone();
-    tokio::spawn(archive.remember(args.member.data.clone(), server.handle()));
+    let urls = args.archive.note().map(String::into_bytes);
+    let watermark_path = watermark_path.map(|it| it.into_os_string().into_vec());
+    for (name, contents) in [
+        (ARCHIVE_URLS_FILE, urls),
+        (WATERMARK_PATH_FILE, watermark_path),
+    ] {
+        if let Some(contents) = contents {
+            let path = args.member.data.join(name);
+            tokio::spawn(settings_notes::keep(path, contents, server.handle()));
+        }
+    }
     if let Some(file) = founding_file {
         tokio::spawn(file.keep(server.handle()));
     }

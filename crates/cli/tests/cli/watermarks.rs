@@ -1,6 +1,7 @@
 //! Tests of the watermark that a machine keeps beside its founding file.
 
 use std::fs;
+use std::path::Path;
 
 use crate::cluster::{Cluster, eventually};
 use crate::load::open_accounts;
@@ -15,16 +16,18 @@ async fn with_founding_files(replicas: usize) -> Cluster {
     cluster
 }
 
+fn copy_volumes(root: &Path, from: &str, to: &str) {
+    for replica in 0..3 {
+        let path = |name| root.join(format!("{name}{replica}"));
+        copy_directory(&path(from), &path(to));
+    }
+}
+
 #[tokio::test]
 async fn machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_ones() {
     let mut cluster = with_founding_files(3).await;
     let root = cluster.root().to_owned();
-    let copy = |from: &str, to: &str| {
-        for replica in 0..3 {
-            let path = |name| root.join(format!("{name}{replica}"));
-            copy_directory(&path(from), &path(to));
-        }
-    };
+    let copy = |from, to| copy_volumes(&root, from, to);
     cluster.assert_converges().await;
     cluster.stop(0..3);
     copy("", "old");
@@ -86,19 +89,34 @@ async fn a_watermark_that_cannot_be_written_is_a_warning_and_stops_no_payment() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the plan names no watermark")]
-async fn known_bug_w44_a_plan_hears_of_watermarks_before_any_start_on_the_old_disks() {
-    let mut cluster = with_founding_files(1).await;
-    let old = cluster.stop([0]).root().join("old");
-    copy_directory(&cluster.data(0), &old);
+async fn a_plan_hears_of_watermarks_before_any_start_on_the_old_disks() {
+    let mut cluster = with_founding_files(3).await;
+    let root = cluster.root().to_owned();
+    for replica in 0..3 {
+        let note = cluster.data(replica).join("watermark-path");
+        eventually(async || note.exists().then_some(()).ok_or("no note".into())).await;
+    }
+    cluster.assert_converges().await;
+    cluster.stop(0..3);
+    copy_volumes(&root, "", "old");
     let payment = "pay --from 1 --to 2 --amount 9";
-    cluster.start([0]).run(payment).assert_ok();
-    copy_directory(&old, &cluster.stop([0]).data(0));
+    cluster.start(0..3).run(payment).assert_ok();
+    cluster.settle().await;
+    cluster.assert_converges().await;
+    let plan = cluster.stop(0..3).run("recover --data 0 1 2").assert_ok();
+    assert!(!plan.contains("machine saw position"), "{plan}");
 
-    let plan = cluster.run("recover --data 0").assert_ok();
+    copy_volumes(&root, "old", "");
 
-    assert!(
-        plan.contains("machine saw position"),
-        "the plan names no watermark"
-    );
+    let assert_names_it = |command| {
+        let plan = cluster.run(command).assert_ok();
+        assert!(plan.contains("machine saw position"), "{plan}");
+    };
+    assert_names_it("recover --data 0 1 2");
+    assert_names_it("restore --salvage 0 1 2");
+    cluster.run("recover --data 0 --save survey-0").assert_ok();
+    for replica in 0..3 {
+        fs::remove_file(root.join(format!("founding.watermark-{replica}"))).unwrap();
+    }
+    assert_names_it("recover --data 1 2 --survey survey-0");
 }

@@ -77,12 +77,10 @@ pub(super) fn find(
         || holders == pool.replicas(|it| it.evidence.is_used())
         || !pool.replicas(|it| has_end(it) && has_note(it)).is_empty();
     add(!is_vouched_for, Caution::UnknownEnvironment(holders));
-    let mut shortfalls = Vec::new();
-    for disk in &pool.disks {
-        shortfalls.extend(disk.survey.shortfall()?);
-    }
-    let lacked = shortfalls
+    let lacked = pool
+        .disks
         .iter()
+        .filter_map(|it| it.watermark)
         .filter(|it| it.is_forked || it.head.blocks > end.blocks);
     if let Some(position) = lacked.map(|it| it.head.position).max() {
         add(true, Caution::Watermark(position));

@@ -33,6 +33,8 @@ pub(super) struct Pool {
 /// One disk of a [`Pool`].
 pub(super) struct PooledDisk {
     pub survey: Survey,
+    /// See [`Survey::watermark`].
+    pub watermark: Option<mendlog_datadir::Shortfall>,
     /// What the report calls it.
     pub name: String,
     /// Its seat, unless it has none, or neither its superblock nor the operator has said whose it is.
@@ -137,14 +139,18 @@ impl Pool {
     pub fn for_checker(&self) -> mendlog_checker::Sources {
         let disk = |it: &PooledDisk| {
             let metadata = &it.survey.evidence.metadata;
+            let heads = [
+                metadata.state.head,
+                metadata.commit(),
+                metadata.vouched_commit,
+            ];
             SourceDisk {
                 name: it.name.clone(),
                 disk: it.survey.disk.clone(),
-                heads: vec![
-                    metadata.state.head,
-                    metadata.commit(),
-                    metadata.vouched_commit,
-                ],
+                heads: heads
+                    .into_iter()
+                    .chain(it.watermark.map(|it| it.head))
+                    .collect(),
             }
         };
         mendlog_checker::Sources {
@@ -221,6 +227,7 @@ impl Pool {
             survey,
             replica,
             name,
+            ..
         } in &self.disks
         {
             if survey.evidence.is_used() {
@@ -412,6 +419,7 @@ fn survey_all(
     let numbered = |survey: Survey| PooledDisk {
         name: disk_name(survey.replica(), survey.cluster()),
         replica: Some(survey.replica()),
+        watermark: None,
         survey,
     };
     let salvage = |nth: usize, assignment| match Survey::take_for_salvage(
@@ -457,7 +465,11 @@ fn survey_all(
             survey: salvage(nth, assignment.as_ref())?,
             name: format!("salvaged disk {}", nth + 1),
             replica: None,
+            watermark: None,
         });
+    }
+    for disk in &mut disks {
+        disk.watermark = disk.survey.watermark()?;
     }
     Ok(disks)
 }

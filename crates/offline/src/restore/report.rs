@@ -89,7 +89,7 @@ pub enum Caution {
         "only replicas {0:?} have the last entries, and their `environment` files are missing, so they may be from a copy of the cluster"
     )]
     UnknownEnvironment(ReplicaSet),
-    /// A start on one of the disks has waited for a watermark at this position.
+    /// The sources lack a watermark at this position.
     #[error(
         "a replica's machine saw position {0} committed, and its disk is old or a copy's; whatever the kept log lacks up to there was acknowledged, and is given up"
     )]

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use mendlog_base::{Hash, Head, Level, ReplicaId, View};
 use mendlog_datadir::note::{self, KnownEnvironments};
 use mendlog_datadir::superblock::{Superblock, expect_not_superseded, read_own_superblock};
-use mendlog_datadir::{Cluster, Founding, Shortfall};
+use mendlog_datadir::{Cluster, Founding, Shortfall, Watermark};
 use mendlog_state::raised_level;
 use mendlog_store::{
     Address, Block, Disk, FileName, Flaw, LogBlock, NoteKind, RepairOverlay, Store,
@@ -192,13 +192,25 @@ impl Survey {
         Some(founded_at.max(levels.required).max(levels.in_force))
     }
 
-    /// The watermark for which the last start on this disk was waiting, if any.
-    pub(super) fn shortfall(&self) -> io::Result<Option<Shortfall>> {
-        let owner = (self.replica(), self.evidence.current.ledger);
-        let notes = note::Notes::load(&*self.disk, owner)?;
-        let (_, noted) = note::read::<Option<Shortfall>>(&notes, owner, NoteKind::Shortfall);
+    /// The further of the machine's own watermark, and one for which a start on this disk has waited.
+    pub(super) fn watermark(&self) -> io::Result<Option<Shortfall>> {
+        let notes = note::Notes::load(&*self.disk, self.owner())?;
+        let (_, noted) = note::read::<Option<Shortfall>>(&notes, self.owner(), NoteKind::Shortfall);
+        let own = Watermark::newest_in(&self.disk.read_watermark_file()?);
+        let own = own.map(|(_, it)| Shortfall {
+            founding: it.founding,
+            head: it.head,
+            is_forked: false,
+        });
         let founding = self.evidence.metadata.founding();
-        Ok(noted.flatten().filter(|it| Some(it.founding) == founding))
+        let both = own.into_iter().chain(noted.flatten());
+        let current = both.filter(|it| Some(it.founding) == founding);
+        Ok(current.max_by_key(|it| (it.is_forked, it.head.blocks)))
+    }
+
+    /// Whose notes the disk holds.
+    pub(super) fn owner(&self) -> note::Owner {
+        (self.replica(), self.evidence.current.ledger)
     }
 
     /// Whether the disk is a rehearsal's.

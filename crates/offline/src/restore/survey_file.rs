@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, ReplicaId};
+use mendlog_datadir::note;
 use mendlog_store::{
     Address, BLOCK_SIZE, Disk, FORMAT_VERSION, FileName, NoteKind, OVERFLOW_BLOCKS, TableKind,
 };
@@ -55,7 +56,6 @@ impl Survey {
                 it if it == first_file => Some(first_place),
                 FileName::LogFile(_) => (*file > first_file).then_some(0),
                 FileName::Recovery(_) | FileName::Repair { .. } => Some(0),
-                FileName::Note(NoteKind::Shortfall, _) => Some(0),
                 it if is_table(it, TableKind::Manifest) => Some(0),
                 _ => (indexes.contains(&file) || epoch == Some(file)).then_some(0),
             };
@@ -63,6 +63,12 @@ impl Survey {
                 .map(|it| read_file(&*self.disk, *file, it))
                 .transpose()?;
             files.insert(file.to_string(), blocks.unwrap_or_default());
+        }
+        if let Some(watermark) = self.watermark()? {
+            let kind = NoteKind::Shortfall;
+            let note = note::encode(self.owner(), kind, 0, &borsh::to_vec(&Some(watermark))?);
+            let name = FileName::Note(kind, 0).to_string();
+            add(files.entry(name).or_default(), 0, &note.concat());
         }
         let mut overflow = Blocks::new();
         for place in 0..OVERFLOW_BLOCKS {

@@ -14,7 +14,8 @@
 //! waits until the cluster does not depend on it. If it would count as empty, it waits until its
 //! peers could form a view without it (rule 3). If it has lost only the exact end of its log, it
 //! waits for one peer whose log ranks at least as high as the longest log that this replica could
-//! have had (rule 14).
+//! have had (rule 14). If it may have been waiting for a log, it waits for a peer that would know
+//! (rule 8).
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
@@ -194,11 +195,7 @@ impl Unreadable {
     /// Starting cannot be undone: `hard_state` soon overwrites the superblock, even if the old one
     /// would later have become readable.
     fn is_safe_to_start(&self, cx: &Context, hard_state: HardState) -> bool {
-        let reachable = self
-            .peers
-            .iter()
-            .flatten()
-            .filter(|peer| is_recent(cx, peer.heard_at));
+        let reachable = self.reachable(cx);
         let is_covered = |max_acked_blocks| {
             reachable
                 .clone()
@@ -209,6 +206,21 @@ impl Unreadable {
             || hard_state.max_acked_blocks.is_some_and(is_covered)
             || cx.quorums.trust(trust_levels.clone(), true)
             || cx.quorums.trust_without_others(trust_levels)
+    }
+
+    /// Whether a wait for a log would outlive this replica's note of it. A majority took part in any
+    /// wait, so one of these peers did, unless a running view has ended it.
+    fn may_forget_wait(&self, cx: &Context) -> bool {
+        let sound = self.reachable(cx).filter(|it| it.trust_level.is_sound());
+        sound
+            .clone()
+            .any(|it| it.trust_level == TrustLevel::CaughtUp)
+            || sound.count() + cx.quorums.majority() > cx.members.voters().len()
+    }
+
+    fn reachable(&self, cx: &Context) -> impl Iterator<Item = &Peer> + Clone {
+        let peers = self.peers.iter().flatten();
+        peers.filter(|peer| is_recent(cx, peer.heard_at))
     }
 
     /// The settings and the disk that the replica was opened with.
@@ -224,8 +236,9 @@ impl Unreadable {
     ) -> Result<Option<Found>, OpenError> {
         let cause = match attempt.found {
             Ok(found) => {
-                self.was_safe =
-                    self.is_safe_to_start(cx, found.recovered.state.critical.hard_state);
+                self.was_safe = self
+                    .is_safe_to_start(cx, found.recovered.state.critical.hard_state)
+                    && (!found.notes.may_hide_wait || self.may_forget_wait(cx));
                 let may_give_up = attempt.is_final && self.was_safe;
                 let Some(cause) = found.obstacle().filter(|_| !may_give_up) else {
                     return Ok(Some(found));

@@ -19,7 +19,10 @@ pub(crate) mod unhurried;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::io;
+use std::io::Read;
+use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -46,6 +49,9 @@ pub(crate) const LAST_DENY_LIST_FILES: [&str; 2] = ["last-deny-list", "last-deny
 
 /// The file in a data directory that lists the stores with which its replica last ran.
 pub const ARCHIVE_URLS_FILE: &str = "archive-urls";
+
+/// The file in a data directory that holds the path of its machine's watermark file.
+pub const WATERMARK_PATH_FILE: &str = "watermark-path";
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
 
@@ -99,6 +105,7 @@ impl FileDisk {
                 RecycledFiles::table(name).is_none()
                     && name != RECEIPT_KEY_FILE
                     && !name.starts_with(ARCHIVE_URLS_FILE)
+                    && !name.starts_with(WATERMARK_PATH_FILE)
                     && name != ballast::FILE
                     && name != overflow::FILE
                     && !LAST_DENY_LIST_FILES.contains(&name.as_str())
@@ -427,6 +434,25 @@ impl Disk for FileDisk {
 
     fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
         overflow::read(&self.directory, index)
+    }
+
+    fn read_watermark_file(&self) -> io::Result<Vec<u8>> {
+        let read = || {
+            let mut note = self
+                .directory
+                .open(WATERMARK_PATH_FILE, rustix::fs::OFlags::RDONLY)?;
+            let mut path = Vec::new();
+            note.read_to_end(&mut path)?;
+            std::fs::read(OsString::from_vec(path))
+        };
+        read().or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => Ok(Vec::new()),
+            kind => {
+                let text =
+                    format!("cannot read the file that {WATERMARK_PATH_FILE} names: {error}");
+                Err(io::Error::new(kind, text))
+            }
+        })
     }
 }
 

@@ -323,12 +323,33 @@ fn rule_8_a_wait_does_not_end_because_its_notes_cannot_be_read_for_a_moment() {
 }
 
 #[test]
-#[should_panic(expected = "broke the guarantee Durable")]
-fn known_bug_w25_a_wait_does_not_end_because_its_notes_cannot_be_read_for_long() {
+fn rule_8_a_wait_does_not_end_because_its_notes_cannot_be_read_for_long() {
     let (mut cluster, x) = waiting_without_the_holder();
 
     start_with_unreadable_notes(cluster.crash(ALL), &[A, B, C, D, F], 40);
     assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+    cluster.start([E]).run_for(seconds(20));
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+#[test]
+fn rule_8_a_replica_gives_up_its_note_of_a_wait_once_its_peers_would_know() {
+    let (mut cluster, x) = waiting_without_the_holder();
+    cluster.crash(ALL).tamper([A], |drive| {
+        for copy in [0, 1] {
+            (drive.medium).make_unreadable((FileName::Note(NoteKind::Wait, copy), 0));
+        }
+    });
+
+    let trouble = cluster
+        .start([A, B, C])
+        .run_for(seconds(40))
+        .status(A)
+        .trouble;
+    assert!(trouble.contains("cannot read wait-"), "{trouble}");
+    let trouble = cluster.start([D, F]).run_for(seconds(20)).status(A).trouble;
+    assert!(!trouble.contains("cannot read wait-"), "{trouble}");
+    assert_eq!(cluster.leader(), None);
     cluster.start([E]).run_for(seconds(20));
     cluster.end_wait(WaitKind::Log).assert_holds(x);
 }
