@@ -131,6 +131,7 @@ mod tests {
             },
             head: Head::GENESIS,
             lost: None,
+            roster: mendlog_base::Roster::founding(incarnation, 3),
         };
         for incarnation in 0..3 {
             let writer = open();

@@ -2,7 +2,7 @@
 //! its data disk. See `docs/design/cold-start.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Roster};
 
 use crate::Founding;
 
@@ -15,6 +15,8 @@ pub struct Watermark {
     pub head: Head,
     /// An earlier watermark that a running cluster's log was found to lack.
     pub lost: Option<Head>,
+    /// The members at that point.
+    pub roster: Roster,
 }
 
 impl Watermark {

@@ -6,8 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
 use crate::{
-    Availability, BootId, Cause, Choice, Doubt, Lineage, Logs, Part, Quorums, Report, TrustLevel,
-    Witness,
+    Availability, BootId, Cause, Choice, Doubt, Lineage, Logs, Part, Quorums, Report, Witness,
 };
 
 /// The facts that a candidate needs beside the voters' reports. The caller keeps them up to date
@@ -32,8 +31,8 @@ pub struct Findings {
     pub watermark: Option<Head>,
     /// Whether a voter has yet to say what its machine remembers.
     pub awaits_watermark: bool,
-    /// Whether every voter's machine has a watermark, so that the furthest also bounds what was committed.
-    pub has_every_watermark: bool,
+    /// The watermark of each voter whose machine has one.
+    pub own_watermarks: BTreeMap<ReplicaId, Head>,
     /// The last view that may have written the log, if no voter's machine knows the ledger.
     pub newest_unvouched_view: Option<View>,
     examined: Vec<Examined>,
@@ -148,14 +147,14 @@ impl Findings {
             && self.newest_unvouched_view.is_none_or(is_unused)
     }
 
-    /// Whether a disk has committed entries that a witness set lacks, although no machine shows those
-    /// witnesses' disks to be old. This cluster would have committed them on one of those disks.
+    /// Whether a disk has committed entries that a witness set lacks, although no machine saw them
+    /// committed, or shows its own disk to be old. This cluster would have put them on one of those disks.
     fn has_unexplained_commit(
         &self,
         quorums: Quorums,
         voters: &BTreeMap<ReplicaId, Report>,
     ) -> bool {
-        let Some(watermark) = self.watermark.filter(|_| self.has_every_watermark) else {
+        let Some(furthest) = self.watermark else {
             return false;
         };
         let committed = voters
@@ -163,11 +162,12 @@ impl Findings {
             .map(|it| it.commit.blocks)
             .max()
             .unwrap_or(0);
-        let lacks_them = |it: &&Report| {
-            matches!(it.trust_level, TrustLevel::Suspect | TrustLevel::CaughtUp)
-                && (watermark.blocks..committed).contains(&it.head.blocks)
+        let lacks_them = |&(voter, it): &(&ReplicaId, &Report)| {
+            let watermark = self.own_watermarks.get(voter).unwrap_or(&furthest);
+            it.trust_level.is_sound() && (watermark.blocks..committed).contains(&it.head.blocks)
         };
-        voters.values().filter(lacks_them).count() >= quorums.witnesses()
+        committed > furthest.blocks
+            && voters.iter().filter(lacks_them).count() >= quorums.witnesses()
     }
 
     /// Only lengths are compared if the hash at the watermark is pruned or damaged.

@@ -160,8 +160,10 @@ impl Claims {
                 .collect(),
         );
         let has_listened = cx.now - cx.started >= cx.tuning.grace;
-        let is_seated =
-            |member| (known.roster.place_of(member)).is_some_and(|it| known.roster.is_seat(it));
+        let is_seated = |member| seats(&known.roster, member);
+        let remembered = own
+            .remembered
+            .filter(|it| own.lineage.is_none() && seats(it, cx.member));
         let mut hearsay = Vec::new();
 
         for (member, claim) in claims {
@@ -204,6 +206,12 @@ impl Claims {
                 hearsay.push((member, roster));
                 continue;
             }
+            // An empty disk denies nothing, but its machine knows whom it last served with.
+            if is_news && remembered.is_some_and(|it| is_later(roster, &it) && !seats(&it, member))
+            {
+                hearsay.push((member, roster));
+                continue;
+            }
             // Several disks of a copy can serve among themselves, so serving alone proves nothing.
             let last_start = claim.lineage.as_ref().and_then(|it| it.names().last());
             let is_strange_to = |it: Witness| it.lacks(last_start);
@@ -229,10 +237,14 @@ impl Claims {
         {
             verdict.doubted = Some(*member);
         }
-        // A copy can be running too. Fewer than all the seats may be snapshots of retired members.
+        // A copy can be running too. But deniers that have all been retired may be snapshots.
+        let is_denied_from_within = witnesses.clone().any(|it| {
+            is_seated(it.member) && *it.roster != known.roster && it.lacks(start_of(&known.roster))
+        });
         let deniers = deniers(&known.roster, witnesses);
-        let is_denied =
-            deniers == cx.members.voters() || !is_warm && cx.members.is_witness_set(deniers);
+        let is_denied = deniers == cx.members.voters()
+            || is_denied_from_within && cx.members.is_majority(deniers)
+            || !is_warm && cx.members.is_witness_set(deniers);
         if verdict.effective == known.roster && is_denied {
             verdict.doubted = Some(cx.member);
         }
@@ -261,6 +273,10 @@ impl Witness<'_> {
 pub(super) fn is_later(roster: &Roster, other: &Roster) -> bool {
     roster.serial > other.serial
         && (roster.incarnation, roster.seats()) == (other.incarnation, other.seats())
+}
+
+fn seats(roster: &Roster, member: MemberId) -> bool {
+    roster.place_of(member).is_some_and(|it| roster.is_seat(it))
 }
 
 /// Whether `later` seats a member that `earlier` has retired, so that it cannot descend from it.

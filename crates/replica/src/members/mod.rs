@@ -51,6 +51,8 @@ pub(crate) struct Members {
 pub(crate) struct Facts<'a> {
     /// The roster in the flushed superblock.
     pub stored: Option<Roster>,
+    /// The roster in the machine's watermark.
+    pub remembered: Option<Roster>,
     /// The last entry that is known to be committed, if a roster can be stored.
     pub held: Option<Position>,
     /// Whether a hash has shown that the view's log extends this disk's.

@@ -56,6 +56,7 @@ impl Replica {
                 .superblock_writer()
                 .critical()
                 .and_then(|it| it.roster),
+            remembered: (self.replication.watermarks().file().get()).map(|it| it.roster),
             held: has_room.then_some(held.position),
             is_anchored: log.is_anchored(),
             trust: match node.is_caught_up() {

@@ -7,7 +7,7 @@ use mendlog_sim::{Cluster, Setup, seconds, transfer};
 use crate::fixtures::*;
 
 /// Gives these machines system disks with no watermark.
-fn renew(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
+pub fn renew(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
     for replica in whom {
         let machine = cluster.world.machine(ReplicaId(replica));
         machine.watermark = WatermarkFile::Kept(None);
@@ -89,6 +89,28 @@ fn a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start() {
     cluster.crash(ALL).world.mount_foreign(ReplicaId(E), &disk);
 
     assert_objects(cluster.start(ALL), A, "either their disks are a copy's");
+}
+
+#[test]
+fn a_clones_disk_does_not_win_beside_a_replaced_machine_or_one_that_lagged() {
+    for has_lagged in [false, true] {
+        let [mut copy, mut cluster] = [(); 2].map(|()| {
+            let mut cluster = running();
+            cluster.crash(has_lagged.then_some(C)).assert_serves();
+            cluster.run_for(seconds(2));
+            cluster
+        });
+        copy.commit(transfer(2, 1, 7));
+        let disk = copy.run_for(seconds(2)).crash(ALL).disk_image(E);
+        cluster.crash(ALL).world.mount_foreign(ReplicaId(E), &disk);
+
+        match has_lagged {
+            true => cluster.start([C, D, E, F]),
+            false => renew(&mut cluster, [A]).wipe([A]).start(ALL),
+        };
+
+        assert_objects(&mut cluster, D, "either their disks are a copy's");
+    }
 }
 
 #[test]

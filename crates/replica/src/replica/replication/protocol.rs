@@ -161,7 +161,7 @@ impl Replication {
         let watermarks = &mut self.watermarks;
         findings.watermark = watermarks.highest(cx).map(|it| it.1);
         findings.awaits_watermark = watermarks.awaits_claim(cx, &reports);
-        findings.has_every_watermark = reports.iter().all(|it| watermarks.has_one(cx, it.0));
+        findings.own_watermarks = watermarks.heads(cx).collect();
         let are_strangers = watermarks.are_strangers(cx, reports.iter().map(|it| it.0).collect());
         let unvouched = cx.founding.filter(|_| are_strangers);
         findings.newest_unvouched_view = unvouched.map(|it| it.first_view());

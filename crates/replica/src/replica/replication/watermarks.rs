@@ -104,14 +104,12 @@ impl Watermarks {
 
     /// The furthest watermark that has been heard of, and a replica that has it.
     pub fn highest(&self, cx: &Context) -> Option<(ReplicaId, Head)> {
-        let heads = self.all(cx).filter_map(|it| Some((it.0, it.1.head?)));
-        heads.max_by_key(|it| it.1.blocks)
+        self.heads(cx).max_by_key(|it| it.1.blocks)
     }
 
-    /// Whether a replica's machine is known to have a watermark.
-    pub fn has_one(&self, cx: &Context, replica: ReplicaId) -> bool {
-        self.all(cx)
-            .any(|it| it.0 == replica && it.1.head.is_some())
+    /// Each watermark that has been heard of, by its replica.
+    pub fn heads(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Head)> {
+        self.all(cx).filter_map(|it| Some((it.0, it.1.head?)))
     }
 
     /// Whether one of these voters has yet to say what its machine remembers.
@@ -192,6 +190,7 @@ impl Watermarks {
             founding,
             head,
             lost,
+            roster: cx.roster,
         }));
     }
 

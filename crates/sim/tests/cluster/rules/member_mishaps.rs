@@ -168,6 +168,34 @@ fn four_standbys_that_a_rehearsal_seated_retire_no_voter_and_stop_serving() {
 }
 
 #[test]
+fn an_empty_voter_takes_nothing_from_standbys_that_a_rehearsal_seated() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 4));
+    let empty = mendlog_base::ReplicaId(4);
+    crate::watermarks::renew(cluster.crash([4]), [4]).start([4]);
+    cluster.assert_converges().run_for(seconds(3));
+    copy.reboot(0..10).assert_converges();
+    lead_from(&mut copy, 5);
+    for leaver in 0..4 {
+        copy.replace([(leaver, leaver + 6)])
+            .assert_converges()
+            .run_for(seconds(1));
+    }
+    mount(copy.crash(0..6), cluster.crash(0..10), 0..6);
+    copy.wipe([4]).world.machine(empty).watermark = cluster.world.machine(empty).watermark;
+
+    copy.assert_served_by(6..10).start([4]).run_for(seconds(8));
+    assert_eq!(copy.status(4).commit.0, 0);
+
+    for voter in [5, 3, 2, 1, 0] {
+        copy.start([voter]).run_for(seconds(4));
+    }
+    for member in 6..10 {
+        let trouble = copy.status(member).trouble;
+        assert!(trouble.contains("members have changed"), "{trouble}");
+    }
+}
+
+#[test]
 fn three_unwiped_machines_from_a_rehearsal_unseat_nobody() {
     let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 4));
     copy.reboot(0..10).assert_converges();
