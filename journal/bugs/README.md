@@ -553,6 +553,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W42](W42.md) | At level 5, imports stop after a sender's millionth line | open |
 | [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | open |
 | [W44](W44.md) | A plan does not hear of the watermarks | fixed |
+| [W52](W52.md) | A voter with an empty disk takes a copy's log from standbys | fixed |
+| [W53](W53.md) | One replaced or lagging machine lets a clone's disk win a cold start | fixed |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |

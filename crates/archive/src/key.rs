@@ -13,7 +13,7 @@
 //! L-I/filled-R                                 the restore has made a directory for replica R
 //! L-I/gave-up-N                                where the log gives up entries after its `Open`
 //! L-I/twin-N                                   shows whether two URLs lead to one bucket, or listings lag
-//! L-I/compared                                 the earlier incarnations here have been compared with it
+//! L-I/compared-H                               the earlier incarnations here have been compared with it
 //! L-I/log/GROUP/PART/FIRST-END-HASH[.packed]   log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
@@ -92,8 +92,8 @@ impl Prefix {
     }
 
     /// The key of the object that says that the earlier incarnations have been compared with this one.
-    pub fn compared(self) -> String {
-        format!("{}/compared", self.name())
+    pub fn compared(self, ends: Hash) -> String {
+        format!("{}/compared-{ends}", self.name())
     }
 
     /// The key of one of the objects that say where the log gives up entries after its `Open`.

@@ -23,6 +23,7 @@ use mendlog_store::LogBlock;
 use self::forks::Fork;
 use crate::kept::Kept;
 use crate::list::{self, Loss, Token};
+use crate::read_disk::Found;
 use crate::sources::{CheckError, KeptLog, Sources};
 
 /// What the sources hold that a ledger in use lacks.
@@ -49,8 +50,9 @@ impl Review {
         if losses.is_empty() {
             return Ok(Self::default());
         }
-        let record = Record::read(kept, incarnation, first_view)?;
+        let mut record = Record::read(kept, incarnation, first_view)?;
         let forks = forks::find(&losses, &[], kept)?;
+        record.add_beginnings(&losses, kept)?;
         let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
         Ok(Self {
             recorded,
@@ -192,6 +194,32 @@ impl Record {
             is_stored = true;
         }
         Ok(is_stored)
+    }
+
+    /// Adds each branch that is only the beginning of an accepted one, as in an older copy of a store.
+    /// Its last block is then in some prefix of which every loss has been accepted by its hash.
+    fn add_beginnings(&mut self, losses: &[Loss], kept: &Kept) -> Result<(), CheckError> {
+        for prefix in kept.prefixes() {
+            let is_here = |it: &&Loss| {
+                it.source == prefix.store() && it.incarnation == Some(prefix.incarnation)
+            };
+            let here = || losses.iter().filter(is_here);
+            if !here().all(|it| self.ids.contains(&it.id)) {
+                continue;
+            }
+            for loss in losses.iter().filter(|it| it.kind == list::LossKind::Branch) {
+                let last = loss.blocks.end.saturating_sub(1);
+                let is_last =
+                    |it: &Found| matches!(it, Found::Intact(block) if block.head().hash == loss.id);
+                if !self.ids.contains(&loss.id)
+                    && here().any(|it| it.blocks.contains(&last))
+                    && prefix.read_log(last..last + 1)?.iter().any(is_last)
+                {
+                    self.ids.insert(loss.id);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether a loss has been accepted.

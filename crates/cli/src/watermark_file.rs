@@ -131,7 +131,7 @@ mod tests {
             },
             head: Head::GENESIS,
             lost: None,
-            roster: mendlog_base::Roster::founding(incarnation, 3),
+            roster: mendlog_base::Roster::founders(3, incarnation),
         };
         for incarnation in 0..3 {
             let writer = open();

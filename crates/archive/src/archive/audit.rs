@@ -68,15 +68,37 @@ impl Archive {
             .contains(&key))
     }
 
-    /// Records that this incarnation has compared its log with the earlier ones in this bucket.
-    pub fn put_compared(&self) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.prefix.compared(), &0u64).map(drop)
+    /// Records that this incarnation has compared its log with the earlier ones in this bucket, when
+    /// those had these [`ends`](Self::log_ends).
+    pub fn put_compared(&self, ends: Hash) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.prefix.compared(ends), &0u64).map(drop)
     }
 
     /// Whether the bucket has what [`Self::put_compared`] writes.
-    pub fn has_compared(&self) -> Result<bool, Outage> {
-        let found = metadata::read::<u64>(self.bucket(), &self.prefix.compared());
+    pub fn has_compared(&self, ends: Hash) -> Result<bool, Outage> {
+        let found = metadata::read::<u64>(self.bucket(), &self.prefix.compared(ends));
         Ok(MetadataError::allow_lost(found)?.is_some())
+    }
+
+    /// A digest of the objects with which these incarnations' logs end. It changes if any log grows.
+    pub fn log_ends(&self, incarnations: &[u64]) -> Result<Hash, Outage> {
+        let mut names = Vec::new();
+        for &incarnation in incarnations {
+            let theirs = self.for_incarnation(incarnation);
+            names.extend(incarnation.to_le_bytes());
+            let listed = theirs.list_log(theirs.last_marked_block()?)?;
+            names.extend(listed.iter().flat_map(|it| it.object.root.0));
+        }
+        Ok(Hash::of(&names))
+    }
+
+    /// The last block that the newest epoch marker covers, or 0.
+    pub fn last_marked_block(&self) -> Result<u64, Outage> {
+        let Some(listed) = self.epoch_markers(0)?.pop() else {
+            return Ok(0);
+        };
+        let marker = MetadataError::allow_lost(self.read_epoch_marker(&listed))?;
+        Ok(marker.map_or(0, |it| it.head.blocks.saturating_sub(1)))
     }
 
     /// The ledger's incarnations that have any object under their own prefixes.

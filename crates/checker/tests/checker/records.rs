@@ -71,6 +71,22 @@ fn a_store_that_the_restore_was_not_given_has_unrecorded_losses_at_every_level()
 }
 
 #[test]
+fn the_beginning_of_a_branch_that_was_given_up_is_recorded_but_a_fork_from_it_is_not() {
+    let old = Log::of(50);
+    let given = old.store_named("a");
+    let new = restore(&sources(&[], &[&given]), old.cut(30), Level::FINALITY);
+    let backup = old.cut(40).store_named("b");
+    let fork = old.fork(35..40, 2).store_named("c");
+
+    assert_eq!(
+        review(&sources(&[], &[&given, &backup]), &new).unrecorded,
+        []
+    );
+    let review = review(&sources(&[], &[&given, &fork]), &new);
+    assert_eq!(outline(&review.unrecorded), [(Branch, 30..40)]);
+}
+
+#[test]
 fn a_late_upload_is_unrecorded_until_the_operator_accepts_it() {
     let old = Log::of(50);
     let store = old.cut(35).store();

@@ -295,6 +295,20 @@ async fn open_lists_a_store_that_is_unmounted_as_not_read() {
 }
 
 #[tokio::test]
+async fn open_lists_an_unmounted_store_as_not_read_although_its_mount_point_has_been_filled() {
+    let cluster = restored_from_a_lagging_store().await;
+    uploaded(&cluster).await;
+    let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
+    fs::rename(&store, &away).unwrap();
+    fs::create_dir_all(&store).unwrap();
+    let identity = store.join("mendlog-identity");
+    eventually(async || identity.exists().then_some(()).ok_or("unclaimed".into())).await;
+    uploaded(&cluster).await;
+
+    cluster.run("open").assert_fails(1, "was not read");
+}
+
+#[tokio::test]
 async fn a_plan_names_the_restrictions_that_it_undoes_and_opening_asks_about_them() {
     let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
     cluster.start([0]).settle().await;

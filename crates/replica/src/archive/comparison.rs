@@ -81,8 +81,6 @@ pub(super) struct Request {
     pub commit: Head,
     /// The end of the archived epochs, or the prune floor if that is later.
     pub from: u64,
-    /// The ID of the store in use at this URL. Its blocks before `from` have been read back.
-    pub recorded: Option<BucketId>,
     pub own: OwnHashes,
     pub epochs: Vec<Epoch>,
     /// Reads the indexes of those epochs from the disk or from any bucket.
@@ -95,8 +93,6 @@ pub(super) struct Request {
     pub is_closed: bool,
     /// Whether the level lets that check log what it gives up. If not, it has the last word.
     pub logs_losses: bool,
-    /// Whether this process has had to compare the bucket with a running cluster's log.
-    pub is_late: bool,
     /// The end of the committed log on this disk, once that has the ledger's opening.
     pub opened_on_disk: Option<Head>,
     /// The number of the twin object that this process writes, and then expects to see listed.
@@ -137,11 +133,14 @@ impl Request {
         if matches!(self.subject, Subject::Start(_)) && self.has_successor(archive)? {
             return Ok(Found::Beyond(id));
         }
-        let is_read_back = id.is_some() && id == self.recorded;
-        let foreign = self.foreign_objects(store, archive, is_read_back)?;
+        let foreign = self.foreign_objects(store, archive)?;
         let (within, beyond) =
             (foreign.into_iter()).partition(|it| it.blocks.end <= self.commit.blocks);
-        let (earlier, later) = self.other_incarnations(archive, &roster)?;
+        let (mut earlier, later) = self.other_incarnations(archive, &roster)?;
+        let ends = archive.log_ends(&earlier)?;
+        if !earlier.is_empty() && archive.has_compared(ends)? {
+            earlier.clear();
+        }
         let mut other = self.other_log(archive, within)?;
         for incarnation in later {
             let theirs = archive.for_incarnation(incarnation);
@@ -180,7 +179,7 @@ impl Request {
         let is_final = !self.is_closed || !self.logs_losses;
         if !earlier.is_empty() && is_final && doubt.is_none() {
             // Without this object, they are only compared again.
-            _ = archive.put_compared();
+            _ = archive.put_compared(ends);
         }
         Ok(Found::Agrees { id, beyond, doubt })
     }
@@ -231,19 +230,11 @@ impl Request {
         all.retain(|&it| it != own.incarnation && !founding(it).is_rehearsal());
         let (mut earlier, later): (Vec<u64>, _) =
             (all.into_iter()).partition(|&it| founding(it).generation() < own.generation());
-        // The plan that marked an incarnation in this bucket has listed what it gave up here.
-        let mut superseded = roster.incarnations();
-        superseded.retain(|it| it.ledger == own.ledger && it.is_superseded);
-        for marked in superseded.iter().map(|it| it.incarnation) {
-            // This incarnation's plan may have believed a listing that lagged, and the cluster has
-            // served without this bucket's answer. Its list is in the log, so it can be checked.
-            let is_doubted = self.is_late
-                && self.logs_losses
-                && archive.for_incarnation(marked).superseded_by()? == Some(own.incarnation);
-            earlier.retain(|&it| it != marked || is_doubted);
-        }
-        if !earlier.is_empty() && archive.has_compared()? {
-            earlier.clear();
+        // With no list in the log, a plan's mark on an incarnation is all that says it was given up.
+        if !self.logs_losses {
+            let mut superseded = roster.incarnations();
+            superseded.retain(|it| it.ledger == own.ledger && it.is_superseded);
+            earlier.retain(|&it| superseded.iter().all(|marked| marked.incarnation != it));
         }
         Ok((earlier, later))
     }
@@ -259,7 +250,7 @@ impl Request {
         let mut suspects = Vec::new();
         for &incarnation in earlier {
             let theirs = archive.for_incarnation(incarnation);
-            let foreign = self.foreign_objects(store, &theirs, false)?;
+            let foreign = self.foreign_objects(store, &theirs)?;
             if let OtherLog::Genuine(_) = self.other_log(&theirs, foreign)? {
                 suspects.push(Some(incarnation));
             }
@@ -330,7 +321,7 @@ impl Request {
         archive: &Archive,
         founding: Founding,
     ) -> Result<Option<Object>, Outage> {
-        let listed = archive.list_log(last_marked_block(archive)?)?.into_iter();
+        let listed = archive.list_log(archive.last_marked_block()?)?.into_iter();
         let own = Vec::from_iter(
             listed
                 .filter(|it| it.shared_blocks.is_none())
@@ -358,17 +349,12 @@ impl Request {
         Ok(Some(last.clone()))
     }
 
-    /// The log objects whose keys name a block that is not in the committed log. Unless the archived
-    /// epochs have been read back from this very log, it may have left ours before they ended.
-    fn foreign_objects(
-        &self,
-        store: &Store,
-        archive: &Archive,
-        is_read_back: bool,
-    ) -> Result<Vec<Object>, Outage> {
+    /// The log objects whose keys name a block that is not in the committed log. The bucket's log
+    /// may have left ours before the archived epochs ended.
+    fn foreign_objects(&self, store: &Store, archive: &Archive) -> Result<Vec<Object>, Outage> {
         let mut from = self.from;
-        if !is_read_back && from > 0 {
-            from = from.min(last_marked_block(archive)?);
+        if from > 0 {
+            from = from.min(archive.last_marked_block()?);
         }
         let listed = archive.list_log(from)?.into_iter();
         let own_uploads = listed.filter(|it| it.shared_blocks.is_none());
@@ -388,18 +374,19 @@ impl Request {
     fn old_hash(&self, index: u64) -> Option<Hash> {
         let read = || {
             let epoch = self.epochs.iter().find(|it| index < it.end.blocks)?;
+            if epoch.end.blocks == index + 1 {
+                return Some(epoch.end.hash);
+            }
             let segments = epoch.segments(&self.history).ok()?;
             let segment = segments.iter().find(|it| index < it.end.blocks)?;
-            segment
-                .log_blocks(&self.history, index..index + 1)
-                .ok()?
-                .pop()
+            let names = segment.log_blocks(&self.history, index..index + 1);
+            Some(names.ok()?.pop()?.hash)
         };
-        let name = read();
-        if name.is_none() {
+        let hash = read();
+        if hash.is_none() {
             self.doubt.set(Some(Doubt::UnknownHash));
         }
-        name.map(|it| it.hash)
+        hash
     }
 
     /// Reads some of those objects, to find one that is genuine and has not been given up.
@@ -424,13 +411,4 @@ impl Request {
         }
         Ok(found)
     }
-}
-
-/// The last block that an incarnation's newest epoch marker covers, or 0.
-fn last_marked_block(archive: &Archive) -> Result<u64, Outage> {
-    let Some(listed) = archive.epoch_markers(0)?.pop() else {
-        return Ok(0);
-    };
-    let marker = MetadataError::allow_lost(archive.read_epoch_marker(&listed))?;
-    Ok(marker.map_or(0, |it| it.head.blocks.saturating_sub(1)))
 }

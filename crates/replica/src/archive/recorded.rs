@@ -11,6 +11,7 @@ use mendlog_archive::BucketId;
 use mendlog_ledger::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
 
 use super::passes::Ending;
+use super::start_check::is_closed;
 use super::target::Target;
 use super::{Peers, ReplicaContext};
 use crate::LackedStore;
@@ -175,12 +176,14 @@ impl Recorded {
             let is_needed = self.set.required().count() == 0 && replica.marks().archived_epochs > 0;
             return (may_add && (is_copy || is_needed)).then_some((index, whole));
         }
+        // The check that opens the ledger must miss a store for which a bare mount point stands in.
+        let awaits_opening = old.id != id.0 && is_closed(replica);
         let new = if target.is_found_incomplete(cx) {
             StoreRecord {
                 is_incomplete: true,
                 ..old
             }
-        } else if target.is_whole(replica) {
+        } else if target.is_whole(replica) && !awaits_opening {
             StoreRecord {
                 state: old.state,
                 ..whole

@@ -7,7 +7,7 @@
 
 use mendlog_archive::{BucketId, Outage, OutageCause};
 use mendlog_base::{Head, Instant, Level};
-use mendlog_ledger::{StoreName, StoreState};
+use mendlog_ledger::StoreName;
 
 use super::comparison::{Doubt, Found, Request, Subject};
 use super::log_audit::{OwnHashes, reach};
@@ -32,6 +32,8 @@ pub(crate) struct Finding {
     /// `Agrees` if no doubt is left, `Contradicts` if the bucket contradicts a running cluster's
     /// log, and otherwise `Asking`.
     pub verdict: Verdict,
+    /// Whether the cluster's earlier check of this bucket has ceased to count.
+    pub is_reset: bool,
 }
 
 /// The comparisons of one bucket.
@@ -56,8 +58,11 @@ pub(super) struct StartCheck {
     twin: Option<u64>,
     /// How many comparisons in a row have failed, and why the last one did.
     failures: (u32, String),
-    /// See [`Request::is_late`].
-    is_late: bool,
+    /// Whether the bucket has lost what it had, since it last agreed. A backup with the same ID may have
+    /// been swapped with it, so no earlier check counts.
+    is_reset: bool,
+    /// Whether it lacked some uploads at the last poll.
+    has_hole: bool,
     is_running: bool,
     due_at: Instant,
     /// When to ask only about addresses, if this replica still cannot compare the log then.
@@ -89,7 +94,8 @@ impl StartCheck {
             opened_by: None,
             twin: None,
             failures: (0, String::new()),
-            is_late: false,
+            is_reset: false,
+            has_hole: false,
             is_running: false,
             due_at: Instant(0),
             locate_at: Instant(0),
@@ -106,7 +112,11 @@ impl StartCheck {
 
     /// Whether the bucket with this ID may take uploads, and be recorded in the log.
     pub fn admits(&self, id: BucketId) -> bool {
-        self.checked.contains(&id) || self.admitted == Some(id)
+        self.is_checked(id) || self.admitted == Some(id)
+    }
+
+    fn is_checked(&self, id: BucketId) -> bool {
+        self.checked.contains(&id) && !self.is_reset
     }
 
     /// The bucket's latest answer about a log.
@@ -128,6 +138,7 @@ impl StartCheck {
         Finding {
             name: self.name,
             id: self.id,
+            is_reset: self.is_reset,
             verdict: if is_conclusive {
                 self.verdict
             } else {
@@ -191,7 +202,6 @@ impl StartCheck {
         if !is_due {
             return;
         }
-        self.is_late |= subject == Subject::RunningLog;
         let request = Request {
             subject,
             has_log,
@@ -212,8 +222,13 @@ impl StartCheck {
 
     /// Begins afresh if there is another log to compare, or another store at the URL.
     fn follow(&mut self, cx: &Context, replica: ReplicaContext, target: &Target) {
+        let had_hole = std::mem::replace(&mut self.has_hole, target.has_lost_uploads());
+        if self.id.is_some() && target.id().is_none() || self.has_hole && !had_hole {
+            self.is_reset = true;
+            self.admitted = None;
+        }
         let is_unchecked = match target.id() {
-            Some(id) => !self.checked.contains(&id),
+            Some(id) => !self.is_checked(id),
             // A probe gives no ID for a bucket to which it cannot add this incarnation.
             None => target.is_failing() && !target.is_unreadable(),
         };
@@ -248,7 +263,6 @@ impl StartCheck {
             .take(replica.marks().archived_epochs as usize);
         let from = archived.fold(cx.store.floor().blocks, |from, it| from.max(it.end.blocks));
         let stores = replica.stores();
-        let record = stores.named(self.name.as_str());
         let targets = connected.targets.iter().enumerate();
         let readable = targets.filter(|it| it.0 == nth || !it.1.is_unreadable());
         Request {
@@ -258,16 +272,12 @@ impl StartCheck {
             has_log: true,
             commit,
             from,
-            recorded: record
-                .filter(|it| it.state == StoreState::InUse)
-                .map(|it| BucketId(it.id)),
             own: OwnHashes::from(replica, from),
             epochs: replica.epochs().to_vec(),
             history: connected.sources.store.clone(),
             buckets: readable.map(|it| it.1.archive().shared_bucket()).collect(),
             accepted_at: stores.disks_accepted_at(),
             is_closed: is_closed(replica),
-            is_late: self.is_late,
             logs_losses: cx.levels.in_force() >= Level::FINALITY,
             opened_on_disk: self
                 .opened_by
@@ -346,7 +356,7 @@ impl StartCheck {
             .map(|why| (self.failures.0.saturating_add(1), why))
             .unwrap_or_default();
         match self.verdict {
-            Verdict::Agrees(id) => self.admitted = Some(id),
+            Verdict::Agrees(id) => (self.admitted, self.is_reset) = (Some(id), false),
             Verdict::Contradicts(_) => self.admitted = None,
             _ => {}
         }
@@ -365,7 +375,8 @@ impl StartCheck {
     }
 }
 
-fn is_closed(replica: ReplicaContext) -> bool {
+/// Whether the ledger has yet to be opened after a plan.
+pub(super) fn is_closed(replica: ReplicaContext) -> bool {
     (replica.checkpoints.state_machine()).is_some_and(|it| it.stats().closed)
 }
 

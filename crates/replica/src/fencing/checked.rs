@@ -96,7 +96,11 @@ impl CheckedStores {
     /// checked store was written later, by a copy of the cluster, and is only an alarm.
     pub fn contradicting(&self) -> impl Iterator<Item = StoreName> {
         self.own.iter().filter_map(|it| match it.verdict {
-            Verdict::Contradicts(Some(id)) if self.checked.contains(&(it.name, id)) => None,
+            Verdict::Contradicts(Some(id))
+                if !it.is_reset && self.checked.contains(&(it.name, id)) =>
+            {
+                None
+            }
             Verdict::Contradicts(_) => Some(it.name),
             _ => None,
         })

@@ -13,6 +13,26 @@ pub(crate) struct Recorded {
     pub is_complete: bool,
 }
 
+impl Recorded {
+    /// Whether one replica's answers include that of the store with this record.
+    ///
+    /// A store that began as a copy of another has its ID. So answers under unrecorded names count only
+    /// if there is one for each record with that ID that has none under its own.
+    fn is_answered(&self, name: &str, id: BucketId, answers: &[(String, Verdict)]) -> bool {
+        let with_id = || answers.iter().filter(|it| it.1.id() == Some(id));
+        let records = self.stores.iter().filter(|it| it.1 == id);
+        // A twin that this replica has under its recorded name is not the one that answered.
+        let is_known_silent = |twin: &str| {
+            twin != name
+                && answers
+                    .iter()
+                    .any(|it| it.0 == twin && it.1.id() != Some(id))
+        };
+        with_id().any(|it| it.0 == name)
+            || with_id().count() >= records.filter(|it| !is_known_silent(&it.0)).count()
+    }
+}
+
 /// A store that has given no answer that counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Awaited {
@@ -84,15 +104,7 @@ pub(super) fn awaited(
     let mut names = unsettled.min_by_key(Vec::len).unwrap_or_default();
 
     for (name, id) in &recorded.stores {
-        // A store that began as a copy of another has its ID, and must not answer for it.
-        let is_twin = |other: &String| {
-            other != name
-                && recorded
-                    .stores
-                    .iter()
-                    .any(|it| (&it.0, it.1) == (other, *id))
-        };
-        let has_answered = all().any(|it| it.1.id() == Some(*id) && !is_twin(&it.0));
+        let has_answered = answers.iter().any(|it| recorded.is_answered(name, *id, it));
         if !has_answered && !waived.contains(name) && !names.contains(&name) {
             names.push(name);
         }
@@ -188,6 +200,9 @@ mod tests {
             ("a=7", Some("a=1"), "", "a"),
             ("a=foreign", Some(""), "", "a"),
             ("a=1", Some("a=1 b=1"), "", "b"),
+            ("a=1 b=empty; x=1 b=empty", Some("a=1 b=1"), "", "b"),
+            ("x=1 b=down", Some("a=1 b=1"), "b", ""),
+            ("x=1 y=1", Some("a=1 b=1"), "", ""),
         ] {
             let awaited = awaited_names(replicas, recorded, waived);
             assert_eq!(awaited, expected, "{replicas:?}, {recorded:?}, {waived:?}");

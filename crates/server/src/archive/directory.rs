@@ -295,7 +295,10 @@ impl Files {
             }
         };
         // What cannot be the archive's, such as `lost+found`, hides nothing if it cannot be read.
-        let is_stray = |child: &str| prefix.is_empty() && !mendlog_archive::is_archive_key(child);
+        let is_stray = |child: &str| {
+            prefix.is_empty() && !mendlog_archive::is_archive_key(child)
+                || child.ends_with("/lost+found/")
+        };
         let mut children = Vec::new();
         for entry in entries {
             let entry = entry?;
@@ -517,6 +520,11 @@ mod tests {
         break_entry("incarnations").unwrap();
         let error = bucket.list("", "", 9).unwrap_err().to_string();
         assert!(error.contains("/incarnations"), "{error}");
+
+        fs::remove_file(root.path().join("incarnations")).unwrap();
+        fs::create_dir_all(root.path().join("incarnations/lost+found")).unwrap();
+        break_entry("incarnations/lost+found/1").unwrap();
+        assert_eq!(bucket.list("", "", 9), Ok(Vec::new()));
     }
 
     #[test]

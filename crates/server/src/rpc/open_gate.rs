@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use connectrpc::ConnectError;
-use mendlog_archive::{Archive, Outage, OutageCause};
+use mendlog_archive::{Archive, BucketId, Outage, OutageCause};
 use mendlog_base::Position;
 use mendlog_checker::{CheckError, KeptLog, Review, Sources, Token};
-use mendlog_ledger::{Control, GaveUp, Restores};
+use mendlog_ledger::{Control, GaveUp, Restores, StoreName, StoreState};
 use mendlog_replica::{BucketHealth, BucketStatus, Config, Founding, LackedStore, Status};
 use mendlog_store::Disk;
 use tokio::sync::{Mutex, oneshot};
@@ -229,7 +229,7 @@ fn expect_no_fork(review: &Review, restores: &Restores) -> Result<(), ConnectErr
 
 /// What the replica knows of its stores, once each has either shown the cluster's ID or failed.
 fn known_stores(status: &Status) -> Result<Vec<BucketStatus>, ConnectError> {
-    let stores = Vec::from_iter(status.archive.iter().flat_map(|it| &it.buckets).cloned());
+    let mut stores = Vec::from_iter(status.archive.iter().flat_map(|it| &it.buckets).cloned());
     let is_known =
         |it: &BucketStatus| it.id.is_some() || matches!(it.health, BucketHealth::Failing(_));
     if !stores.iter().all(is_known) {
@@ -242,6 +242,13 @@ fn known_stores(status: &Status) -> Result<Vec<BucketStatus>, ConnectError> {
             "{STAYS_CLOSED}, since {} has not been compared with the log yet; check `mendlog status`, and try again",
             store.name
         )));
+    }
+    for store in &mut stores {
+        let mut records = status.archive.iter().flat_map(|it| &it.recorded);
+        let record = records.find(|it| it.name == StoreName::of(&store.name));
+        if let Some(record) = record.filter(|it| it.state != StoreState::Dropped) {
+            store.id = Some(BucketId(record.id));
+        }
     }
     Ok(stores)
 }

@@ -1767,7 +1767,9 @@ fn a_recovery_is_refused_if_its_disks_are_from_a_recovered_copy_that_wrote_to_th
                 new.incarnation,
                 cluster.world.setup.geometry,
             );
-            archive.put_compared().unwrap();
+            archive
+                .put_compared(archive.log_ends(&[0]).unwrap())
+                .unwrap();
         }
         cluster.start(ALL).open(&plan).commit_blocks(own_blocks);
         cluster.assert_archived().assert_converges().crash(ALL);

@@ -9,7 +9,7 @@ use crate::cold_start::{
     restart_in_turn, rolled_back, running_beside_a_forked_store, stopped, take_store,
 };
 use crate::fixtures::*;
-use crate::pruning::pass_epochs;
+use crate::pruning::{archived, pass_epochs};
 use crate::recovery::recover_without_the_archive;
 
 /// Gives the only store's objects another URL, for the replicas that start from now on.
@@ -68,6 +68,50 @@ fn a_backup_that_answered_at_the_start_does_not_vouch_for_the_store() {
     let backup = cluster.all_but([primary])[0];
 
     cluster.reboot([backup]).assert_waits(WaitKind::OldDisks);
+}
+
+#[test]
+fn a_store_for_which_a_backup_stood_in_halts_the_cluster_when_it_is_mounted_again() {
+    for (epochs, is_running) in [(3, false), (3, true), (0, true)] {
+        let [mut later, mut cluster] = [(); 2].map(|()| {
+            let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+            cluster.assert_archived().crash(ALL).start(ALL);
+            cluster
+        });
+        later.assert_serves().assert_archived();
+        let objects = later.bucket(0).objects.with_objects(|it| it.clone());
+        cluster.commit(transfer(2, 1, 9));
+        pass_epochs(&mut cluster, epochs).assert_archived();
+        assert!(cluster.ended_epochs() as usize >= epochs);
+        if !is_running {
+            cluster.crash(ALL);
+        }
+
+        cluster.bucket(0).objects.with_objects(|it| *it = objects);
+
+        cluster.start(ALL).assert_waits(WaitKind::OldDisks);
+    }
+}
+
+#[test]
+fn payments_that_reach_a_store_after_a_restore_has_opened_halt_the_next_cold_start() {
+    let later = rolled_back().bucket(0).remove("");
+    let mut cluster = stopped();
+    cluster.destroy_all_disks();
+    let plan = cluster.restore(&Default::default(), &[]);
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .run_for(seconds(20));
+    cluster.crash(ALL).start(ALL).assert_serves().crash(ALL);
+
+    cluster
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.extend(later));
+
+    cluster.start(ALL).assert_waits(WaitKind::OldDisks);
 }
 
 #[test]

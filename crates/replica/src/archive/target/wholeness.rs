@@ -73,6 +73,11 @@ impl Target {
             .filter(|&id| [recorded, self.shared_id].contains(&Some(id)))
     }
 
+    /// Whether the last audit missed blocks that had been uploaded.
+    pub fn has_lost_uploads(&self) -> bool {
+        self.audit.hole().is_some()
+    }
+
     /// Starts a scrub of the bucket, and a survey.
     pub fn request_scrub(&mut self) {
         self.passes.request_scrub();
