@@ -543,7 +543,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W2](W2.md) | The clients cannot list open holds while the archive is down | open |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
 | [W4](W4.md) | During the upgrade to level 5, a listed hold's post loses its reference | fixed |
+| [W7](W7.md) | `lost+found` deep in a store stops a cold start and a restore | fixed |
 | [W10](W10.md) | A proposed post settles another sender's hold | fixed |
+| [W11](W11.md) | `open` takes a filled mount point for the store | fixed |
 | [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
 | [W25](W25.md) | A wait for a log ends if its notes cannot be read for over ten seconds | fixed |
 | [W26](W26.md) | A chain whose root CA has expired is let in | open |
@@ -553,8 +555,13 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W42](W42.md) | At level 5, imports stop after a sender's millionth line | open |
 | [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | open |
 | [W44](W44.md) | A plan does not hear of the watermarks | fixed |
+| [W50](W50.md) | A cold start trusts a plan's mark on an earlier incarnation | fixed |
+| [W51](W51.md) | A store that returns after epochs have been archived never halts the cluster | fixed |
 | [W52](W52.md) | A voter with an empty disk takes a copy's log from standbys | fixed |
 | [W53](W53.md) | One replaced or lagging machine lets a clone's disk win a cold start | fixed |
+| [W54](W54.md) | An older copy of a branch that was given up halts the cluster | fixed |
+| [W56](W56.md) | A store answers for its copy, under another URL | fixed |
+| [W57](W57.md) | Payments that reach a store after `open` never halt a cold start | fixed |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |

@@ -4,14 +4,14 @@
 //! for it.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use mendlog_replica::Watermark;
-use mendlog_server::Handle;
+use mendlog_server::{Handle, read_watermark_file};
 
 use crate::error::{Error, Result};
 
@@ -35,16 +35,11 @@ impl WatermarkWriter {
     /// Reads the file. One that is absent or damaged says nothing, but one that cannot be read may
     /// be the only evidence that the disks are old.
     pub fn open(path: PathBuf) -> Result<Self> {
-        let bytes = match std::fs::read(&path) {
-            Ok(bytes) => bytes,
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            Err(error) => {
-                return Err(
-                    Error::new(format!("cannot read {}: {error}", path.display()))
-                        .help("let this replica read and write that file"),
-                );
-            }
-        };
+        let bytes = read_watermark_file(&path).map_err(|error| {
+            Error::new(format!("cannot read {}: {error}", path.display()))
+                .help("let this replica read and write that file")
+                .help("if both its sectors stay bad, delete it while the other replicas serve")
+        })?;
         let newest = Watermark::newest_in(&bytes);
         Ok(Self(Arc::new(Mutex::new(Slots { path, newest }))))
     }

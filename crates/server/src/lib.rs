@@ -46,7 +46,10 @@ mod status_cache;
 mod threads;
 
 pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError, with_retries};
-pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode, WATERMARK_PATH_FILE};
+pub use disk::{
+    ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode, WATERMARK_PATH_FILE,
+    read_watermark_file,
+};
 pub use inbox::Handle;
 pub use net::knock::{Listening, knock};
 pub use net::peers::AddressBook;

@@ -297,6 +297,7 @@ async fn open_lists_a_store_that_is_unmounted_as_not_read() {
 #[tokio::test]
 async fn open_lists_an_unmounted_store_as_not_read_although_its_mount_point_has_been_filled() {
     let cluster = restored_from_a_lagging_store().await;
+    assert_eq!(balance(&cluster, 2), 1);
     uploaded(&cluster).await;
     let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
     fs::rename(&store, &away).unwrap();

@@ -58,7 +58,7 @@ async fn dropping_a_store_first_mends_the_one_that_stays() {
 #[test]
 fn an_https_store_is_reached_through_the_proxy_unless_it_is_excepted() {
     let listen = || {
-        let listener = TcpListener::bind((host(), 0)).unwrap();
+        let listener = TcpListener::bind((host(), crate::cluster::ports())).unwrap();
         let address = listener.local_addr().unwrap();
         let (sender, first_bytes) = std::sync::mpsc::channel();
         std::thread::spawn(move || {

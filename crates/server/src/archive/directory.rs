@@ -4,9 +4,13 @@
 //! above it. So after a power cut an object is either complete or absent, and any number of
 //! processes may share the directory. The directory may be on a network file system that hangs, so
 //! calls run on helper threads, and the caller stops waiting after a timeout.
+//!
+//! Callers take a listed object for stored. Its writer may have died before the flush, or that flush
+//! may have failed, so a listing flushes what it reads.
 
 use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File, Permissions};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -71,19 +75,17 @@ struct Files {
     is_swept: AtomicBool,
     /// Directories whose entries in their parents, all the way up to the root, have been flushed.
     flushed: Mutex<HashSet<PathBuf>>,
+    /// Digests of the directories that a listing has flushed, as they were then.
+    listed: Mutex<HashSet<u64>>,
+    /// Flushes a directory of objects. Tests make it fail.
+    flush: fn(&Path) -> io::Result<()>,
 }
 
 impl DirectoryBucket {
     pub fn new(name: String, root: PathBuf, if_absent: IfAbsent, caller: Caller) -> Self {
-        let files = Files {
-            root,
-            may_create_root: AtomicBool::new(if_absent == IfAbsent::Create),
-            is_swept: AtomicBool::new(false),
-            flushed: Mutex::default(),
-        };
         Self {
             name,
-            files: Arc::new(files),
+            files: Arc::new(Files::new(root, if_absent)),
             calls: Arc::new(Semaphore::new(MAX_CALLS)),
             caller,
         }
@@ -166,6 +168,17 @@ enum Stored {
 }
 
 impl Files {
+    fn new(root: PathBuf, if_absent: IfAbsent) -> Self {
+        Self {
+            root,
+            may_create_root: AtomicBool::new(if_absent == IfAbsent::Create),
+            is_swept: AtomicBool::new(false),
+            flushed: Mutex::default(),
+            listed: Mutex::default(),
+            flush: flush_directory,
+        }
+    }
+
     /// Returns whether the root exists. Fails if the root should exist and does not.
     fn check_root(&self) -> io::Result<bool> {
         match fs::metadata(&self.root) {
@@ -198,7 +211,7 @@ impl Files {
         };
         // Flush the directory even if the file already existed, because the process that wrote the
         // file may have died before flushing.
-        flush_directory(directory)?;
+        (self.flush)(directory)?;
         Ok(stored)
     }
 
@@ -276,6 +289,34 @@ impl Files {
         Ok(incoming.join(format!("{:016x}", getrandom::u64()?)))
     }
 
+    /// Makes the names that were just read from a directory durable, unless they already are.
+    fn flush_listed(&self, directory: &Path, children: &[String]) -> io::Result<()> {
+        // A put flushes a directory's name before it stores anything there.
+        if children.iter().all(|it| it.ends_with('/')) {
+            return Ok(());
+        }
+        let state = (children, fs::metadata(directory)?.modified()?);
+        let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one(state);
+        if self.listed.lock().contains(&digest) {
+            return Ok(());
+        }
+        match (self.flush)(directory) {
+            // Read-only media cannot be flushed, and need not be.
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::ROFS | Errno::INVAL)
+                ) => {}
+            result => result?,
+        }
+        let mut listed = self.listed.lock();
+        if listed.len() >= MAX_FLUSHED_DIRECTORIES {
+            listed.clear();
+        }
+        listed.insert(digest);
+        Ok(())
+    }
+
     /// Adds the keys under `prefix` that are greater than `after`, in order, until there are
     /// `limit`.
     fn list(
@@ -317,6 +358,7 @@ impl Files {
             }
         }
         children.sort_unstable();
+        self.flush_listed(&directory, &children)?;
         for child in children {
             if keys.len() >= limit {
                 break;
@@ -504,6 +546,34 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn no_process_lists_an_object_until_its_name_has_been_flushed() {
+        let root = tempfile::tempdir().unwrap();
+        let process = |flush| Files {
+            flush,
+            ..Files::new(root.path().into(), IfAbsent::Fail)
+        };
+        let failing = |_: &Path| Err(Errno::IO.into());
+        let list = |files: &Files| {
+            let mut keys = Vec::new();
+            files.list("log/", "", 9, &mut keys).ok().map(|()| keys)
+        };
+        let put = |key| process(failing).put(&root.path().join(key), b"", PutMode::Create);
+        assert!(put("log/a").is_err());
+
+        assert_eq!(list(&process(failing)), None);
+        assert_eq!(
+            list(&process(|_| Err(Errno::ROFS.into()))).unwrap(),
+            ["log/a"]
+        );
+        let mut reader = process(flush_directory);
+        assert_eq!(list(&reader).unwrap(), ["log/a"]);
+        reader.flush = failing;
+        assert_eq!(list(&reader).unwrap(), ["log/a"]);
+        assert!(put("log/b").is_err());
+        assert_eq!(list(&reader), None);
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod ring;
 mod space;
 mod unflushed;
 pub(crate) mod unhurried;
+mod watermark;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -52,6 +53,7 @@ pub const ARCHIVE_URLS_FILE: &str = "archive-urls";
 
 /// The file in a data directory that holds the path of its machine's watermark file.
 pub const WATERMARK_PATH_FILE: &str = "watermark-path";
+pub use watermark::read_watermark_file;
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
 
@@ -443,7 +445,7 @@ impl Disk for FileDisk {
                 .open(WATERMARK_PATH_FILE, rustix::fs::OFlags::RDONLY)?;
             let mut path = Vec::new();
             note.read_to_end(&mut path)?;
-            std::fs::read(OsString::from_vec(path))
+            read_watermark_file(OsString::from_vec(path).as_ref())
         };
         read().or_else(|error| match error.kind() {
             io::ErrorKind::NotFound => Ok(Vec::new()),
