@@ -525,6 +525,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T3](T3.md) | After a restart, requests before a lost entry get no first answer | open |
 | [T5](T5.md) | Passing read errors beside one old disk drop acknowledged payments | fixed |
 | [T7](T7.md) | One operator can deny so many replicas that nobody can undo it | open |
+| [T8](T8.md) | One bad sector in a watermark file keeps its replica down | fixed |
+| [T9](T9.md) | Objects count as archived although their flush failed | fixed |
 | [U1](U1.md) | A return by ID pays back another payment | fixed |
 | [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
 | [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |

@@ -8,7 +8,7 @@
 
 **Cause.** A store with a recorded name and ID was taken to have been read back, so only its newest objects were listed. A backup has both. A check also lasted until the next cold start, whatever was mounted meanwhile.
 
-**Fix.** Every store is listed from its own last epoch marker, which deleted `is_read_back`. A store that is seen to lose markers or uploads is compared again before it gets more.
+**Fix.** Every store is listed from its own last epoch marker, which deleted `is_read_back`. A store that is seen to lose markers or uploads is compared again before it gets more. The first version missed a fork if a repair had refilled the store first, since the other log then no longer seemed to end. So objects that overlap are compared too.
 
 An older test claimed to cover this with three epochs, but its cluster's epochs were too long for any to end. The new one asserts that they do.
 

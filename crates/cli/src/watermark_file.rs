@@ -7,6 +7,7 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ use crate::error::{Error, Result};
 
 /// The pause after each write. A watermark lags its commit point by this, and the time of a flush.
 const WRITE_PERIOD: Duration = Duration::from_millis(50);
+
+/// How long a write may take before it counts as failing.
+const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long an exit waits for the last write.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,7 +59,13 @@ impl WatermarkWriter {
         let mut watermarks = replica.watermarks();
         loop {
             let watermark = *watermarks.borrow_and_update();
-            let failure = self.write(watermark).await.err();
+            let mut write = pin!(self.write(watermark));
+            let failure = loop {
+                match tokio::time::timeout(HANG_TIMEOUT, &mut write).await {
+                    Ok(result) => break result.err(),
+                    Err(_) => replica.set_watermark_failure(Some("a write does not finish".into())),
+                }
+            };
             replica.set_watermark_failure(failure.as_ref().map(ToString::to_string));
             tokio::time::sleep(WRITE_PERIOD).await;
             if failure.is_none() && watermarks.changed().await.is_err() {

@@ -132,9 +132,7 @@ async fn a_fast_clock_uses_up_no_line() {
     let cluster = with_accounts(1).await;
     let line = ",1,2,70,,Rent\n";
     import(&cluster, "--name may --dry-run", line).assert_ok();
-    let fast = Command::new("faketime")
-        .args(["--exclude-monotonic", "-f", "+2h"])
-        .arg(env!("CARGO_BIN_EXE_mendlog"))
+    let fast = crate::open_clocks::skew(&mut Command::new(env!("CARGO_BIN_EXE_mendlog")), "+2h")
         .args(["import", "pay.csv", "--name", "may", "--deadline", "5m"])
         .args(["--addresses", &cluster.addresses().join(",")])
         .current_dir(cluster.root())

@@ -6,22 +6,25 @@ use std::time::Duration;
 
 use mendlog_client::{AccountId, Transfer};
 
-use crate::cluster::{Cluster, Ran, eventually};
+use crate::cluster::{Cluster, eventually};
 use crate::load::open_accounts;
+
+/// Gives a command a wrong wall clock. The `faketime` command would not do: killing it leaves its child
+/// running, and it fails if a killed process with the same ID has left its semaphore behind.
+pub fn skew<'a>(command: &'a mut Command, offset: &str) -> &'a mut Command {
+    command
+        .env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        .env("FAKETIME", offset)
+        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+}
 
 /// A replica whose wall clock is wrong. It is killed when this is dropped.
 struct Skewed(Child);
 
 impl Skewed {
-    /// Preloads the library itself, since killing the `faketime` command would leave its child running.
     fn start(cluster: &Cluster, replica: usize, offset: &str) -> Self {
-        let ask = ["-m", "-f", "+0", "printenv", "LD_PRELOAD"];
-        let library = Ran::of(Command::new("faketime").args(ask)).assert_ok();
         let mut command = cluster.start_command(replica);
-        command
-            .env("LD_PRELOAD", library.trim())
-            .env("FAKETIME", offset)
-            .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        skew(&mut command, offset)
             .stderr(File::create(cluster.data(replica).with_extension("log")).unwrap());
         Self(command.spawn().unwrap())
     }

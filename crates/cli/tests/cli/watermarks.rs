@@ -86,6 +86,12 @@ async fn a_watermark_that_cannot_be_written_is_a_warning_and_stops_no_payment() 
     assert_warns(true).await;
     fs::remove_file(&path).unwrap();
     assert_warns(false).await;
+
+    // Opening a pipe that nobody reads hangs.
+    fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+    cluster.run(payment).assert_ok();
+    assert_warns(true).await;
 }
 
 #[tokio::test]

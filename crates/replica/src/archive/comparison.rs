@@ -360,11 +360,19 @@ impl Request {
         let own_uploads = listed.filter(|it| it.shared_blocks.is_none());
         let mut objects = Vec::from_iter(own_uploads.map(|it| it.object));
         let starts = BTreeSet::from_iter(objects.iter().map(|it| it.blocks.start));
+        let ends = BTreeSet::from_iter(objects.iter().map(|it| it.blocks.end));
+        let spanned = objects
+            .iter()
+            .flat_map(|it| ends.range(it.blocks.start + 1..it.blocks.end + 1));
+        let mut seen = BTreeSet::new();
+        let contested = BTreeSet::from_iter(spanned.filter(|&&end| !seen.insert(end)));
         objects.retain(|it| match it.blocks.end {
             end if end > self.from => self.lacks(store, end, it.root),
-            // An old hash may cost a download, so compare only the objects that end a log.
+            // An old hash may cost a download, so compare only the objects that may end a log: those
+            // that nothing follows, and those whose last block's place another object has too.
             end => {
-                !starts.contains(&end) && self.old_hash(end - 1).is_some_and(|own| own != it.root)
+                (!starts.contains(&end) || contested.contains(&end))
+                    && self.old_hash(end - 1).is_some_and(|own| own != it.root)
             }
         });
         Ok(objects)

@@ -103,7 +103,7 @@ impl Replica {
         }
     }
 
-    /// Whether this replica holds the whole ledger, and keeps up with it.
+    /// Whether this replica holds the whole ledger on its disk, and keeps up with it.
     fn is_whole(&self) -> bool {
         let applied = self.support.apply.applied().map_or(0, |it| it.blocks);
         self.role() == Role::Backup
@@ -111,7 +111,8 @@ impl Replica {
             && self.support.apply.checkpoints().gap.is_none()
             && self.damaged_blocks() == 0
             && !self.support.cluster.alarms().full
-            && self.is_near(applied)
+            && self.support.cluster.acks().failure(&self.cx).is_none()
+            && self.is_near(applied.min(self.replication.log().flushed().blocks))
     }
 
     fn is_near(&self, blocks: u64) -> bool {

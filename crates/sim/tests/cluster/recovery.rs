@@ -1818,6 +1818,10 @@ fn with_a_copy_that_wrote_to_the_real_stores(is_recovered: bool, own_blocks: usi
     copy.start(ALL).run_for(seconds(3));
     for nth in 0..2 {
         let real = cluster.bucket(nth).objects.clone();
+        // So would stores that lacked its uploads.
+        for (key, bytes) in copy.bucket(nth).objects.with_objects(|it| it.clone()) {
+            real.with_objects(|it| _ = it.entry(key).or_insert(bytes));
+        }
         copy.bucket(nth).service().is_harmed = true;
         copy.bucket(nth).divert_to(ALL, real);
     }

@@ -1,7 +1,7 @@
 //! Rule 20: standbys count for nothing, and a seat has one holder at a time.
 
 use mendlog_base::{ReplicaId, RosterError};
-use mendlog_replica::{Call, MemberChange, MemberRefusal, StopReason};
+use mendlog_replica::{Call, Lane, MemberChange, MemberRefusal, StopReason};
 use mendlog_sim::{
     Cluster, Coverage, Mark, Messages, RuleAction, Setup, Trace, millis, replacement, replicas,
     seconds, simulate_members, transfer,
@@ -71,6 +71,27 @@ fn standbys_that_hang_or_are_full_hold_nothing_up() {
         cluster.assert_served_by([0]);
     }
     assert_eq!(cluster.status(0).view, view);
+}
+
+#[test]
+fn a_standby_whose_disk_takes_no_writes_gets_no_seat() {
+    let mut cluster = with_standbys(Setup::of(6), 1);
+    cluster
+        .assert_converges()
+        .stall([6], Lane::Log)
+        .commit_blocks(3)
+        .run_for(seconds(15));
+
+    let refused = cluster.propose(replacement([(1, 6)], false));
+    assert_eq!(refused, Err(MemberRefusal::NotCaughtUp(ReplicaId(6))));
+    assert!(
+        cluster
+            .unstall([6], Lane::Log)
+            .run_for(seconds(3))
+            .replace([(1, 6)])
+            .assert_converges()
+            .votes(6)
+    );
 }
 
 #[test]
