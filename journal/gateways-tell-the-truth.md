@@ -34,3 +34,33 @@ writing in it, and a new release of the library could lay a pacs.004 out differe
 | Keep a message until the feed shows it | Cures Q5, but not U9 |
 | Let senders store their receipts' positions | A receipt has no incarnation, so its position cannot be checked later |
 | **Store each page's end before handling it, and have senders wait for that** | Chosen. If the incarnation changes while a sender waits, it sends again, which is harmless |
+
+## The step after a restore
+
+Keeping both places in the one file that the bank edits was a mistake: the edit lost credits ([U12](bugs/U12.md)).
+
+| Option | Verdict |
+|---|---|
+| Tell the bank to write the lesser of two numbers | A slip, or an old runbook, still loses credits with no sign |
+| A new file or command for "reconciled to here" | Safe, but a bank that follows an old runbook still edits `cursor` |
+| **Move the place to resume from to a file that the bank never edits** | Chosen. The old step stays right, and the gateway takes the lesser itself |
+
+## Names after a restore
+
+Comparing position and reason in `told/` was a wrong guess too, since a restore uses positions again ([U15](bugs/U15.md)).
+
+| Option | Verdict |
+|---|---|
+| Put the incarnation in the name | A page has the log's present incarnation, and not its entries'. An entry that stands and is handled again after a restore would get a second name, and be credited twice |
+| Have the bank forget the names that it undid | Leaves the loss to a runbook |
+| **Compare the entry's position and time** | Chosen. Both belong to the entry, so they survive a replay. Names stay as they were, unless one is taken |
+
+## Signing off
+
+| Option | Verdict |
+|---|---|
+| A sign-off for each account in the ledger | Exact, but it is a new kind of control |
+| A running gateway undoes any sign-off | Overrules the bank and the operator |
+| Gateways mark their sign-offs, and undo each other's | Payments are still refused in between |
+| A setting | Wrong by default for somebody |
+| **Sign off only for a bank's only open account** | Chosen. When in doubt, the payer waits for its deadline, and no payment that could settle is refused |

@@ -57,7 +57,7 @@ class Bank:
         self.role = role
         self.home = home
         self.process: subprocess.Popen[bytes] | None = None
-        (home / "in").mkdir(parents=True)
+        (home / "in").mkdir(parents=True, exist_ok=True)
 
     def start(self) -> None:
         classes = f"{HERE}/target/classes:{(HERE / 'target/classpath').read_text()}"

@@ -267,6 +267,101 @@ class Gateways(unittest.TestCase):
         self.command.restore(kept)
         self.assert_stops(payer, "StaleCursor")
 
+    def test_the_step_after_a_restore_skips_no_entry(self) -> None:
+        payer, payee = self.payer, self.payee
+        payee.stop()
+        uetrs = [payer.pay(100), payer.pay(100)]
+        payer.wait_for("both holds", lambda: not list(payer.home.glob("in/*")))
+        payer.stop()
+        for uetr in uetrs:
+            self.command("bank-2", f"post {uetr}")
+        kept = self.last_position()
+        self.command("bank-1", "note --from=1 --to=2")
+        # A directory in the place of a file ends each gateway at the first post.
+        for bank, name in ((payer, "pacs.002"), (payee, f"{kept - 1}.pacs.008")):
+            obstacle = bank.home / f"told/{uetrs[0]}.{name}.xml"
+            obstacle.mkdir()
+            self.assert_stops(bank, "Is a directory")
+            obstacle.rmdir()
+        self.command.restore(kept)
+        for bank in (payer, payee):
+            self.assert_stops(bank, f"after position {kept},")
+            (bank.home / "cursor").write_text(f"{kept} 0\n")
+            bank.start()
+        self.settle()
+        for uetr in uetrs:
+            self.assertEqual([Message.read(it).result for it in payer.files("pacs.002", uetr)], ["ACSC"])
+            self.assertEqual([Message.read(it).cents for it in payee.files("pacs.008", uetr)], [100])
+
+    def test_an_entry_at_a_position_that_was_given_up_gets_a_new_name(self) -> None:
+        payer, payee = self.payer, self.payee
+        paid = self.settle(500)
+        kept = self.last_position()
+        returned, refused = message("pacs.004", paid, 25), message("pacs.008", str(uuid.uuid4()), 10**12)
+
+        def send_both() -> None:
+            while self.last_position() < kept + 16:
+                self.command("bank-1", "note --from=1 --to=2")
+            for bank, contents in ((payee, returned), (payer, refused)):
+                bank.put(contents)
+                bank.wait_for("empty inboxes", lambda: not list(self.home.glob("paye?/in/*")))
+            self.assertEqual(self.last_position(), kept + 18)
+            self.settle()
+
+        send_both()
+        payer.stop()
+        payee.stop()
+        self.command.restore(kept)
+        # The payer handles the entries that stand again, and they must keep their names.
+        for bank, position in ((payer, 0), (payee, kept)):
+            (bank.home / "cursor").write_text(f"{position} 0")
+            bank.start()
+        send_both()
+        self.assertEqual([len(payer.files(it, paid)) for it in ("pacs.002", "pacs.004")], [1, 2])
+        self.assertEqual([len(payee.files(it)) for it in ("pacs.002", "pacs.008")], [2, 3])
+        ids = {ElementTree.parse(it).findtext(".//{*}MsgId") or "" for it in payer.files("pacs.002")}
+        self.assertEqual(len(ids), 5)
+        self.assertLessEqual(max(map(len, ids)), 35)
+
+    def test_a_gateway_with_a_stale_cursor_does_not_sign_on(self) -> None:
+        self.payee.stop(kill=False)
+        kept = self.last_position()
+        self.payee.start()
+        self.settle()
+        self.payee.stop()
+        self.payer.stop()
+        self.command.restore(kept)
+        self.assert_stops(self.payee, "StaleCursor")
+        self.assertIn("signed off", self.command("bank-2", "bank show"))
+        (self.payer.home / "cursor").write_text(f"{kept}\n")
+        self.assert_stops(self.payer, "a position and an incarnation")
+        (self.payer.home / "cursor").write_text(f"{kept} 0\r\n", encoding="utf-8-sig")
+        self.payer.start()
+        self.assertEqual(self.result(self.payer.pay(1)), "RJCT AB08")
+
+    def test_a_gateway_does_not_sign_off_for_another(self) -> None:
+        twin = Bank("Payee", self.payee.home)
+        self.addCleanup(twin.stop)
+        self.command("operator", "account create 12 --bank=2 --currency=JPY")
+        yen = Bank("Payee", self.home / "yen")
+        self.addCleanup(yen.stop)
+        settings = (self.payee.home / "gateway.properties").read_text()
+        (yen.home / "gateway.properties").write_text(settings + "currency=JPY\nPAYENL20.account=12\n")
+        shutil.copy(self.payee.home / "customers.txt", yen.home)
+        yen.start()
+        yen.stop(kill=False)
+        self.settle()
+        self.assert_stops(twin, "another gateway is running")
+
+        # This gateway started before the second account was opened.
+        self.payee.stop(kill=False)
+        self.assertNotIn("signed off", self.command("bank-2", "bank show"))
+        self.payee.start()
+        self.command("operator", "account close 12")
+        self.settle()
+        self.payee.stop(kill=False)
+        self.assertEqual(self.result(self.payer.pay(1)), "RJCT AB08")
+
     def test_no_message_vanishes_in_a_restore(self) -> None:
         payer = self.payer
         self.settle()
@@ -392,6 +487,7 @@ class Gateways(unittest.TestCase):
         self.hold_directly(uetr, 100, original)
         (payer.home / f"payments/{uetr}.xml").write_bytes(original)
         (payer.home / "cursor").write_text(f"{self.last_position()} 0")
+        (payer.home / "finished").unlink()
         payer.start()
         self.payee.start()
         self.assertEqual(self.result(uetr), "ACSC")

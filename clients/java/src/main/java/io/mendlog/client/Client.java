@@ -428,7 +428,8 @@ public final class Client implements AutoCloseable {
    * Like {@link #returnable(long)}, for the payment of any age that {@code sender} made under
    * {@code id}. For a payment in two steps, give the hold's sender and ID.
    *
-   * @param date when it was made, to within a day, which says where to search the archive
+   * @param date when it was made, to within a day, which says where to search the archive if the
+   *     ledger has forgotten the ID
    */
   public CompletableFuture<Returnable> returnable(Sender sender, UUID id, Instant date) {
     return unwrapped(FirstIds.positionOf(this, sender, id, date).thenCompose(this::returnable));

@@ -76,11 +76,11 @@ final class FirstIds {
     };
   }
 
-  /** The position of a sender's accepted entry, in the ID window or within a day of a date. */
+  /** The position of a sender's accepted entry, if its ID is in use or it is near a date. */
   static CompletableFuture<Long> positionOf(Client client, Sender sender, UUID id, Instant date) {
     Search search = Search.of(id).sentBy(sender);
     return client
-        .transfers(search)
+        .transfers(search.includingKept())
         .thenCompose(
             found -> {
               List<Entry> recent = accepted(found);

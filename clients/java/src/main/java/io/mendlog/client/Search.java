@@ -52,6 +52,11 @@ public final class Search {
     return new Search(request.toBuilder().setUntil(Wire.nanos(time)));
   }
 
+  /** Also finds the IDs from before the window that the ledger keeps for good. */
+  Search includingKept() {
+    return new Search(request.toBuilder().setIncludeKept(true));
+  }
+
   /**
    * What a search found. Finding nothing does not prove that a transfer will never run: it may
    * still be on its way.

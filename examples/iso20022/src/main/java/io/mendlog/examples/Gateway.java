@@ -1,6 +1,8 @@
 package io.mendlog.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.mendlog.client.Client;
 import io.mendlog.client.Entry;
@@ -10,13 +12,17 @@ import io.mendlog.client.Outcome;
 import io.mendlog.client.Receipt;
 import io.mendlog.client.Transfer;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
@@ -43,6 +49,7 @@ abstract class Gateway {
   final Spool home;
   final Outbox out;
   final Rejects bad;
+  final Progress progress;
 
   /** The pacs.008 of each hold, as the ledger accepted it. */
   final Spool payments;
@@ -54,7 +61,9 @@ abstract class Gateway {
   final Spool sent;
 
   private final Spool in;
-  private final Progress progress;
+
+  /** Held until the process ends. Two processes would each move the cursor, and sign the bank off. */
+  private final FileLock homeLock;
 
   /** Messages with the same ID take the same lock, and so are sent one at a time. */
   private final Object[] locks = Stream.generate(Object::new).limit(32 * SENDERS).toArray();
@@ -66,8 +75,12 @@ abstract class Gateway {
 
   Gateway(Path directory) throws IOException {
     scheme = new Scheme(directory.resolve("gateway.properties"));
-    ledger = scheme.connect();
     home = Spool.open(directory);
+    homeLock = FileChannel.open(home.path("lock"), CREATE, WRITE).tryLock();
+    if (homeLock == null) {
+      throw new IOException("another gateway is running in " + directory + ": stop it first");
+    }
+    ledger = scheme.connect();
     in = Spool.open(home.path("in"));
     out = new Outbox(Spool.open(home.path("out")), Spool.open(home.path("told")));
     bad = new Rejects(Spool.open(home.path("bad")));
@@ -84,6 +97,9 @@ abstract class Gateway {
 
   /** Does what must be done before the gateway is ready. */
   void start() throws IOException {}
+
+  /** Is called when the feed shows that an account of the bank has been opened. */
+  void onAccountOpened() {}
 
   /** Runs until the process ends. */
   final void run() throws IOException, InterruptedException {
@@ -151,13 +167,7 @@ abstract class Gateway {
           !(isFirst && isAnswered) && sent.putOnce(name, transfer.attachment().toByteArray()),
           "its UETR or RtrId is already used by another message, which may have been paid");
       try {
-        Receipt receipt = submit(transfer);
-        if (!receipt.accepted()) {
-          long position = receipt.position();
-          String reason = reasonFor(receipt.outcome());
-          byte[] status = Messages.writeStatus(subject, position, Instant.now(), reason);
-          report(id, position, reason, status);
-        }
+        submit(transfer, subject);
       } catch (MendlogException.Invalid | MendlogException.Precondition neverRan) {
         // No earlier attempt can have run either, so a corrected message may have the ID.
         if (isFirst) {
@@ -168,8 +178,9 @@ abstract class Gateway {
     }
   }
 
-  /** Returns the ledger's decision, once a restore could not give it up unnoticed. */
-  private Receipt submit(Transfer transfer) throws InterruptedException {
+  /** Acts on the ledger's decision, once a restore could not give it up unnoticed. */
+  private void submit(Transfer transfer, Messages.Subject subject)
+      throws IOException, InterruptedException {
     while (true) {
       long incarnation = progress.begun().incarnation();
       Receipt receipt;
@@ -179,36 +190,53 @@ abstract class Gateway {
         receipt = refused.receipt();
       }
       if (progress.awaitBegun(receipt.position(), incarnation)) {
-        if (receipt.accepted() && receipt.earlier()) {
-          requireOwn(receipt.position(), incarnation);
+        long position = receipt.position();
+        if (!receipt.accepted()) {
+          // The feed may hide a refusal that the operator got first.
+          String label = entryAt(position, incarnation).map(Gateway::label).orElse("" + position);
+          String reason = reasonFor(receipt.outcome());
+          report(transfer.id(), label, Messages.writeStatus(subject, label, Instant.now(), reason));
+        } else if (receipt.earlier()) {
+          // The feed answers only this bank's entries, and a repeat may have found the operator's.
+          BadMessage.require(
+              entryAt(position, incarnation).stream().allMatch(this::isOwn),
+              "the operator has already sent it, as entry %s, so it may have been paid"
+                  .formatted(position));
         }
-        return receipt;
+        return;
       }
     }
   }
 
-  /** The feed answers only this bank's entries, and a repeat may have found the operator's. */
-  private void requireOwn(long position, long incarnation) {
+  private Optional<Entry> entryAt(long position, long incarnation) {
     var before = new Feed.Cursor(position - 1, incarnation);
     try (Feed feed = ledger.feed(Feed.Query.after(before).through(position))) {
       for (Feed.Page page : feed) {
-        BadMessage.require(
-            page.entries().stream().allMatch(this::isOwn),
-            "the operator has already sent it, as entry %s, so it may have been paid"
-                .formatted(position));
+        if (!page.entries().isEmpty()) {
+          return Optional.of(page.entries().get(0));
+        }
       }
     }
+    return Optional.empty();
   }
 
-  /** Gives the bank the pacs.002 for one of its own messages. */
-  final void report(UUID id, long position, String reason, byte[] status) throws IOException {
-    out.deliver(id.toString(), "pacs.002", position + " " + reason, status);
+  /**
+   * Identifies an entry, briefly enough for a {@code MsgId}. Its position alone does not, because a
+   * restore gives the positions that it gave up to later entries.
+   */
+  static String label(Entry entry) {
+    long nanos = ChronoUnit.NANOS.between(Instant.EPOCH, entry.time());
+    return entry.position() + "-" + Long.toString(nanos, Character.MAX_RADIX);
+  }
+
+  /** Gives the bank the pacs.002 for one of its own messages, which the labelled entry decided. */
+  final void report(UUID id, String label, byte[] status) throws IOException {
+    out.deliver(id.toString(), "pacs.002", label, status);
   }
 
   /** Gives the bank the message that tells it to credit a customer. */
   final void deliver(UUID uetr, Entry entry, String kind, byte[] message) throws IOException {
-    Transfer made = entry.transfer().orElseThrow();
-    out.deliver(uetr + "." + entry.position(), kind, made.id() + " " + made.amount(), message);
+    out.deliver(uetr + "." + entry.position(), kind, label(entry), message);
   }
 
   /** Sets aside a message from the feed that cannot be used, with what its entry really did. */
@@ -224,7 +252,7 @@ abstract class Gateway {
                 Long.toUnsignedString(made.debitAccount()),
                 Long.toUnsignedString(made.creditAccount()),
                 problem.getMessage());
-    bad.keep(made.holdId().orElse(made.id()) + "." + entry.position() + ".xml", message, why);
+    bad.keep(made.holdId().orElse(made.id()) + "." + label(entry) + ".xml", message, why);
   }
 
   /** Whether this bank sent an entry. Other senders have IDs of their own. */
@@ -281,6 +309,9 @@ abstract class Gateway {
     try (Feed feed = ledger.feed(Feed.Query.after(progress.finished()).follow())) {
       for (Feed.Page page : feed) {
         progress.begin(page.cursor());
+        if (page.entries().stream().anyMatch(entry -> entry.account().isPresent())) {
+          onAccountOpened();
+        }
         var transfers = page.entries().stream().filter(entry -> entry.transfer().isPresent());
         receive(transfers.filter(Entry::accepted).toList());
         progress.finish(page.cursor());

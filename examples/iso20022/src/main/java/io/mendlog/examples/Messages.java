@@ -199,7 +199,7 @@ final class Messages {
   }
 
   /** A pacs.002 that reports a settlement, or with a reason, a rejection. */
-  static byte[] writeStatus(Subject subject, long position, Instant time, String reason) {
+  static byte[] writeStatus(Subject subject, String label, Instant time, String reason) {
     var status =
         new PaymentTransaction110()
             .setOrgnlGrpInf(
@@ -213,13 +213,13 @@ final class Messages {
       status.addStsRsnInf(
           new StatusReasonInformation12().setRsn(new StatusReason6Choice().setCd(reason)));
     }
-    var header = new GroupHeader91().setMsgId("STATUS-" + position).setCreDtTm(utc(time));
+    var header = new GroupHeader91().setMsgId("STATUS-" + label).setCreDtTm(utc(time));
     var report = new FIToFIPaymentStatusReportV10().setGrpHdr(header).addTxInfAndSts(status);
     return Xml.write(new MxPacs00200110().setFIToFIPmtStsRpt(report));
   }
 
   /** A pacs.004 with what the ledger knows of a return. */
-  static byte[] writeReturn(Transfer made, UUID uetr, long position, Instant time, Scheme scheme) {
+  static byte[] writeReturn(Transfer made, UUID uetr, String label, Instant time, Scheme scheme) {
     var amount =
         new ActiveCurrencyAndAmount()
             .setCcy(scheme.currency.getCurrencyCode())
@@ -234,7 +234,7 @@ final class Messages {
     }
     var header =
         new GroupHeader90()
-            .setMsgId("RETURN-" + position)
+            .setMsgId("RETURN-" + label)
             .setCreDtTm(utc(time))
             .setNbOfTxs("1")
             .setSttlmInf(new SettlementInstruction7().setSttlmMtd(SettlementMethod1Code.CLRG));

@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /**
  * The messages for the bank, in {@code out/}. The bank acts once for each name, and may then remove
- * the file. So {@code told/} records which result each name was given to, and no other ever gets it.
+ * the file. So {@code told/} records which entry each name was given to, and no other ever gets it.
  */
 record Outbox(Spool out, Spool told) {
   /** Whether a result has been delivered under this stem. */
@@ -16,11 +16,11 @@ record Outbox(Spool out, Spool told) {
 
   /**
    * Delivers a message as {@code STEM.KIND.xml}, or as {@code STEM.2.KIND.xml} and so on if another
-   * result has that name. {@code result} must be the same whenever one entry is reported again.
+   * entry has that name. {@code label} is the {@link Gateway#label} of the entry that it reports.
    */
-  void deliver(String stem, String kind, String result, byte[] message) throws IOException {
+  void deliver(String stem, String kind, String label, byte[] message) throws IOException {
     String name = name(stem, kind);
-    for (int nth = 2; !told.putOnce(name, result.getBytes(UTF_8)); nth++) {
+    for (int nth = 2; !told.putOnce(name, label.getBytes(UTF_8)); nth++) {
       name = name(stem + "." + nth, kind);
     }
     out.putOnce(name, message);

@@ -26,8 +26,11 @@ public final class Payee extends Gateway {
   /** The IBANs of the bank's open accounts. */
   private final Set<String> customers;
 
+  private final Presence presence;
+
   private Payee(Path directory) throws IOException {
     super(directory);
+    presence = new Presence(ledger, scheme.self.account(), Spool.open(home.path("sign-offs")));
     customers =
         IBAN.matcher(Files.readString(home.path("customers.txt")))
             .results()
@@ -42,8 +45,15 @@ public final class Payee extends Gateway {
   }
 
   @Override
-  void start() throws IOException {
-    new Presence(ledger, Spool.open(home.path("sign-offs"))).start();
+  void start() {
+    // A gateway that cannot follow its feed would answer no hold, so it must not sign on.
+    persist(progress::check);
+    presence.start();
+  }
+
+  @Override
+  void onAccountOpened() {
+    presence.readAccounts();
   }
 
   @Override
@@ -80,7 +90,7 @@ public final class Payee extends Gateway {
       answer =
           (reason.isEmpty() ? hold.post() : hold.voidHold().withReason(reason))
               .withAttachment(
-                  Messages.writeStatus(payment.subject(), entry.position(), entry.time(), reason));
+                  Messages.writeStatus(payment.subject(), label(entry), entry.time(), reason));
     } catch (BadMessage problem) {
       System.err.println("rejecting " + hold.id() + ": " + problem.getMessage());
       answer = hold.voidHold().withReason("FF01");
@@ -138,8 +148,8 @@ public final class Payee extends Gateway {
     try {
       var subject =
           Messages.readReturn(message, scheme).describing(made, originalId(made)).subject();
-      byte[] status = Messages.writeStatus(subject, entry.position(), entry.time(), "");
-      report(made.id(), entry.position(), "", status);
+      byte[] status = Messages.writeStatus(subject, label(entry), entry.time(), "");
+      report(made.id(), label(entry), status);
     } catch (BadMessage problem) {
       setAside(entry, message, problem);
     }

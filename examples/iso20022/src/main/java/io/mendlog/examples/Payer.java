@@ -101,9 +101,9 @@ public final class Payer extends Gateway {
       said.quoted().requireIdsOf(subject);
       BadMessage.require(said.reason().equals(reason), "it is not the ledger's result");
     } catch (BadMessage untrue) {
-      status = Messages.writeStatus(subject, entry.position(), entry.time(), reason);
+      status = Messages.writeStatus(subject, label(entry), entry.time(), reason);
     }
-    report(uetr, entry.position(), reason, status);
+    report(uetr, label(entry), status);
   }
 
   /** Never empty, which would mean a settlement. */
@@ -127,7 +127,7 @@ public final class Payer extends Gateway {
         said.quoted().requireIdsOf(Messages.readPayment(payment, scheme).subject());
       }
     } catch (BadMessage untrue) {
-      message = Messages.writeReturn(made, uetr, entry.position(), entry.time(), scheme);
+      message = Messages.writeReturn(made, uetr, label(entry), entry.time(), scheme);
     }
     deliver(uetr, entry, "pacs.004", message);
   }

@@ -6,36 +6,49 @@ import io.mendlog.client.Client;
 import io.mendlog.client.Feed;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * How far the gateway has got in its feed, as two places in the file {@code cursor}.
+ * How far the gateway has got in its feed.
  *
- * <p>The feed resumes from the end of the last page that was finished. But the gateway has acted on
- * entries up to the end of the last page that was begun, so that is what a restore must not give
- * up. A file with only one place means that the two are the same.
+ * <p>The file {@code cursor} has the end of the last page that was begun. The gateway may have acted
+ * on any entry up to there, so a restore must not give that place up unnoticed. The bank moves it
+ * back once it has reconciled.
+ *
+ * <p>The file {@code finished} has the end of the last page that was finished, and only the gateway
+ * writes it. The feed resumes from the earlier of the two, so no edit of the cursor skips an entry.
  */
 final class Progress {
+  private static final Pattern CURSOR = Pattern.compile("\\uFEFF?\\s*(\\d+)\\s+(-?\\d+)\\s*");
+
   private final Spool home;
   private final Client ledger;
-  private Feed.Cursor finished;
+  private long finished;
   private Feed.Cursor begun;
 
   Progress(Spool home, Client ledger) throws IOException {
     this.home = home;
     this.ledger = ledger;
-    String[] stored = home.text("cursor").orElse("0 0").strip().split("\\s+");
-    finished = cursorAt(stored, 0);
-    begun = cursorAt(stored, stored.length > 2 ? 2 : 0);
+    begun = parse(home.text("cursor").orElse("0 0"));
+    long stored = home.text("finished").map(Long::parseLong).orElse(begun.position());
+    // This must be durable before the cursor advances again, over other entries.
+    storeFinished(Math.min(stored, begun.position()));
   }
 
   /** An incarnation may be written signed, as Java prints it, or unsigned, as the ledger does. */
-  private static Feed.Cursor cursorAt(String[] words, int index) {
+  private static Feed.Cursor parse(String text) {
+    Matcher words = CURSOR.matcher(text);
+    if (!words.matches()) {
+      throw new IllegalArgumentException(
+          "the file cursor must have a position and an incarnation, as in: 1200 0");
+    }
     return new Feed.Cursor(
-        Long.parseUnsignedLong(words[index]), new BigInteger(words[index + 1]).longValue());
+        Long.parseLong(words.group(1)), new BigInteger(words.group(2)).longValue());
   }
 
   synchronized Feed.Cursor finished() {
-    return finished;
+    return new Feed.Cursor(finished, begun.incarnation());
   }
 
   synchronized Feed.Cursor begun() {
@@ -55,11 +68,13 @@ final class Progress {
       check();
     }
     long position = Math.max(end.position(), begun().position());
-    store(finished(), new Feed.Cursor(position, end.incarnation()));
+    storeBegun(new Feed.Cursor(position, end.incarnation()));
   }
 
-  void finish(Feed.Cursor end) throws IOException {
-    store(end, begun());
+  synchronized void finish(Feed.Cursor end) throws IOException {
+    if (end.position() != finished) {
+      storeFinished(end.position());
+    }
   }
 
   /**
@@ -73,17 +88,16 @@ final class Progress {
     return begun.incarnation() == incarnation;
   }
 
-  private synchronized void store(Feed.Cursor nowFinished, Feed.Cursor nowBegun)
-      throws IOException {
-    if (!nowFinished.equals(finished) || !nowBegun.equals(begun)) {
-      home.put("cursor", (words(nowFinished) + " " + words(nowBegun)).getBytes(UTF_8));
-      finished = nowFinished;
-      begun = nowBegun;
+  private synchronized void storeBegun(Feed.Cursor end) throws IOException {
+    if (!end.equals(begun)) {
+      home.put("cursor", (end.position() + " " + end.incarnation()).getBytes(UTF_8));
+      begun = end;
       notifyAll();
     }
   }
 
-  private static String words(Feed.Cursor cursor) {
-    return cursor.position() + " " + cursor.incarnation();
+  private void storeFinished(long position) throws IOException {
+    home.put("finished", Long.toString(position).getBytes(UTF_8));
+    finished = position;
   }
 }

@@ -1,0 +1,35 @@
+package io.mendlog.client;
+
+import static io.mendlog.v1.Outcome.OUTCOME_ACCEPTED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.mendlog.v1.GetTransfersResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Finding a payment by its ID, once it has left the ID window. */
+class FirstIdsTest {
+  @Test
+  void anIdThatIsKeptIsFoundWhateverDateIsGiven() throws Exception {
+    Duration patient = Duration.ofSeconds(60);
+    try (var replica = new FakeReplica();
+        var client =
+            Client.builder(replica.address()).attemptTimeout(patient).deadline(patient).build()) {
+      UUID id = UUID.randomUUID();
+      Instant now = Instant.now();
+      replica.found =
+          request -> {
+            var found = GetTransfersResponse.newBuilder().setWindowStart(Wire.nanos(now));
+            if (request.getIncludeKept()) {
+              var entry = found.addEntriesBuilder().setPosition(3).setOutcome(OUTCOME_ACCEPTED);
+              entry.getTransferBuilder().setId(id.toString());
+            }
+            return found.build();
+          };
+      Instant date = now.minus(Duration.ofDays(5));
+      assertEquals(3, Client.await(FirstIds.positionOf(client, Sender.bank(1), id, date)));
+    }
+  }
+}
