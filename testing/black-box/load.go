@@ -203,6 +203,8 @@ func (l *Load) settle() {
 		time.Sleep(time.Second)
 	}
 	l.onEach(func(replica int) {
+		// This learns the incarnation, which no stream has shown if a restore outlasted the load.
+		l.Excerpt(closing(ReadLog, replica), callLimit, &api.ReadLogRequest{Limit: 1})
 		for range 20 {
 			request := &api.ReadLogRequest{AfterPosition: rand.Uint64N(l.newest.Load()), Limit: 2_000}
 			if l.Excerpt(closing(ReadLog, replica), callLimit, request).Count == 0 {

@@ -435,14 +435,13 @@ func (m *Model) release(hold *api.Entry) {
 
 // Owners returns the positions of all the entries that have owned one sender's ID, oldest first.
 func (m *Model) Owners(id SentID) []uint64 {
-	first := m.index.Find(id)
-	if first == 0 || first > m.position {
-		return nil
+	// A bank may have a share in the operator's ID before it first sends that itself, or without ever doing so.
+	owners := slices.Clone(m.later[id])
+	if first := m.index.Find(id); first != 0 && first <= m.position && !m.ownsNothing[first] {
+		owners = append(owners, first)
 	}
-	if m.ownsNothing[first] {
-		return slices.Clone(m.later[id])
-	}
-	return append([]uint64{first}, m.later[id]...)
+	slices.Sort(owners)
+	return owners
 }
 
 // Owner returns the position of the last entry to own one sender's ID, or 0 if none has.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -131,6 +132,31 @@ func TestOnlyTheOldReleasesOwnAnswersAreExcused(t *testing.T) {
 		r := &Replay{History: NewHistory([]*Call{status(10, it.before), status(90, it.after)}), Given: Given{releases: starts}}
 		if r.predatesPrivacy(&Call{Sent: it.sent, Done: it.done}) != it.isExcused {
 			t.Errorf("%+v is judged wrongly", it)
+		}
+	}
+}
+
+// From level 5, a bank's look-up of its own IDs finds the operator's transfer from its account.
+func TestABankSharesAnIDThatOnlyTheOperatorHasSent(t *testing.T) {
+	for level, want := range map[uint32][]uint64{finalityLevel: nil, keptIDsLevel: {3}} {
+		id := newID()
+		log := []*api.Entry{
+			{Operation: &api.Entry_Account{Account: &api.Account{Id: 1, Bank: 1, Currency: "XTS", OverdraftLimit: 9}}},
+			{Operation: &api.Entry_Account{Account: &api.Account{Id: 2, Bank: 2, Currency: "XTS"}}},
+			{Operation: &api.Entry_Transfer{Transfer: &api.Transfer{Id: id, DebitAccount: 1, CreditAccount: 2, Amount: 5}}},
+		}
+		r := &Replay{model: NewModel(3, level), History: &History{members: map[uint32]bool{1: true, 2: true}}}
+		for i, entry := range log {
+			entry.Position, entry.CertificateSerial = uint64(i+1), "01"
+			r.model.Run(r.model.index.add(log[i : i+1]))
+		}
+		for bank, want := range map[uint32][]uint64{1: want, 2: nil} {
+			if got := r.model.Owners(SentID{bank, idOf(id)}); !slices.Equal(got, want) {
+				t.Errorf("at level %d, bank %d's ID belongs to %v", level, bank, got)
+			}
+		}
+		if got := r.everyOwner(idOf(id)); !slices.Equal(got, []uint64{3}) {
+			t.Errorf("at level %d, the ID's owners are %v", level, got)
 		}
 	}
 }

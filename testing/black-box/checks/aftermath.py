@@ -15,6 +15,8 @@ open(HOME + "/f.csv", "w").write("from,to,amount\n1,3,5\n1,3,5\n2,3,1\n")
 cycle = 1
 open(HOME + "/keys", "w").write(c.cli("receipt", "keys")[1])
 c.cli("receipt", "checkpoint", "--keys", HOME + "/keys", "--output", HOME + "/trusted")
+shutil.copy(HOME + "/keys", HOME + "/first-keys")
+c.cli("receipt", "get", "--position", 6, "--keys", HOME + "/keys", "--output", HOME + "/first-receipt")
 
 
 def everything(when):
@@ -22,7 +24,9 @@ def everything(when):
     at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     pay_batches(c, 2, 5, acked)
     time.sleep(2)
-    open(HOME + "/keys", "a").write(c.cli("receipt", "keys")[1])
+    keys = c.cli("receipt", "keys")[1]
+    open(HOME + "/keys", "a").write(keys)
+    open(HOME + "/current-keys", "w").write(keys)
     first_payment = acked[0][0]["transfers"][0]["id"], "--position", acked[0][1]["firstPosition"]
     cmds = [
         ("cycle", "close", cycle + 1),
@@ -36,7 +40,7 @@ def everything(when):
         ("statement", 1, "--before", 9),
         ("import", HOME + "/f.csv", "--name", "x"),
         ("return", *first_payment, "--amount", 1) if cycle == 1 else ("holds", "--bank", 1),
-        ("receipt", "get", "--position", 6, "--keys", HOME + "/keys"),
+        ("receipt", "get", "--position", 6, "--keys", HOME + "/current-keys"),
         ("receipt", "checkpoint", "--keys", HOME + "/keys", "--trusted", HOME + "/trusted"),
         (
             "bench",
@@ -61,6 +65,13 @@ def everything(when):
     cycle += 2
     bad = [(x, r[0], r[1][-300:]) for x in cmds if (r := c.cli(*x))[0]]
     check("P45 P68 P105", f"{len(cmds)} commands {when}", not bad, bad)
+    own, mixed = (c.cli("receipt", "verify", HOME + "/first-receipt", "--keys", HOME + it) for it in ("/first-keys", "/keys"))
+    check(
+        "P105",
+        "the first log's receipt verifies under its own keys, and not once the new keys are added",
+        own[0] == 0 and mixed[0] == 1 and "a restored log" in mixed[1],
+        (own, mixed),
+    )
     check(
         "P13 P112",
         "late retries, the log, and one import only",

@@ -37,7 +37,7 @@ for name in ("the primary's disk", "all six disks"):
             b = body()
             t = time.time()
             x = c.call(i, m, b)
-            times.append((round(time.time() - t, 1), i, m, x.get("code")))
+            times.append((round(time.time() - t, 1), i, m, x.get("code", "ok")))
             time.sleep(0.2)
             if m == "CreateTransfers" and "code" not in x:
                 acked.append((b, x))

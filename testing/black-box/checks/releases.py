@@ -14,6 +14,7 @@ NEW, OLD = harness.MENDLOG, os.path.abspath(sys.argv[1])
 harness.MENDLOG = OLD
 c = Cluster(geometry="tiny", tls=True)
 store, keys, receipt = f"{c.dir}/store", f"{c.dir}/keys", f"{c.dir}/receipt"
+old_keys = f"{c.dir}/old-keys"
 archive = ["--archive", f"file://{store}"]
 c.flags = [*archive, "--keep", "0s", "--timeout", "2s"]
 payment, posted, still_open = new_id(), new_id(), new_id()
@@ -38,7 +39,7 @@ def everything():
         "banks": c.write({}, "GetPositions")["banks"],
         "look-ups": [read("lookup", it) for it in (payment, posted, still_open)],
         "retries": [c.write(it, who="bank-1") for it in requests],
-        "receipt": json.loads(run("receipt", "verify", receipt, "--keys", keys, "--json")),
+        "receipt": json.loads(run("receipt", "verify", receipt, "--keys", old_keys, "--json")),
     }
 
 
@@ -62,7 +63,7 @@ def compare(stage):
 
 def raise_and_use(stage):
     compare(stage)
-    run("level", "raise", 4)
+    run("level", "raise", c.status(0)["offeredLevel"])
     compare(f"{stage} and the raise")
     run("post", still_open, "--sender", 1, who="bank-2")
     codes = [c.cli("return", payment, "--amount", it, "--reason", "AM09", who="bank-2")[0] for it in (701, 700)]
@@ -95,6 +96,7 @@ for nth, it in enumerate(requests):
         run("cycle", "close", 1)
 with open(keys, "w") as file:
     file.write(run("receipt", "keys"))
+shutil.copy(keys, old_keys)
 run("receipt", "get", payment, "--keys", keys, "-o", receipt, who="bank-1")
 if not until(lambda: harness.pay_batches(c, 5) and all(c.metric(i, "mendlog_pruned_position") for i in ALL), 90):
     set_up_failed("nothing was pruned")
