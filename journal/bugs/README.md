@@ -527,6 +527,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T7](T7.md) | One operator can deny so many replicas that nobody can undo it | open |
 | [T8](T8.md) | One bad sector in a watermark file keeps its replica down | fixed |
 | [T9](T9.md) | Objects count as archived although their flush failed | fixed |
+| [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
+| [T11](T11.md) | A standby whose disk takes no writes is called whole | fixed |
 | [U1](U1.md) | A return by ID pays back another payment | fixed |
 | [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
 | [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |
@@ -536,6 +538,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U7](U7.md) | The commands deny transfers that exist | fixed |
 | [U8](U8.md) | JSON takes points and exponents in some integers | fixed |
 | [U9](U9.md) | A gateway runs on after a restore gave up payments that it reported as settled | fixed |
+| [U12](U12.md) | The gateways' step after a restore skips payments that still stand | fixed |
+| [U14](U14.md) | The payee's gateway cannot return a weekend's payment after the ID window | fixed |
+| [U15](U15.md) | After a restore, a gateway gives a new credit the name of one that was given up | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -564,6 +569,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W54](W54.md) | An older copy of a branch that was given up halts the cluster | fixed |
 | [W56](W56.md) | A store answers for its copy, under another URL | fixed |
 | [W57](W57.md) | Payments that reach a store after `open` never halt a cold start | fixed |
+| [gateway-signs-off-another](gateway-signs-off-another.md) | Stopping one of a bank's two payee gateways signs both off | fixed |
+| [gateway-signs-on-when-stale](gateway-signs-on-when-stale.md) | A gateway signs on before it checks for a stale cursor | fixed |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |
