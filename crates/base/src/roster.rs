@@ -295,6 +295,12 @@ impl Roster {
         Some(next)
     }
 
+    /// The same members as the next roster, if only a recovery has made this one, so that no entry has it.
+    pub fn restated(&self) -> Option<Self> {
+        let is_unlogged = self.serial > 0 && self.since == Position(0);
+        self.begin_change().ok().filter(|_| is_unlogged)
+    }
+
     fn begin_change(&self) -> Result<Self, RosterError> {
         if self.seats < Self::MIN_SEATS {
             return Err(RosterError::TooFewSeats);

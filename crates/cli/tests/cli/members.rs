@@ -586,8 +586,7 @@ pub async fn save_keys(cluster: &Cluster, members: [usize; 6]) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "too few of the earlier members have signed it")]
-async fn known_bug_r4_a_member_can_be_replaced_after_a_recovery_has_finished_a_replacement() {
+async fn a_member_can_be_replaced_after_a_recovery_has_finished_a_replacement() {
     let mut cluster = Cluster::formatted(6);
     cluster.make_room_for(9);
     cluster.certify();

@@ -1,6 +1,6 @@
 //! The primary's part in changing the roster: which changes it accepts, and when it logs each step.
 
-use mendlog_base::{Head, ReplicaSet, Roster, View};
+use mendlog_base::{Head, MemberId, ReplicaSet, Roster, View};
 use mendlog_ledger::Control;
 use mendlog_vsr::Lineage;
 
@@ -28,6 +28,11 @@ impl Members {
             }
             MemberChange::Add(_) => self.sure.with_standby()?,
             MemberChange::Remove(member) => self.sure.without(member)?,
+            MemberChange::Replace { ref pairs, .. }
+                if let Some(next) = self.finished_by_recovery(pairs) =>
+            {
+                next
+            }
             MemberChange::Replace {
                 ref pairs,
                 is_forced,
@@ -39,6 +44,15 @@ impl Members {
         };
         self.proposal = Some((view, next));
         Ok(next)
+    }
+
+    /// The roster to log if a recovery has already seated these successors. The ledger takes their keys
+    /// only once this incarnation has logged that.
+    fn finished_by_recovery(&self, pairs: &[(MemberId, MemberId)]) -> Option<Roster> {
+        let is_seated =
+            |member| (self.sure.place_of(member)).is_some_and(|it| self.sure.is_seat(it));
+        let is_done = |&(leaver, successor): &_| !is_seated(leaver) && is_seated(successor);
+        (self.sure.restated()).filter(|_| !pairs.is_empty() && pairs.iter().all(is_done))
     }
 
     fn check_replacement(

@@ -77,6 +77,7 @@ pub async fn run(args: Args) -> Result {
     let session = Session::open(&args.cluster).await?;
     let (_, before) = session.primary().await?;
     check(&before, &args.pairs)?;
+    save_missing_proofs(&session, &before, &args.pairs, &args.proofs).await;
     let mut left = args.pairs;
     while !left.is_empty() {
         let step = next_step(&session.primary().await?.1, &mut left);
@@ -131,6 +132,36 @@ pub async fn run(args: Args) -> Result {
     list::print(&session.primary().await?.1, &[], args.format)
 }
 
+/// Proves the keys of earlier successors whose replacements were interrupted. Their signatures may be
+/// needed on the next proof, and count only if their keys were logged first.
+async fn save_missing_proofs(
+    session: &Session,
+    status: &Status,
+    pairs: &[Replacement],
+    directory: &Path,
+) {
+    let is_named = |member| {
+        pairs
+            .iter()
+            .any(|it| [it.leaver, it.successor].contains(&member))
+    };
+    let unproved = status
+        .members
+        .iter()
+        .filter(|it| it.member != it.replica && it.key_position == 0);
+    for member in unproved.map(|it| it.member) {
+        // A failure must not keep a dead member from being replaced.
+        if is_serving(status, member)
+            && !is_named(member)
+            && save_proof(session, member, directory).await.is_err()
+        {
+            eprintln!(
+                "warning: the proof of member {member}'s key is not saved; run its replacement again"
+            );
+        }
+    }
+}
+
 /// The seat that a member has, or that a founder had. A status does not say which seat any other
 /// member once had.
 fn seat_of(status: &Status, member: u32) -> Option<u32> {
@@ -145,6 +176,20 @@ fn is_done(before: &Status, now: &Status, pair: &Replacement) -> bool {
         && pair.successor >= now.replicas
         && is_seated(now, pair.successor)
         && seat_of(before, pair.leaver).is_none_or(has_followed)
+}
+
+/// Has the primary log the roster with which a recovery began this incarnation.
+async fn log_recovered_seat(session: &Session, status: &Status, seat: u32, member: u32) -> Result {
+    let request = ChangeMembersRequest {
+        replace: vec![Replacement {
+            leaver: seat,
+            successor: member,
+            ..Default::default()
+        }],
+        ..Default::default()
+    };
+    let is_logged = |it: &Status| it.members_serial > status.members_serial;
+    session.change(&request, is_logged).await.map(drop)
 }
 
 /// Logs where a founder listens. Otherwise only `--peers` says so, and that lists no retired member.
@@ -270,14 +315,23 @@ async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result 
     let path = directory.join(format!("member-{member}.tlog-proof"));
     let position = match find(&status, member).map_or(0, |it| it.key_position) {
         0 => {
-            session
-                .control(Control::MemberKey {
-                    member,
-                    replica: key.name.replica.into(),
-                    incarnation: key.name.origin.incarnation,
-                    key: key.bytes.to_vec(),
-                })
-                .await?
+            let replica = key.name.replica.into();
+            let incarnation = key.name.origin.incarnation;
+            let control = Control::MemberKey {
+                member,
+                replica,
+                incarnation,
+                key: key.bytes.to_vec(),
+            };
+            match session.control(control.clone()).await {
+                Err(error) if incarnation != 0 => {
+                    log_recovered_seat(session, &status, replica, member)
+                        .await
+                        .map_err(|_| error)?;
+                    session.control(control).await?
+                }
+                logged => logged?,
+            }
         }
         _ if path.exists() => return Ok(()),
         position => position,
@@ -305,7 +359,10 @@ async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result 
             .signed_receipt(&ReceiptQuery::position(position))
             .await?;
         if lines.iter().filter(|&it| proof.contains(it)).count() >= key.name.quorum() {
-            eprintln!("The proof of its receipt key is {}.", path.display());
+            eprintln!(
+                "The proof of member {member}'s receipt key is {}.",
+                path.display()
+            );
             return replace_file(&path, &proof, 0o666);
         }
         sleep(SIGNING_PAUSE).await;
