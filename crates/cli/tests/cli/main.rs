@@ -50,6 +50,7 @@ mod restore;
 mod roles;
 mod s3;
 mod scheme;
+mod second_ledgers;
 mod settings;
 mod simulate;
 mod soak;

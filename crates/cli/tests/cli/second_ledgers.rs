@@ -1,0 +1,117 @@
+//! Histories that leave two ledgers, or lose a payment, and that no replica or plan can tell from
+//! ordinary ones. Each bug's page in the journal has both histories.
+
+use std::fs;
+
+use crate::cluster::{Cluster, eventually};
+use crate::load::open_accounts;
+use crate::recover::copy_directory;
+
+const PAY: &str = "pay --from 1 --to 2 --amount 1 --reference PAID";
+
+async fn stopped(mut cluster: Cluster) -> Cluster {
+    let all = cluster.all();
+    cluster.start(all.clone()).settle().await;
+    open_accounts(&cluster.client()).await;
+    cluster.assert_converges().await;
+    cluster.stop(all);
+    cluster
+}
+
+/// Recovers a copy of a lone replica's disk on another machine, and declares the original gone.
+fn recovered_copy(original: &Cluster) -> Cluster {
+    let copy = Cluster::unformatted(1, &[]);
+    copy_directory(&original.data(0), &copy.data(0));
+    let recover = "recover --data 0 --gone 0";
+    let plan = copy.run(recover).assert_ok();
+    let (_, rest) = plan.split_once("TOKEN: ").unwrap();
+    let token = rest.split_whitespace().next().unwrap();
+    copy.run(&format!("{recover} --confirm {token}"))
+        .assert_ok();
+    copy
+}
+
+fn pays(cluster: &Cluster) -> bool {
+    cluster.run("open");
+    cluster.run(PAY).code == Some(0)
+}
+
+#[tokio::test]
+#[should_panic(expected = "both ledgers pay")]
+async fn known_bug_k14_a_replaced_cluster_does_not_pay_under_a_wrong_waiver() {
+    let mut old = Cluster::formatted(1);
+    let [store, moved] = ["store", "moved"].map(|it| old.root().join(it));
+    old.add_flags([format!("--archive=file://{}", store.display())]);
+    old.start([0]);
+    eventually(async || match old.replica(0).status().await {
+        Ok(status) if !status.archive.recorded_stores.is_empty() => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    old.stop([0]);
+    let mut old = stopped(old).await;
+    let mut new = recovered_copy(&old);
+    fs::rename(&store, &moved).unwrap();
+    let flag = format!("--archive=file://{}", moved.display());
+    assert!(pays(new.add_flags([flag]).start([0])));
+
+    old.start([0]).waive_stores(1).await;
+
+    assert!(!pays(&old), "both ledgers pay");
+}
+
+#[tokio::test]
+#[should_panic(expected = "both ledgers pay")]
+async fn known_bug_k15_a_plan_knows_of_a_recovery_from_a_copy_of_its_sources() {
+    let original = stopped(Cluster::formatted(1)).await;
+    let mut first = recovered_copy(&original);
+    assert!(pays(first.start([0])));
+
+    let mut second = recovered_copy(&original);
+
+    assert!(!pays(second.start([0])), "both ledgers pay");
+}
+
+#[tokio::test]
+#[should_panic(expected = "both ledgers pay")]
+async fn known_bug_k20_clones_of_two_replicas_form_no_second_majority() {
+    let mut near = stopped(Cluster::formatted(6)).await;
+    let mut far = Cluster::unformatted(6, &[]);
+    (2..6).for_each(|it| copy_directory(&near.data(it), &far.data(it)));
+
+    assert!(pays(near.start(0..4)));
+
+    assert!(!pays(far.start(2..6)), "both ledgers pay");
+}
+
+/// Stopped replicas, of which three acknowledged a payment. Replicas 0 and 1 now have older disks.
+async fn five_with_two_old_disks() -> Cluster {
+    let mut cluster = stopped(Cluster::formatted(5)).await;
+    cluster.start(0..5).settle().await;
+    cluster.assert_converges().await;
+    let old = |cluster: &Cluster, it| cluster.data(it).with_extension("old");
+    for replica in 0..2 {
+        copy_directory(
+            &cluster.stop([replica]).data(replica),
+            &old(&cluster, replica),
+        );
+        cluster.start([replica]).settle().await;
+    }
+    cluster.kill(3..5).run(PAY).assert_ok();
+    cluster.stop(0..3);
+    (0..2).for_each(|it| copy_directory(&old(&cluster, it), &cluster.data(it)));
+    cluster
+}
+
+#[tokio::test]
+#[should_panic(expected = "the payment is lost")]
+async fn known_bug_k110_without_tls_too_many_old_disks_lose_no_payment() {
+    let mut cluster = five_with_two_old_disks().await;
+
+    let read = cluster.start([0, 1, 3, 4]).run("statement 1");
+
+    assert!(
+        read.code != Some(0) || read.stdout.contains("PAID"),
+        "the payment is lost"
+    );
+}
