@@ -22,7 +22,7 @@ Five things differ from the reviewed design.
 - **A replica that takes over from an unknown disk draws a new token.** Reusing its old one would let the disk that it displaced, which descends from it, claim again.
 - **The disk remembers the records that it has held.** Otherwise left machines that start under a waiver take the ledger back in the background when the store returns. The first attempt remembered the waiver's name instead. A test waived the store under one URL and brought it back under another, and the left machine stopped the right one. The second noted a record only after claiming it, and failed the same test. It passed once the note came first.
 - **A home names a machine, not only addresses.** Two container clusters give their replicas the same host names, so by addresses a move between them was a power cut. The ID lies beside the founding file, and includes its file's time of birth, because operators copy that whole directory. An ID that changes by accident costs only a move.
-- **One member may go back.** At first any replica that found a later record than its own exited. So a machine that was put back in place of its replacement could not rejoin a running cluster. It now stays if a witness set of its peers were using that store when it joined, since left machines would have stopped by then.
+- **One member may go back.** At first any replica that found a later record than its own exited. So a machine that was put back in place of its replacement could not rejoin a running cluster. Guessing from the peers' gossip failed too ([W61](bugs/W61.md)), so it now asks them.
 
 ## Hostile histories
 
@@ -31,6 +31,7 @@ Five things differ from the reviewed design.
 - *Two sites split the members three and three.* Neither serves, and a new plan is needed. That is safe, and needs both to start within one round trip to the store.
 - *Old disks at new addresses, with one store lagging and one down.* No claim is made until every store agrees or is waived, so they do not displace the real cluster.
 - *The newcomer, or a left machine that is only waiting, answers the enquiry.* Only a replica that serves does. That is why it is not a restore's roll call.
+- *The store lists late, or is slow.* The first build missed this: [W60](bugs/W60.md).
 - *A lost `homes` note.* It matters only in a cold move, where that replica counts once the others serve.
 
 ## What cannot be told apart

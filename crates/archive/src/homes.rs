@@ -35,7 +35,7 @@ pub struct Home {
     pub token: u64,
 }
 
-/// What a listing shows of a member's homes.
+/// What a probe finds of a member's homes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ListedHomes {
     /// The number of its latest record, or 0.
@@ -57,44 +57,83 @@ impl<'a> Homes<'a> {
         Ok(Self { archive, keys })
     }
 
-    /// What this listing shows of a member's homes.
-    pub fn of(&self, member: u8) -> ListedHomes {
-        let numbers = self.numbers_after(self.archive.home_prefix(member));
-        ListedHomes {
-            latest: numbers.max().unwrap_or(0),
-            has_open_enquiry: self.missing_answers().next().is_some(),
-        }
+    /// What a serving replica must know of a member's homes.
+    pub fn of(&self, member: u8) -> Result<ListedHomes, Outage> {
+        Ok(ListedHomes {
+            latest: self.last_number(&self.archive.home_prefix(member))?,
+            has_open_enquiry: self.open_enquiry()?.is_some(),
+        })
     }
 
-    /// The number of a member's latest record, and the record unless it is absent or damaged. Later
-    /// ones are sought by name, because a listing can be stale.
+    /// The number of a member's latest record, and the record unless it is absent or damaged.
     pub fn latest(&self, member: u8) -> Result<(u64, Option<Home>), Outage> {
-        let listed = self.of(member).latest;
-        let mut latest = (listed, None);
-        for number in listed.max(1)..u64::MAX {
-            let key = format!("{}{number}", self.archive.home_prefix(member));
-            match metadata::read(self.archive.bucket(), &key) {
-                Err(MetadataError::Absent) if number > listed => break,
-                read => latest = (number, MetadataError::allow_lost(read)?),
+        let prefix = self.archive.home_prefix(member);
+        let number = self.last_number(&prefix)?;
+        let read = metadata::read(self.archive.bucket(), &format!("{prefix}{number}"));
+        Ok((number, MetadataError::allow_lost(read)?))
+    }
+
+    /// Asks whether this incarnation's cluster is serving, and returns the enquiry's number. Unlike a
+    /// roll call, this is not answered by replicas that are only waiting to start.
+    pub fn enquire(&self) -> Result<u64, Outage> {
+        let prefix = self.archive.enquiry_prefix();
+        let number = self.last_number(&prefix)?.saturating_add(1);
+        // If another machine takes this number first, its enquiry is as fresh.
+        metadata::write(self.archive.bucket(), &format!("{prefix}{number}"), &number)?;
+        Ok(number)
+    }
+
+    /// Whether a serving replica has answered that enquiry, or a later one.
+    pub fn is_answered(&self, number: u64) -> Result<bool, Outage> {
+        let last = self.last_number(&self.archive.enquiry_prefix())?;
+        for number in number..=last.max(number) {
+            if self.exists(&self.archive.answer_key(number))? {
+                return Ok(true);
             }
         }
-        Ok(latest)
+        Ok(false)
     }
 
-    /// Tells each machine that has asked that the cluster is running.
+    /// Tells the machines that have asked that the cluster is running.
     pub fn answer_enquiries(&self) -> Result<(), Outage> {
-        self.missing_answers()
-            .try_for_each(|key| metadata::write(self.archive.bucket(), &key, &0u64).map(drop))
+        if let Some(number) = self.open_enquiry()? {
+            metadata::write(
+                self.archive.bucket(),
+                &self.archive.answer_key(number),
+                &number,
+            )?;
+        }
+        Ok(())
     }
 
-    fn missing_answers(&self) -> impl Iterator<Item = String> {
-        let numbers = self.numbers_after(self.archive.enquiry_prefix());
-        let answers = numbers.map(|number| self.archive.answer_key(number));
-        answers.filter(|key| !self.keys.contains(key))
+    fn open_enquiry(&self) -> Result<Option<u64>, Outage> {
+        let last = self.last_number(&self.archive.enquiry_prefix())?;
+        let is_open = last > 0 && !self.exists(&self.archive.answer_key(last))?;
+        Ok(is_open.then_some(last))
     }
 
-    fn numbers_after(&self, prefix: String) -> impl Iterator<Item = u64> {
-        (self.keys.iter()).filter_map(move |key| key.strip_prefix(&prefix)?.parse().ok())
+    /// The last number in a series, or 0. Later ones are sought by name, because a listing can be stale.
+    fn last_number(&self, prefix: &str) -> Result<u64, Outage> {
+        let listed = (self.keys.iter()).filter_map(|key| key.strip_prefix(prefix)?.parse().ok());
+        let mut last: u64 = listed.max().unwrap_or(0);
+        while let Some(next) = last.checked_add(1)
+            && self.exists(&format!("{prefix}{next}"))?
+        {
+            last = next;
+        }
+        Ok(last)
+    }
+
+    /// Whether an object exists, intact or not.
+    fn exists(&self, key: &String) -> Result<bool, Outage> {
+        if self.keys.contains(key) {
+            return Ok(true);
+        }
+        match metadata::read::<()>(self.archive.bucket(), key) {
+            Err(MetadataError::Absent) => Ok(false),
+            Err(MetadataError::Unavailable(outage)) => Err(outage),
+            _ => Ok(true),
+        }
     }
 }
 
@@ -104,20 +143,6 @@ impl Archive {
         let member = home.place.addresses.replica;
         let key = format!("{}{number}", self.home_prefix(member));
         metadata::write(self.bucket(), &key, home).map(drop)
-    }
-
-    /// Asks whether this incarnation's cluster is serving. Unlike a roll call, this is not answered
-    /// by replicas that are only waiting to start. `number` must be freshly random.
-    pub fn enquire(&self, number: u64) -> Result<(), Outage> {
-        let key = format!("{}{number}", self.enquiry_prefix());
-        metadata::write(self.bucket(), &key, &number).map(drop)
-    }
-
-    /// Whether a serving replica has answered that enquiry.
-    pub fn is_enquiry_answered(&self, number: u64) -> Result<bool, Outage> {
-        let answer = metadata::read::<u64>(self.bucket(), &self.answer_key(number));
-        let is_absent = matches!(answer, Err(MetadataError::Absent));
-        MetadataError::allow_lost(answer).map(|_| !is_absent)
     }
 
     /// Whether these are among the unnumbered addresses of their replica, if it has any.
@@ -141,5 +166,45 @@ impl Archive {
 
     fn answer_key(&self, number: u64) -> String {
         format!("{}{number}-answered", self.enquiry_prefix())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use mendlog_store::{Geometry, LedgerId};
+
+    use super::*;
+    use crate::MemoryBucket;
+
+    #[test]
+    fn enquiries_and_later_homes_are_found_although_no_listing_shows_them() {
+        let bucket = Arc::new(MemoryBucket::default());
+        let archive = Archive::new(bucket, LedgerId(1), 0, Geometry::TINY);
+        let keys = Vec::new();
+        let stale = Homes {
+            archive: &archive,
+            keys,
+        };
+        let first = stale.enquire().unwrap();
+        stale.enquire().unwrap();
+        assert!(stale.of(0).unwrap().has_open_enquiry);
+
+        stale.answer_enquiries().unwrap();
+        assert!(stale.is_answered(first).unwrap() && !stale.of(0).unwrap().has_open_enquiry);
+        assert!(!stale.is_answered(stale.enquire().unwrap()).unwrap());
+
+        let addresses = Addresses {
+            replica: 0,
+            peer: "a:1".into(),
+            client: None,
+        };
+        let place = Place {
+            addresses,
+            machine: None,
+        };
+        archive.claim_home(1, &Home { place, token: 7 }).unwrap();
+        assert_eq!(stale.of(0).unwrap().latest, 1);
     }
 }

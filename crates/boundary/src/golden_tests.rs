@@ -785,6 +785,17 @@ fn protocol_messages() -> Vec<vsr::Message> {
             replica: ReplicaId(3),
         },
         Sent { view, blocks: 0xd1 },
+        CheckRecord {
+            asker,
+            view,
+            round: 1,
+        },
+        CheckRecordOk {
+            asker,
+            view,
+            round: 1,
+            blocks: 2,
+        },
         ReadRecords { asker, read },
         ReadRecordsOk {
             asker,
@@ -1005,6 +1016,8 @@ fn bodies() -> Vec<Body> {
                 is_finished: true,
             },
         ),
+        Body::BucketNews(BucketId(1), crate::message::BucketNews::Overtaken),
+        Body::BucketNews(BucketId(1), crate::message::BucketNews::AtHome),
         Body::WindowDivision {
             entries: 4,
             division: crate::message::Division {

@@ -177,11 +177,13 @@ pub enum NoteKind {
     Shortfall = 10,
     /// The addresses at which the member has lived, with the tokens that the stores have for them.
     Homes = 11,
+    /// The stores with which the replica has served below level 4.
+    Stores = 12,
 }
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Environment,
         Self::Landmarks,
         Self::Hashes,
@@ -192,6 +194,7 @@ impl NoteKind {
         Self::Division,
         Self::Shortfall,
         Self::Homes,
+        Self::Stores,
     ];
 
     fn word(self) -> &'static str {
@@ -206,6 +209,7 @@ impl NoteKind {
             Self::Division => "division",
             Self::Shortfall => "shortfall",
             Self::Homes => "homes",
+            Self::Stores => "stores",
         }
     }
 }

@@ -116,7 +116,7 @@ pub enum Progress {
 /// | `PrepareOk` | PrepareOk | Cumulative, sent only after a flush, and also answers heartbeats |
 /// | `Recovery`, `RecoveryResponse` | The same | The nonce is the boot ID, and the log is pulled separately |
 /// | `ReadIndex`, `ReadIndexOk` | | Added, as in Raft |
-/// | `ReadRecords`, `ReadRecordsOk` | | Added, for reads from a distant site |
+/// | `ReadRecords`, `ReadRecordsOk`, `CheckRecord`, `CheckRecordOk` | | Added, for reads from a distant site |
 /// | `Refuse`, `Resign`, `Sent`, `Successor`, `Reached`, `RecordWithAck` | | Added |
 ///
 /// The paper's Prepare, GetState and NewState are the caller's `Prepare`, `Pull` and `Pulled`.
@@ -321,6 +321,27 @@ pub enum Message {
         /// Whether that holds for the sender's earlier processes too.
         is_caught_up: bool,
     },
+
+    /// From a primary that would grant a read without committing its last batch: what have you recorded?
+    CheckRecord {
+        /// The sender's boot ID.
+        asker: BootId,
+        /// The view that it leads.
+        view: View,
+        /// The heartbeat round that has just begun.
+        round: u64,
+    },
+    /// The answer to `CheckRecord`.
+    CheckRecordOk {
+        /// The boot ID of the process that asked.
+        asker: BootId,
+        /// The question's view, which the sender follows.
+        view: View,
+        /// The question's round.
+        round: u64,
+        /// How many blocks the sender's disk has recorded as committed.
+        blocks: u64,
+    },
 }
 
 impl Message {
@@ -341,6 +362,8 @@ impl Message {
             Self::RecoveryResponse { .. } => "recovery-response",
             Self::ReadRecords { .. } => "read-records",
             Self::ReadRecordsOk { .. } => "read-records-ok",
+            Self::CheckRecord { .. } => "check-record",
+            Self::CheckRecordOk { .. } => "check-record-ok",
             Self::ReadIndex { .. } => "read-index",
             Self::ReadIndexOk { .. } => "read-index-ok",
             Self::Ack { .. } | Self::Reached { .. } => "ack",
@@ -393,6 +416,7 @@ impl Message {
             | Self::ConfirmViewChangeOk { asker, .. }
             | Self::RecoveryResponse { asker, .. }
             | Self::ReadRecordsOk { asker, .. }
+            | Self::CheckRecordOk { asker, .. }
             | Self::ReadIndexOk { asker, .. } => Some(asker),
             _ => None,
         }

@@ -107,6 +107,7 @@ impl Node {
             catch_up_timeouts: 0,
             extra_timeout: Duration::ZERO,
             suspicion_timeout: None,
+            earlier_peers: ReplicaSet::NONE,
             effects,
         };
         let election_timer = ElectionTimer::expired(&common);
@@ -492,6 +493,29 @@ impl Node {
             (answer @ Message::ReadRecordsOk { .. }, _) => {
                 self.reads.quorum.on_answer(common, from, &answer)
             }
+            (Message::CheckRecord { asker, view, round }, Role::Backup(backup))
+                if view == backup.view =>
+            {
+                let blocks = log_state.durable.recorded;
+                common.send(
+                    from,
+                    Message::CheckRecordOk {
+                        asker,
+                        view,
+                        round,
+                        blocks,
+                    },
+                );
+            }
+            (
+                Message::CheckRecordOk {
+                    view,
+                    round,
+                    blocks,
+                    ..
+                },
+                Role::Primary(primary),
+            ) if view == primary.view => primary.on_record_checked(from, round, blocks),
             (Message::ReadIndex { asker, read }, Role::Primary(primary)) => {
                 primary.on_read(from, asker, read)
             }
@@ -630,6 +654,11 @@ impl Node {
     /// replace it.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.common.suspicion_timeout = timeout;
+    }
+
+    /// Sets the peers that may run the previous release.
+    pub fn set_earlier_peers(&mut self, peers: ReplicaSet) {
+        self.common.earlier_peers = peers;
     }
 
     /// Resigns, and never campaigns again. It is for a clean shutdown.

@@ -45,6 +45,8 @@ pub(crate) struct Primary {
     /// The value of [`is_isolated`](Self::is_isolated) that was sent in the last heartbeat.
     isolated: bool,
     reads: VecDeque<WaitingRead>,
+    /// The commit point at which a read last had to wait for answers to `CheckRecord`.
+    checks_records_at: Option<Head>,
     /// When the view last committed something, or last had a good reason not to commit, such as
     /// being idle or halted.
     progressed_at: Instant,
@@ -70,6 +72,8 @@ struct Peer {
     acked: u64,
     /// How many blocks the backup has been asked to record together with its ack.
     offered: u64,
+    /// The latest round in which the backup answered `CheckRecord`, and the blocks that it had recorded.
+    checked_record: (u64, u64),
 }
 
 /// A request for a read index that has not been answered.
@@ -110,6 +114,7 @@ impl Primary {
             confirmed_round: 0,
             acked: 0,
             offered: 0,
+            checked_record: (0, 0),
         };
         Self {
             view,
@@ -125,6 +130,7 @@ impl Primary {
             sent_due_at: common.now,
             isolated: false,
             reads: VecDeque::new(),
+            checks_records_at: None,
             progressed_at: common.now,
             established: false,
         }
@@ -163,6 +169,12 @@ impl Primary {
                 }
             }
         }
+    }
+
+    /// Records a backup's answer to `CheckRecord`.
+    pub fn on_record_checked(&mut self, from: ReplicaId, round: u64, blocks: u64) {
+        let checked = &mut self.peers[from.index()].checked_record;
+        *checked = (round, blocks).max(*checked);
     }
 
     /// Queues a request for a read index until the next round of heartbeats has been answered. If
@@ -239,6 +251,10 @@ impl Primary {
                 },
             );
             self.mark_sent(common, head.blocks);
+            if self.checks_records_at == Some(commit) && !self.reads.is_empty() {
+                let asker = common.boot;
+                common.broadcast(common.peers(), Message::CheckRecord { asker, view, round });
+            }
         }
         self.time_round(common);
         self.grant_reads(common, log_state);
@@ -404,6 +420,10 @@ impl Primary {
             if self.commit.blocks < blocks && self.backup_may_be_ahead(common, round) {
                 return;
             }
+            if self.commit.blocks < blocks && self.clone_may_be_ahead(common, round) {
+                self.checks_records_at = Some(self.commit);
+                return;
+            }
             if log_state.halted {
                 self.progressed_at = common.now;
             }
@@ -442,12 +462,35 @@ impl Primary {
     /// more acks by a majority. This check lets reads continue when full disks have left a batch
     /// uncommitted.
     fn backup_may_be_ahead(&self, common: &Common, round: u64) -> bool {
+        !common
+            .members
+            .is_witness_set(self.short_of_acks(common, round))
+    }
+
+    /// The same, if one replica has a running clone, which may have completed a majority of records
+    /// unknown to the primary. To rule that out, a majority must have recorded no more.
+    fn clone_may_be_ahead(&self, common: &Common, round: u64) -> bool {
+        let checked = select(&self.peers, common, |peer| {
+            let (checked_in, recorded) = peer.checked_record;
+            checked_in >= round && recorded <= self.commit.blocks
+        });
+        let silent = select(&self.peers, common, |peer| peer.answered < round);
+        let unasked = common.earlier_peers.minus(silent);
+        let short = self
+            .short_of_acks(common, round)
+            .union(checked)
+            .union(unasked);
+        !common.members.is_majority(short)
+    }
+
+    /// The replicas whose acks show that they had recorded nothing beyond the commit point by `round`.
+    fn short_of_acks(&self, common: &Common, round: u64) -> ReplicaSet {
         let short = |peer: &Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
         let mut short = select(&self.peers, common, short);
         if self.acked_blocks().max(self.shared.recorded) <= self.commit.blocks {
             short.insert(common.me);
         }
-        !common.members.is_witness_set(short)
+        short
     }
 
     /// Returns a reason to resign, if there is one (rule 15).

@@ -174,6 +174,10 @@ pub enum BucketNews {
     /// The sender has found the epoch whole, in the bucket that has the twin object with this number.
     /// The bucket's ID does not tell it from a copy.
     Whole { epoch: u32, twin: u64 },
+    /// The bucket has a later home for the sender's member than the sender's. Who is at home there?
+    Overtaken,
+    /// The answer: the bucket's latest home for the sender's member is the sender's.
+    AtHome,
 }
 
 /// The end of the log in a bucket, counting only the blocks before the first missing one.

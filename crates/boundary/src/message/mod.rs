@@ -235,6 +235,10 @@ impl Body {
             )
             | Self::Roster(_)
             | Self::Place(_) => WireVersion::FINALITY,
+            Self::Protocol(
+                mendlog_vsr::Message::CheckRecord { .. }
+                | mendlog_vsr::Message::CheckRecordOk { .. },
+            ) => WireVersion::EVIDENCE,
             Self::ForwardChecked { .. } => WireVersion::FINALITY,
             Self::ClockWithBound { .. } | Self::AcceptedTime(_) => WireVersion::FINALITY,
             Self::Clearance { .. } => WireVersion::FINALITY,
@@ -264,6 +268,9 @@ impl Body {
             | Self::Clock { .. }
             | Self::Archived { .. }
             | Self::WindowCapacity { .. } => WireVersion::SAFEGUARDS,
+            Self::BucketNews(_, BucketNews::Overtaken | BucketNews::AtHome) => {
+                WireVersion::EVIDENCE
+            }
             Self::BucketNews(..) => WireVersion::FINALITY,
             Self::Watermark(_) => WireVersion::EVIDENCE,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,

@@ -273,36 +273,38 @@ async fn a_left_machine_does_not_serve_although_the_new_one_has_its_addresses_an
     assert_refuses(&cluster, "has been left behind").await;
 }
 
-/// Restarts the last of three replicas on the machine with this name.
+/// Restarts the last of three replicas on the machine with this name, which reaches the store by a link.
 fn restart_on(cluster: &mut Cluster, store: &TempDir, machine: &str) {
-    let file = cluster.root().join(machine);
-    use_store(cluster, store)
-        .add_flags([format!("--founding-file={}", file.display())])
-        .start([2]);
-    use_store(cluster, store);
+    let root = cluster.root().display().to_string();
+    cluster.flags = Box::new(|_| vec!["--insecure".into()]);
+    let flags = [
+        format!("--founding-file={root}/{machine}"),
+        format!("--archive=file://{root}/link"),
+    ];
+    use_store(cluster.add_flags(flags).start([2]), store);
 }
 
 #[tokio::test]
-async fn a_member_that_goes_back_to_its_earlier_machine_rejoins_a_running_cluster() {
+async fn a_member_that_goes_back_to_its_earlier_machine_while_the_store_is_away_stays() {
     let (mut cluster, store) = recorded(3).await;
-    let left = cluster.root().join("left");
+    let [left, link] = ["left", "link"].map(|it| cluster.root().join(it));
+    std::os::unix::fs::symlink(store.path(), &link).unwrap();
     restart_on(cluster.stop([2]), &store, "old");
     await_homes(&store, 2..3, 2).await;
-    cluster.settle().await;
     copy_directory(&cluster.stop([2]).data(2), &left);
     fs::remove_dir_all(cluster.data(2)).unwrap();
     fs::create_dir(cluster.data(2)).unwrap();
     restart_on(&mut cluster, &store, "new");
     await_homes(&store, 2..3, 3).await;
-    cluster.settle().await;
 
     copy_directory(&left, &cluster.stop([2]).data(2));
+    fs::remove_file(&link).unwrap();
     restart_on(&mut cluster, &store, "old");
+    cluster.assert_converges().await;
+    fs::remove_dir_all(&link).ok();
+    std::os::unix::fs::symlink(store.path(), &link).unwrap();
 
     await_homes(&store, 2..3, 4).await;
-    cluster.kill(0..3).start(0..2);
-    restart_on(&mut cluster, &store, "old");
-    cluster.run(PAY).assert_ok();
 }
 
 #[tokio::test]

@@ -28,6 +28,7 @@
 //! | `inventory` | Lists old epochs, to find history that a bucket has lost |
 //! | `recorded` | Keeps the log's set of stores up to date, and proves the others whole before one is dropped |
 //! | `moves` | Numbers this member's moves, so that only one machine can stand for it |
+//! | `used` | Remembers the stores below level 4, where the log cannot |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
@@ -60,6 +61,7 @@ mod succession;
 mod target;
 mod task;
 mod turns;
+mod used;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,6 +86,7 @@ use start_check::{Checked, StartCheck};
 use succession::Lineage;
 use target::{Outcome, Target};
 use turns::BucketIds;
+use used::UsedStores;
 
 use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
@@ -111,6 +114,8 @@ pub(crate) struct Archiver {
     start_checks: Vec<StartCheck>,
     /// `None` if the replica has no addresses to record.
     moves: Option<Moves>,
+    /// `None` until the disk's notes have been read.
+    used: Option<UsedStores>,
     base_finder: BaseFinder,
     recorded: Recorded,
     /// What this replica would log about the stores, if it is the primary, and the marks on which
@@ -252,6 +257,7 @@ impl Archiver {
             lost_block: None,
             lineage: Lineage::default(),
             moves: None,
+            used: None,
             base_finder: BaseFinder::default(),
             recorded: Recorded::default(),
             store_change: None,
@@ -289,12 +295,25 @@ impl Archiver {
             .collect()
     }
 
-    /// Reads the disk's note of where this member has lived.
-    pub fn recall_homes(&mut self, cx: &Context) {
+    /// Reads the disk's notes of where this member has lived, and of the stores that it has used.
+    pub fn read_notes(&mut self, cx: &Context) {
+        self.used = Some(UsedStores::open(cx));
         self.moves = Moves::open(cx, &self.config);
     }
 
-    /// Handles the result of writing that note.
+    /// The stores with which this replica served below level 4, and that its settings now leave out.
+    pub fn left_out_stores(&self, cx: &Context) -> Vec<(String, mendlog_archive::BucketId)> {
+        (self.used.as_ref()).map_or(Vec::new(), |it| it.left_out(cx, &self.config))
+    }
+
+    /// Handles the result of writing the note of the stores.
+    pub fn on_stores_written(&mut self, cx: &mut Context, result: std::io::Result<()>) {
+        if let Some(used) = &mut self.used {
+            used.on_written(cx, result);
+        }
+    }
+
+    /// Handles the result of writing the note of the homes.
     pub fn on_homes_written(&mut self, cx: &mut Context, result: std::io::Result<()>) {
         if let Some(moves) = &mut self.moves {
             moves.on_written(cx, result);
@@ -549,7 +568,11 @@ impl Archiver {
     }
 
     /// Works out what to log about the stores, and what to tell the operator.
-    fn review_stores(&mut self, cx: &Context, replica: ReplicaContext) {
+    fn review_stores(&mut self, cx: &mut Context, replica: ReplicaContext) {
+        if let Some(used) = self.used.as_mut().filter(|_| replica.is_trusted) {
+            let targets = self.connected.as_ref().map(|it| &it.targets[..]);
+            used.poll(cx, &self.config, targets.unwrap_or_default());
+        }
         let level = replica
             .checkpoints
             .state_machine()

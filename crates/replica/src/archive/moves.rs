@@ -4,16 +4,18 @@
 //! machines that the cluster has left, or a second site with the same plan, cannot serve. A disk may
 //! move on only from a home whose token it has. See `docs/design/cold-start.md`.
 
+mod appeal;
 mod visit;
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::{BucketId, Home, Place};
-use mendlog_base::{Instant, ReplicaSet};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 use mendlog_ledger::StoreName;
 use mendlog_store::NoteKind;
 
+use appeal::Appeal;
 pub(super) use visit::Visited;
 use visit::{Errand, Seen};
 
@@ -22,9 +24,13 @@ use super::{ArchiveJob, JobResult, ReplicaContext, draw};
 use crate::config::{BUCKET_PROBE_PERIOD, MAX_BUCKET_RETRY_WAIT, ROLL_CALL_WAIT};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
-use crate::message::Verdict;
+use crate::message::{Body, BucketNews, Verdict};
 use crate::note::Note;
 use crate::{ArchiveConfig, Lane};
+
+/// A rival may need two probes and a visit to answer, which make as many calls as this many visits.
+/// The waits for it grow by that much, so that a slow store does not hide it.
+const VISITS_TO_ANSWER: u32 = 5;
 
 /// Why this replica does not count toward a cold start.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,8 +55,6 @@ pub(super) struct Moves {
     is_claiming: bool,
     /// The home for which this process has drawn a token.
     drawn: Option<Home>,
-    /// The buckets that the cluster was already using when this process joined it, once that is known.
-    joined_beside: Option<Vec<BucketId>>,
 }
 
 /// The contents of the `homes` note.
@@ -68,12 +72,13 @@ struct BucketState {
     seen: Option<Seen>,
     /// Whether `seen` is from the last visit, and that ended during the present start.
     is_fresh: bool,
-    /// Whether the replica was already displaced when a cluster that is at home took it in.
-    was_passed_over: bool,
+    /// It is `Some` while the replica serves, and the bucket has a later record than its own.
+    appeal: Option<Appeal>,
     enquiry: Enquiry,
     /// When a rival that was cleared just before this replica's claim will have seen it.
     settles_at: Instant,
     is_visiting: bool,
+    visit_began: Instant,
     has_failed: bool,
     visited_at: Option<Instant>,
 }
@@ -117,7 +122,6 @@ impl Moves {
             is_starting: false,
             is_claiming: false,
             drawn: None,
-            joined_beside: None,
         })
     }
 
@@ -177,39 +181,18 @@ impl Moves {
                 bucket.is_fresh = false;
                 bucket.visited_at = None;
                 bucket.enquiry = Enquiry::NotMade;
+                bucket.appeal = None;
             }
         }
         self.is_claiming = false;
         if is_starting {
             self.poll_start(cx, replica, targets, compared);
-        } else if replica.is_trusted && self.note_joining(cx, replica) {
+        } else if replica.is_trusted {
             for (nth, target) in targets.iter().enumerate() {
                 self.poll_running(cx, replica, nth, target);
             }
         }
         self.note.poll(cx, Lane::Read, &self.noted);
-    }
-
-    /// Notes which buckets a witness set of the peers are using. Those peers would have stopped if the
-    /// cluster had moved away from them. Returns false until a majority has been heard.
-    fn note_joining(&mut self, cx: &Context, replica: ReplicaContext) -> bool {
-        if self.joined_beside.is_some() {
-            return true;
-        }
-        let gossip = replica.peers.gossip(cx);
-        let heard: ReplicaSet = gossip.clone().map(|it| it.0).collect();
-        let uses = gossip.flat_map(|(peer, said)| {
-            let buckets = said.archive.buckets.into_iter().flatten();
-            buckets.filter(|it| it.is_fit).map(move |it| (peer, it.id))
-        });
-        let is_used = |id: &BucketId| {
-            let users = uses.clone().filter(|it| it.1 == *id).map(|it| it.0);
-            cx.members.is_witness_set(users.collect())
-        };
-        if cx.members.is_majority(heard.with(cx.me)) {
-            self.joined_beside = Some(uses.clone().map(|it| it.1).filter(is_used).collect());
-        }
-        self.joined_beside.is_some()
     }
 
     fn poll_start(
@@ -267,7 +250,7 @@ impl Moves {
         let errand = match bucket.enquiry {
             _ if self.standing(bucket) == Some(Standing::New) => return true,
             Enquiry::Unanswered => return true,
-            Enquiry::NotMade => Errand::Enquire(draw(cx, nth)),
+            Enquiry::NotMade => Errand::Enquire,
             Enquiry::Made { number, until } if cx.due(until) => Errand::Listen(number),
             Enquiry::Made { .. } | Enquiry::Answered => return false,
         };
@@ -286,20 +269,34 @@ impl Moves {
         target: &Target,
     ) {
         let Some(id) = target.id() else { return };
+        let is_serving = replica.primary.is_some();
+        let is_appealing = self.appeal(cx, nth, id, is_serving);
         let bucket = &self.buckets[nth];
         let listed = target.listed_homes;
         let is_known =
             (bucket.seen.as_ref()).is_some_and(|it| it.id == id && it.number >= listed.latest);
-        let is_serving = replica.primary.is_some();
         if is_serving && listed.has_open_enquiry && bucket.has_rested(cx, MAX_BUCKET_RETRY_WAIT) {
             self.visit(cx, nth, target, Errand::Answer);
-        } else if !is_known {
+        } else if !is_known || is_appealing {
             if bucket.has_rested(cx, MAX_BUCKET_RETRY_WAIT) {
                 self.visit(cx, nth, target, Errand::Look);
             }
         } else if is_serving && target.is_admitted && !self.is_recorded(bucket) {
             self.claim(cx, nth, target);
         }
+    }
+
+    /// Asks the peers if the replica is overtaken. Returns whether they have yet to vouch for it.
+    fn appeal(&mut self, cx: &mut Context, nth: usize, id: BucketId, is_serving: bool) -> bool {
+        if !is_serving || !self.is_overtaken(&self.buckets[nth]) {
+            self.buckets[nth].appeal = None;
+            return false;
+        }
+        let appeal = self.buckets[nth]
+            .appeal
+            .get_or_insert_with(|| Appeal::new(cx));
+        appeal.poll(cx, id);
+        !appeal.is_won(cx)
     }
 
     /// Whether the bucket's latest record says all that this replica knows of its place.
@@ -353,6 +350,7 @@ impl Moves {
 
     fn visit(&mut self, cx: &mut Context, nth: usize, target: &Target, errand: Errand) {
         self.buckets[nth].is_visiting = true;
+        self.buckets[nth].visit_began = cx.now;
         let archive = target.archive().clone();
         let addresses = self.place.addresses.clone();
         cx.run(Lane::Archive, "visit homes", move |_| {
@@ -371,37 +369,64 @@ impl Moves {
         bucket.has_failed = visited.seen.is_err();
         bucket.is_fresh = !bucket.has_failed;
         let Ok(seen) = visited.seen else { return false };
+        let until = cx.now + ROLL_CALL_WAIT + (cx.now - bucket.visit_began) * VISITS_TO_ANSWER;
         match visited.errand {
-            Errand::Enquire(number) => {
-                let until = cx.now + ROLL_CALL_WAIT;
+            Errand::Enquire => {
+                let number = seen.enquiry;
                 bucket.enquiry = Enquiry::Made { number, until };
             }
             Errand::Listen(_) if seen.is_enquiry_answered => bucket.enquiry = Enquiry::Answered,
             Errand::Listen(_) => bucket.enquiry = Enquiry::Unanswered,
             Errand::Claim(..) if bucket.enquiry == Enquiry::Unanswered => {
-                bucket.settles_at = cx.now + ROLL_CALL_WAIT;
+                bucket.settles_at = until;
                 bucket.enquiry = Enquiry::NotMade;
             }
             Errand::Look | Errand::Answer | Errand::Claim(..) => {}
         }
         let earlier = bucket.seen.replace(seen.clone());
-        let is_first_look = earlier.is_none_or(|it| it.id != seen.id);
+        let earlier = earlier.filter(|it| it.id == seen.id).and_then(|it| it.home);
+        let was_at_home = earlier.is_some_and(|it| it.place.matches(&self.place));
         if let Some(home) = seen.home.filter(|it| it.place.matches(&self.place)) {
-            bucket.was_passed_over = false;
             self.hold(seen.id, seen.number);
             self.remember(home);
         }
-        if self.standing(&self.buckets[nth]) != Some(Standing::Displaced) {
+        let bucket = &self.buckets[nth];
+        let has_lost = was_at_home || bucket.appeal.as_ref().is_some_and(|it| it.is_lost(cx));
+        !self.is_starting && self.is_overtaken(bucket) && has_lost
+    }
+
+    /// Whether another disk has followed a record that this one held here. A bucket that has been put
+    /// back from a backup shows an earlier record, which is no rival's.
+    fn is_overtaken(&self, bucket: &BucketState) -> bool {
+        let Some(seen) = &bucket.seen else {
             return false;
-        }
-        let has_rejoined =
-            is_first_look && self.joined_beside.iter().flatten().any(|&it| it == seen.id);
-        self.buckets[nth].was_passed_over |= self.is_starting || has_rejoined;
-        // A bucket that has been put back from a backup shows an earlier record, which is no rival's.
+        };
         let here =
             (self.noted.held.iter()).filter(|it| it.0 == seen.id && it.2.matches(&self.place));
-        let is_overtaken = here.map(|it| it.1).max().is_some_and(|it| it < seen.number);
-        is_overtaken && !self.buckets[nth].was_passed_over
+        self.standing(bucket) == Some(Standing::Displaced)
+            && here.map(|it| it.1).max().is_some_and(|it| it < seen.number)
+    }
+
+    /// Handles what a peer says about its home in the bucket with this ID.
+    pub fn on_news(&mut self, cx: &mut Context, from: ReplicaId, id: BucketId, is_at_home: bool) {
+        let has_id = |it: &BucketState| it.seen.as_ref().is_some_and(|it| it.id == id);
+        for bucket in self.buckets.iter_mut().filter(|it| has_id(it)) {
+            match &mut bucket.appeal {
+                Some(appeal) if is_at_home => appeal.at_home.insert(from),
+                Some(appeal) => appeal.overtaken.insert(from),
+                None => {}
+            }
+        }
+        let mut own = self.buckets.iter().filter(|it| has_id(it)).peekable();
+        if !is_at_home
+            && own.peek().is_some()
+            && own.all(|it| self.standing(it) == Some(Standing::AtHome))
+        {
+            cx.broadcast(
+                ReplicaSet::NONE.with(from),
+                Body::BucketNews(id, BucketNews::AtHome),
+            );
+        }
     }
 
     /// Handles the result of writing the note.
@@ -416,10 +441,11 @@ impl BucketState {
             name,
             seen: None,
             is_fresh: false,
-            was_passed_over: false,
+            appeal: None,
             enquiry: Enquiry::NotMade,
             settles_at: Instant(0),
             is_visiting: false,
+            visit_began: Instant(0),
             has_failed: false,
             visited_at: None,
         }

@@ -167,7 +167,7 @@ impl ProbeRequest {
             has_old_addresses = roster.has_moved(archive, addresses).unwrap_or(true);
         }
         let homes = match &self.addresses {
-            Some(addresses) => Homes::list(archive)?.of(addresses.replica),
+            Some(addresses) => Homes::list(archive)?.of(addresses.replica)?,
             None => ListedHomes::default(),
         };
         let from = if is_new { 0 } else { self.verified };

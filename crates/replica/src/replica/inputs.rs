@@ -245,7 +245,7 @@ impl Replica {
             | Finished::Swept(_)
             | Finished::FetchedFromArchive(_)
             | Finished::Archive(_)
-            | Finished::NoteWritten(NoteKind::Homes, _)
+            | Finished::NoteWritten(NoteKind::Homes | NoteKind::Stores, _)
             | Finished::StatementsIndexed(_)
             | Finished::Listed(_) => {
                 let peers = support.cluster.peers();

@@ -187,10 +187,12 @@ impl Replica {
         let was_cleared = set.records().is_empty()
             && set.revision() > 0
             && !self.state_at_start()?.stats().closed;
+        let mut stores = Vec::from_iter(required.map(|it| (it.name.to_string(), BucketId(it.id))));
+        if set.records().is_empty() {
+            stores = self.support.upkeep.archiver().left_out_stores(&self.cx);
+        }
         Some(Recorded {
-            stores: required
-                .map(|it| (it.name.to_string(), BucketId(it.id)))
-                .collect(),
+            stores,
             is_complete: self.cx.levels.in_force() >= Level::FINALITY && !was_cleared
                 || start.blocks == 0,
         })

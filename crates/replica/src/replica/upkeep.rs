@@ -64,7 +64,7 @@ impl Upkeep {
     /// Resumes the scrub, and the search for whatever the superblock records as lost.
     pub fn new(cx: &mut Context, state: &State, mut archiver: Archiver) -> Self {
         archiver.resume_loss(state.lost_in_archive);
-        archiver.recall_homes(cx);
+        archiver.read_notes(cx);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(cx, state.scrubbed);
         if let Some(loss) = state.critical.loss {
@@ -170,7 +170,7 @@ impl Upkeep {
         peers: &mut Peers,
     ) {
         match body {
-            Body::BucketNews(id, news) => self.archiver.on_news(cx, id, news),
+            Body::BucketNews(id, news) => self.archiver.on_news(cx, from, id, news),
             Body::RequestBlocks(request) => self.on_request_blocks(cx, log, peers, from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer
@@ -268,6 +268,9 @@ impl Upkeep {
             }
             Finished::NoteWritten(NoteKind::Homes, result) => {
                 self.archiver.on_homes_written(cx, result)
+            }
+            Finished::NoteWritten(NoteKind::Stores, result) => {
+                self.archiver.on_stores_written(cx, result)
             }
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(step) => {

@@ -813,6 +813,32 @@ fn an_upgrade_and_a_roll_back_wait_for_no_store() {
 }
 
 #[test]
+fn before_the_raise_a_cold_start_awaits_a_store_that_only_a_rolling_restart_may_leave_out() {
+    let five = [A, B, C, D, E];
+    for is_rolling in [false, true] {
+        let mut cluster = before_the_upgrade();
+        cluster.crash(ALL).install(five, Level::NEWEST);
+        cluster
+            .start(five)
+            .assert_serves()
+            .assert_archived()
+            .run_for(seconds(5));
+        cluster.world.omits_archive = true;
+
+        if is_rolling {
+            for replica in five {
+                cluster.reboot([replica]).run_for(seconds(3));
+            }
+        } else {
+            cluster.reboot(five).assert_waits(WaitKind::Store);
+            cluster.end_wait(WaitKind::Store).run_for(seconds(3));
+        }
+
+        cluster.reboot(five).assert_serves();
+    }
+}
+
+#[test]
 fn before_the_raise_an_empty_store_is_no_answer_and_accepting_old_disks_is_logged() {
     let upgraded = || {
         let mut cluster = before_the_upgrade();

@@ -171,6 +171,41 @@ fn read_what_the_primary_has_missed(kind: &'static str, stalled: &[u8]) {
     assert!(matches!(answer.found, Found::Transfers(entries, _) if entries.len() == 1));
 }
 
+/// B, C, D and E record a payment, and the primary hears that only from C. It also hears from F, and
+/// from a clone of E, which both lack the payment. The clone runs in a twin of the cluster.
+#[test]
+fn rule_12_a_read_waits_for_what_a_backup_has_committed_with_a_clone() {
+    let payment = Transfer {
+        id: TransferId(7),
+        ..transfer(1, 2, 1)
+    };
+    let kinds = [
+        "prepare-ok",
+        "commit-recorded",
+        "read-records-ok",
+        "check-record-ok",
+    ];
+    let from_clone = || Messages::of("prepare-ok").from([E]);
+    let mut twin = three_sites();
+    twin.stall([E, F], Lane::Superblock).tap(from_clone());
+    let mut cluster = three_sites();
+    for kind in kinds {
+        cluster.lose(Messages::of(kind).from([B, D, E]).to([A]));
+        twin.lose(Messages::of(kind).from([B, D]).to([A]));
+    }
+    twin.submit(C, payment);
+    let write = cluster.stall([F], Lane::Superblock).submit(C, payment);
+    assert!(cluster.run_for(millis(30)).is_answered(write));
+
+    twin.run_for(millis(30)).look_up(A, payment.id);
+    let read = cluster.look_up(A, payment.id);
+
+    for _ in 0..40 {
+        let packets = twin.run_for(millis(1)).take_held(from_clone());
+        cluster.deliver(packets).assert_unanswered(read, millis(1));
+    }
+}
+
 #[test]
 fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() {
     let mut cluster = three_sites();

@@ -8,8 +8,8 @@ pub(super) enum Errand {
     Look,
     /// Answer the machines that ask whether the cluster is running.
     Answer,
-    /// Ask that, with this number.
-    Enquire(u64),
+    /// Ask that.
+    Enquire,
     /// Find out whether that enquiry has been answered.
     Listen(u64),
     /// Create the record that follows this number, in the bucket with this ID.
@@ -27,6 +27,8 @@ pub(super) struct Seen {
     /// Without a record: whether the unnumbered addresses, which the previous release wrote too,
     /// include this replica's. It is `None` if the member has none.
     pub knows_addresses: Option<bool>,
+    /// The number of the enquiry that the visit made, or 0.
+    pub enquiry: u64,
     pub is_enquiry_answered: bool,
 }
 
@@ -41,18 +43,19 @@ impl Errand {
     pub fn run(&self, archive: &Archive, addresses: &Addresses) -> Result<Seen, Outage> {
         let id = match self {
             Self::Claim(id, ..) => archive.expect_bucket(*id).map(|()| *id)?,
-            Self::Look | Self::Answer | Self::Enquire(_) | Self::Listen(_) => {
+            Self::Look | Self::Answer | Self::Enquire | Self::Listen(_) => {
                 Identity::read(archive.bucket())?.bucket
             }
         };
         let homes = Homes::list(archive)?;
+        let mut enquiry = 0;
         let mut is_enquiry_answered = false;
         match self {
             Self::Look => {}
             // A bucket that refuses writes can still be read.
             Self::Answer => _ = homes.answer_enquiries(),
-            Self::Enquire(number) => archive.enquire(*number)?,
-            Self::Listen(number) => is_enquiry_answered = archive.is_enquiry_answered(*number)?,
+            Self::Enquire => enquiry = homes.enquire()?,
+            Self::Listen(number) => is_enquiry_answered = homes.is_answered(*number)?,
             Self::Claim(_, latest, home) => {
                 archive.claim_home(latest.saturating_add(1), home)?;
                 // A plan looks for a running replica at these.
@@ -71,6 +74,7 @@ impl Errand {
             number,
             home,
             knows_addresses,
+            enquiry,
             is_enquiry_answered,
         })
     }

@@ -92,6 +92,7 @@ impl Target {
                 self.rechecks.on_download(cx, epoch, is_finished)
             }
             BucketNews::Whole { epoch, twin } => self.rechecks.on_whole(cx, epoch, twin),
+            BucketNews::Overtaken | BucketNews::AtHome => {}
         }
     }
 

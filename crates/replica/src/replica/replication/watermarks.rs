@@ -70,6 +70,11 @@ impl Watermarks {
         }
     }
 
+    /// The peers that may run the previous release.
+    pub fn earlier_peers(&self) -> ReplicaSet {
+        self.earlier
+    }
+
     /// Tells these peers what this machine remembers.
     pub fn announce(&self, cx: &mut Context, to: ReplicaSet) {
         if self.are_in_use() {
