@@ -5,6 +5,12 @@
 **Since [watermarks](../watermarks.md).** With TLS, a start also waits if one disk has committed what three current disks lack, whatever its notes say: `a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start`.
 What remains is a cluster with no founding files, or entries that the copy had logged and not yet recorded as committed.
 
+**Tried without watermarks:** wait if four witnesses lack what one has committed, since that takes two old disks. Eight lines in `choose` made this bug's test wait. But eight of 385 fault tests then failed, because they require a last holder
+beside two or three old disks to be served unaided, and that is the same history byte for byte. One of them keeps watermarks, and could be exempted. The rule also does nothing for a start of four, where one old disk must be served. It was not kept.
+
+**The last batch cannot be kept out.** One disk has a batch, and no record of its commit. Either a clone logged it, or the real primary did just before a power cut, or it was acknowledged and that record is damaged while another holder's machine has gone back.
+The second history forbids waiting, and the third forbids dropping it.
+
 **Since [one rule chooses the log](../log-choice.md).** A copy that starts cold under this release is kept out, at any addresses, because its cold start has a name (rule 19). The argument below
 assumed that the last holder beside three old disks must be served unaided; both now wait. `rule_19_a_copy_that_extends_an_idle_clusters_log_brings_in_no_payment`.
 What remains is a clone of running machines, or a copy on an earlier release: `known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start`.

@@ -177,6 +177,8 @@ impl Samples {
                     is_finished: true,
                 },
                 crate::message::BucketNews::Whole { epoch: 1, twin: 2 },
+                crate::message::BucketNews::Overtaken,
+                crate::message::BucketNews::AtHome,
             ],
         );
         self.add_variants(
@@ -1017,7 +1019,6 @@ fn bodies() -> Vec<Body> {
             },
         ),
         Body::BucketNews(BucketId(1), crate::message::BucketNews::Overtaken),
-        Body::BucketNews(BucketId(1), crate::message::BucketNews::AtHome),
         Body::WindowDivision {
             entries: 4,
             division: crate::message::Division {

@@ -311,12 +311,107 @@ async fn a_member_that_goes_back_to_its_earlier_machine_while_the_store_is_away_
 async fn a_power_cut_with_a_site_down_and_one_new_address_needs_no_operator() {
     let (mut cluster, store) = recorded(6).await;
     let mut elsewhere = copy_of(cluster.kill(0..6), &store);
-    let mut peers = Vec::from_iter(cluster.all().map(|it| cluster.peer_address(it)));
-    peers[3] = elsewhere.peer_address(3);
-    cluster.peers = Some(peers.join(","));
-    elsewhere.peers.clone_from(&cluster.peers);
+    readdress(&mut cluster, &mut elsewhere);
 
     elsewhere.start([3]);
 
     cluster.start(0..3).run(PAY).assert_ok();
+}
+
+/// Gives a running cluster a second store, and kills it. Returns the flag for that store.
+async fn add_store(cluster: &mut Cluster, store: &TempDir) -> String {
+    let flag = format!("--archive={}", url(store));
+    cluster.kill(0..6).add_flags([flag.clone()]).start(0..6);
+    await_homes(store, 0..6, 1).await;
+    cluster.kill(0..6);
+    flag
+}
+
+/// Makes replica 3 run at its address in `elsewhere`.
+fn readdress(cluster: &mut Cluster, elsewhere: &mut Cluster) {
+    let mut peers = Vec::from_iter(cluster.all().map(|it| cluster.peer_address(it)));
+    peers[3] = elsewhere.peer_address(3);
+    cluster.peers = Some(peers.join(","));
+    elsewhere.peers.clone_from(&cluster.peers);
+}
+
+#[tokio::test]
+async fn a_new_machine_counts_in_a_cold_start_although_one_store_missed_its_arrival() {
+    let (mut cluster, store) = recorded(6).await;
+    let second = tempfile::tempdir().unwrap();
+    let flag = add_store(&mut cluster, &second).await;
+    let mut elsewhere = Cluster::unformatted(6, &[]);
+    readdress(&mut cluster, &mut elsewhere);
+    fs::create_dir(elsewhere.data(3)).unwrap();
+    cluster.start([0, 1, 2, 4, 5]);
+    use_store(&mut elsewhere, &store).start([3]);
+    await_homes(&store, 3..4, 2).await;
+
+    cluster.kill(0..6);
+    elsewhere.kill([3]).add_flags([flag]).start([3]);
+
+    cluster.start(0..3).run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn a_replica_that_has_moved_counts_although_only_its_peers_reach_one_store() {
+    let (mut cluster, store) = recorded(6).await;
+    // This URL leads to a store only for a process whose working directory holds it.
+    let flag = "--archive=file:///proc/self/cwd/store";
+    let second = tempfile::tempdir().unwrap();
+    cluster.kill(0..6).working_directory = Some(second.path().to_owned());
+    cluster.add_flags([flag.into()]).start(0..6);
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.archive.recorded_stores.len() == 2 => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    cluster.assert_converges().await;
+    let mut elsewhere = copy_of(cluster.kill(0..6), &store);
+    readdress(&mut cluster, &mut elsewhere);
+
+    elsewhere.working_directory = Some(elsewhere.root().to_owned());
+    elsewhere.add_flags([flag.into()]).start([3]);
+
+    cluster.start(0..3).run(PAY).assert_ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "it takes itself for a left machine")]
+async fn known_bug_w64_a_machine_that_joined_under_an_earlier_release_counts_in_a_cold_start() {
+    let (mut cluster, _store) = moved(1).await;
+    // That release writes neither a home nor this note.
+    for copy in ["homes-0", "homes-1"] {
+        fs::remove_file(cluster.data(0).join(copy)).unwrap();
+    }
+
+    cluster.start([0]);
+
+    assert!(serves(&cluster).await, "it takes itself for a left machine");
+}
+
+/// Waits until a lone replica serves, or says that it has been left behind.
+async fn serves(cluster: &Cluster) -> bool {
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.trouble.contains("has been left behind") => Ok(false),
+        _ if cluster.run("account show 1 --deadline 1s").code == Some(0) => Ok(true),
+        other => Err(format!("{other:?}")),
+    })
+    .await
+}
+
+#[tokio::test]
+#[should_panic(expected = "both sites serve")]
+async fn known_bug_w65_an_empty_store_lets_only_one_site_start_from_a_plan() {
+    let mut cluster = Cluster::of(1).await;
+    open_accounts(&cluster.client()).await;
+    let recovered = crate::second_ledgers::recovered_copy(cluster.stop([0]));
+    let store = tempfile::tempdir().unwrap();
+    // This holds open the moment before either site's first write.
+    fs::write(store.path().join(".incoming"), "").unwrap();
+    let [mut first, mut second] = [(); 2].map(|()| copy_of(&recovered, &store));
+
+    assert!(serves(first.start([0])).await);
+
+    assert!(!serves(second.start([0])).await, "both sites serve");
 }

@@ -19,7 +19,7 @@ async fn stopped(mut cluster: Cluster) -> Cluster {
 }
 
 /// Recovers a copy of a lone replica's disk on another machine, and declares the original gone.
-fn recovered_copy(original: &Cluster) -> Cluster {
+pub fn recovered_copy(original: &Cluster) -> Cluster {
     let copy = Cluster::unformatted(1, &[]);
     copy_directory(&original.data(0), &copy.data(0));
     let recover = "recover --data 0 --gone 0";

@@ -217,6 +217,8 @@ impl Moves {
                 }
                 (Verdict::Agrees(_), Some(_)) => {}
                 (Verdict::Empty, _) if replica.stores().named(name.as_str()).is_none() => {}
+                (Verdict::Failing | Verdict::Empty, _)
+                    if replica.agreed_elsewhere.iter().any(|it| it == name.as_str()) => {}
                 _ => may_claim = false,
             }
         }
@@ -282,6 +284,12 @@ impl Moves {
                 self.visit(cx, nth, target, Errand::Look);
             }
         } else if is_serving && target.is_admitted && !self.is_recorded(bucket) {
+            // Another bucket may miss this claim, and must then let this disk follow the same home.
+            if let Some(earlier) = bucket.seen.as_ref().and_then(|it| it.home.clone())
+                && self.drawn.is_some()
+            {
+                self.remember(earlier);
+            }
             self.claim(cx, nth, target);
         }
     }

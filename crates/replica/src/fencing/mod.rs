@@ -173,6 +173,11 @@ impl Fencing {
         self.start.checked()
     }
 
+    /// The stores that have agreed with this cold start's log for another member.
+    pub fn stores_agreed_elsewhere(&self) -> Vec<String> {
+        self.start.agreed_elsewhere()
+    }
+
     /// The stores that the operator has waived for this cold start.
     pub fn waived_stores(&self) -> &[String] {
         self.start.waived()

@@ -159,6 +159,17 @@ impl Start {
         &self.waived
     }
 
+    /// The stores that have agreed with the log for another member of a view that is not cleared.
+    pub fn agreed_elsewhere(&self) -> Vec<String> {
+        let Some(election) = self.election.as_ref().filter(|it| !it.is_cleared) else {
+            return Vec::new();
+        };
+        let members = self.peers.iter().flatten().filter(|it| it.is_in(election));
+        let answers = members.flat_map(|it| &it.said.stores);
+        let agreed = answers.filter(|it| matches!(it.1, Verdict::Agrees(_)));
+        agreed.map(|it| it.0.clone()).collect()
+    }
+
     /// Whether the latest view has lost its clearance, so that its primary must resign.
     pub fn is_revoked(&self) -> bool {
         self.election.as_ref().is_some_and(|it| it.is_revoked)

@@ -206,6 +206,7 @@ impl Replica {
             can_judge_start: self.state_at_start().is_some(),
             is_halted: (self.start_to_check())
                 .is_some_and(|it| Some(it.blocks) <= self.support.fencing.halted_at()),
+            agreed_elsewhere: self.support.fencing.stores_agreed_elsewhere(),
             waived: self.support.fencing.waived_stores().to_vec(),
             can_be_spared: self.can_be_spared(),
             wall: self.support.cluster.clocks().own_wall(),

@@ -54,6 +54,8 @@ pub(super) struct Standing {
     pub is_halted: bool,
     /// The stores that the operator has waived for it.
     pub waived: Vec<String>,
+    /// The stores that have agreed with it for another member.
+    pub agreed_elsewhere: Vec<String>,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
     /// The time on this replica's own clock.
@@ -317,6 +319,7 @@ impl Upkeep {
             uncleared_start: standing.start_to_check,
             can_judge_start: standing.can_judge_start,
             is_halted: standing.is_halted,
+            agreed_elsewhere: &standing.agreed_elsewhere,
             waived: &standing.waived,
             would_prune: self.pruner.would_prune(apply.checkpoints()),
             can_be_spared: standing.can_be_spared,

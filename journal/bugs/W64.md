@@ -1,0 +1,13 @@
+# W64: machines that joined while no store recorded them are left behind in a cold start
+
+**Status:** open
+
+**Found by** an independent test of moves on real processes, by a model.
+
+**How it shows.** A cluster is rolled back to 0.4.0, three machines are replaced, and it is upgraded with all replicas stopped. Nothing serves. The same follows if every store was down while they joined.
+
+**Cause.** The stores' latest homes are the replaced machines', and the new disks have no token. Machines that the cluster left before it was upgraded look the same.
+
+**Considered.** Letting a disk with no note claim would let those machines, and a second site with the same plan, take over a stopped cluster. A wait is the lesser harm.
+
+**Test.** `known_bug_w64_a_machine_that_joined_under_an_earlier_release_counts_in_a_cold_start`
