@@ -64,7 +64,8 @@ pub async fn await_homes(store: &TempDir, members: std::ops::Range<usize>, numbe
     for member in members {
         let end = format!("-home-{member}-{number}");
         eventually(async || {
-            let mut objects = store.path().join("incarnations").read_dir().unwrap();
+            let objects = store.path().join("incarnations").read_dir();
+            let mut objects = objects.map_err(|it| it.to_string())?;
             let is_there = objects.any(|it| it.unwrap().path().to_string_lossy().ends_with(&end));
             is_there.then_some(()).ok_or(end.clone())
         })

@@ -218,7 +218,10 @@ impl Moves {
                 (Verdict::Agrees(_), Some(_)) => {}
                 (Verdict::Empty, _) if replica.stores().named(name.as_str()).is_none() => {}
                 (Verdict::Failing | Verdict::Empty, _)
-                    if replica.agreed_elsewhere.iter().any(|it| it == name.as_str()) => {}
+                    if replica
+                        .agreed_elsewhere
+                        .iter()
+                        .any(|it| it == name.as_str()) => {}
                 _ => may_claim = false,
             }
         }
