@@ -110,7 +110,7 @@ async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
     let open = "account create 4001234567890123 4001234567890120 --bank 2 --currency GBP";
     run_as(&cluster, "operator", open).assert_ok();
     let rewrites = [
-        ("1,2,1000,000417", "1,2,1000,417"),
+        ("1,2,1000,004170", "1,2,1000,4170"),
         ("1,2,1000,1-2", "1,2,1000,02-Jan"),
         ("1,2,1000,123456789012", "1,2,1000,1.23457E+11"),
         ("1,2,1000,Zoë", "1,2,1000,ZoÃ«"),
@@ -133,7 +133,7 @@ async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
     assert_eq!(balance(&cluster, 1).await, -6006);
 
     // What other names have paid since is no obstacle.
-    let added = format!("{HEADER}1,2,1000,000417\n1,2,1000,Bonus\n");
+    let added = format!("{HEADER}1,2,1000,004170\n1,2,1000,Bonus\n");
     import(&cluster, "bank-1", "--name 0", &added).assert_ok();
     assert_eq!(balance(&cluster, 1).await, -7006);
 
@@ -303,8 +303,8 @@ async fn a_second_version_of_a_file_does_not_run_beside_the_first() {
         ["operator", "bank-1"],
     ];
     for (round, [first, second]) in (1..).zip(orders) {
-        let running = stalled_import(&cluster, first, &round.to_string(), "1,2,1000,000417\n");
-        let saved = format!("{HEADER}1,2,1000,417\n");
+        let running = stalled_import(&cluster, first, &round.to_string(), "1,2,1000,004170\n");
+        let saved = format!("{HEADER}1,2,1000,4170\n");
         let run_saved = || import(&cluster, second, &format!("--name {round}"), &saved);
         let beside = run_saved();
         assert_eq!(running.wait_with_output().unwrap().status.code(), Some(7));

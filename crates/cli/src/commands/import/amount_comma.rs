@@ -21,9 +21,7 @@ pub fn may_be_one_number(amount: &str, next: &str) -> bool {
         0 if rest.starts_with(DASHES) => rest.trim_start_matches(DASHES),
         1 | 2 => rest,
         3 if digits == "000" => return true,
-        3 if whole.len() <= 3 => rest.strip_prefix('.').map_or(rest, |it| split_digits(it).1),
-        // Three decimals count only with a unit, since `2500,417` is the plain way to pay invoice 417.
-        3 if !rest.is_empty() => rest,
+        3 => rest.strip_prefix('.').map_or(rest, |it| split_digits(it).1),
         _ => return false,
     };
     // No list of currencies' names could be complete, so any words after a space may be one.

@@ -540,7 +540,7 @@ mod tests {
         }
         for text in [
             format!("{header}\n1,3,25,\"000\"\n"),
-            format!("{header}\n1,3,2500,417\n"),
+            format!("{header}\n1,3,2500,\"417\"\n"),
             format!("{header}\n1,3,25,0417\n"),
             format!("{header}\n1,3,25,000\n").replace(',', ";"),
             "amount,from,to,reference\n1,250,251,Rent\n".to_owned(),
@@ -574,6 +574,8 @@ mod tests {
             "25,50-EUR",
             "1250,000",
             "1250,500 KWD",
+            "1250,500",
+            "1250,500.00",
         ] {
             let error = error_of(&file(amount), Some("may"));
             assert!(error.contains("may be one number"), "{amount}: {error}");
@@ -590,15 +592,6 @@ mod tests {
         ] {
             assert_eq!(ids(&file(&format!("25,{reference}")), "may").len(), 1);
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "three decimals were taken for a reference")]
-    fn known_bug_w43_three_decimals_with_no_unit_are_refused() {
-        assert!(
-            may_be_one_number("1250", "500"),
-            "three decimals were taken for a reference"
-        );
     }
 
     #[test]
