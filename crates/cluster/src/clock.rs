@@ -58,6 +58,8 @@ pub struct Recalled {
     pub memory: Option<Now>,
     /// The most that the uptime can have advanced that bound, if the machine has not rebooted.
     pub at_most: Option<Timestamp>,
+    /// Whether the replica has no peers to confirm its memory, which then serves only to show a step.
+    pub is_alone: bool,
 }
 
 /// This replica's own clocks, and its readings of each peer's.
@@ -121,7 +123,7 @@ impl Clocks {
             steady_since: own.instant,
             stepped: before_step.map_or(0, |it| (own.wall - it.wall).as_nanos() as i128),
             proven: None,
-            memory: recalled.memory,
+            memory: recalled.memory.filter(|_| !recalled.is_alone),
             accepted: recalled.noted,
             peers: Default::default(),
         }
@@ -149,7 +151,8 @@ impl Clocks {
         let confirming = self
             .recent_peer_clocks(cx, reachable)
             .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
-        if confirming.count() >= wrong || self.confirms_step(self.accepted) {
+        // A cluster of one or two tolerates no wrong clock, but a clock cannot confirm itself.
+        if confirming.count() >= wrong.max(1) || self.confirms_step(self.accepted) {
             self.stepped = self.stepped.min(0);
         }
         if self.doubted_step().is_some() {

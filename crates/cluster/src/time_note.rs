@@ -47,8 +47,7 @@ impl TimeNote {
         } else {
             (Note::absent(NoteKind::Time), None)
         };
-        // A lone replica has no peers to confirm a memory.
-        let recalled = contents.as_ref().filter(|_| !cx.peers().is_empty());
+        let recalled = contents.as_ref();
         // Readings of different clocks say nothing about the time between them.
         let passed = match (recalled.and_then(|it| it.uptime), uptime) {
             (Some((clock, then)), Some(own)) if clock == own.clock => {
@@ -76,6 +75,7 @@ impl TimeNote {
                 noted,
                 memory,
                 at_most,
+                is_alone: cx.peers().is_empty(),
             },
         )
     }

@@ -482,11 +482,15 @@ fn three_clocks_that_are_wrong_from_the_start_put_the_time_in_doubt() {
 
 /// Confirms a step of the clocks, at only one replica.
 fn accept_time(cluster: &mut Cluster) {
+    accept_time_at(C, cluster);
+}
+
+fn accept_time_at(replica: u8, cluster: &mut Cluster) {
     let decision = mendlog_replica::Decision {
         kind: WaitKind::Time,
         subject: String::new(),
     };
-    let reply = cluster.ask(C, Call::EndWait(decision));
+    let reply = cluster.ask(replica, Call::EndWait(decision));
     assert_eq!(
         reply,
         Ok(mendlog_replica::Reply::WaitEnded { was_waiting: true })
@@ -533,6 +537,27 @@ fn clocks_that_have_outrun_the_uptime_expire_no_hold_however_often_the_replicas_
     accept_time(cluster.start(ALL).run_for(seconds(2)));
     assert_eq!(cluster.run_for(seconds(2)).status(B).open_holds, 0);
     assert_nothing_to_tell(&cluster);
+}
+
+#[test]
+fn a_lone_replica_whose_clock_has_outrun_the_uptime_expires_no_hold() {
+    let mut cluster = Cluster::of(1);
+    cluster.commit(hold(1, 2, 100, 12 * 3600));
+    cluster
+        .run_for(seconds(6))
+        .stop([A])
+        .jump_clock([A], 23 * 3600);
+    for _ in 0..2 {
+        cluster
+            .start([A])
+            .run_for(seconds(8))
+            .commit(transfer(1, 2, 1));
+        assert_eq!(cluster.status(A).open_holds, 1, "the hold expired early");
+        cluster.stop([A]);
+    }
+
+    accept_time_at(A, cluster.start([A]).run_for(seconds(2)));
+    assert_eq!(cluster.run_for(seconds(2)).status(A).open_holds, 0);
 }
 
 #[test]
