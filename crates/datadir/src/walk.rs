@@ -2,6 +2,8 @@
 //! block before it. Reading forward would be unsafe, since it could accept blocks that an abandoned
 //! view had left behind.
 
+use std::collections::BTreeMap;
+
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
@@ -42,23 +44,43 @@ pub fn last_block(head: Head) -> BlockRef {
     }
 }
 
-/// Like [`walk_back`], but if `from` is damaged, starts at its parent. That needs the damaged block's
-/// header, which must have the expected hash and name an intact block as the parent.
+/// Like [`walk_back`], but if `from` is damaged, starts at its parent. That needs the header of each
+/// damaged block down to an intact one, and each header must have the hash that its child names. The
+/// result then has the hashes of the damaged blocks in between too.
 pub fn walk_past_damage(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
-    let walked = walk_back(store, from, count, |block| block.hash());
-    if !walked.found.is_empty() || walked.from == 0 {
-        return walked;
+    // Each block that may come next, with the hashes from the parent of `from` down to it.
+    let mut paths = BTreeMap::from([(from, Vec::new())]);
+    for left in (1..=count).rev() {
+        for (start, path) in std::mem::take(&mut paths) {
+            let mut walked = walk_back(store, start, left, |block| block.hash());
+            if !walked.found.is_empty() {
+                let between = &path[..path.len().saturating_sub(1)];
+                walked.from += between.len() as u64;
+                walked.found.splice(..0, between.iter().copied());
+                return walked;
+            }
+            for parent in claimed_parents(store, start) {
+                paths.insert(parent, [&path[..], &[parent.hash]].concat());
+            }
+        }
     }
-    let copies = store.raw_blocks_through(walked.from, 0, 1);
+    walk_back(store, from, count, |block| block.hash())
+}
+
+/// The parents that the copies of a damaged log block name, if their headers have its hash.
+fn claimed_parents(store: &Store, damaged: BlockRef) -> Vec<BlockRef> {
+    let Some(parent) = damaged.address.index().checked_sub(1) else {
+        return Vec::new();
+    };
+    let copies = store.raw_blocks_through(parent + 1, 0, 1);
     let headers = copies.filter_map(|(_, bytes)| Block::claimed(&bytes));
-    let parents = headers
-        .filter(|it| it.hash == from.hash)
+    headers
+        .filter(|it| it.hash == damaged.hash)
         .map(|it| BlockRef {
-            address: Address::Log(walked.from - 1),
+            address: Address::Log(parent),
             hash: it.parent,
-        });
-    let mut walks = parents.map(|it| walk_back(store, it, count - 1, |block| block.hash()));
-    walks.find(|it| !it.found.is_empty()).unwrap_or(walked)
+        })
+        .collect()
 }
 
 /// Verifies `count` blocks from `from` backward, and stops at the first that is not intact.

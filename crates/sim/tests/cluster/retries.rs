@@ -180,25 +180,38 @@ fn a_paid_request_is_not_refused_by_a_full_replica_that_missed_it() {
     assert_retries_get_the_first_answer_or_none(&mut cluster, &[F], &request, &receipt);
 }
 
-/// Six stopped replicas, on which an entry after the returned request has no intact copy.
-fn with_a_later_entry_lost(setup: Setup) -> (Cluster, Request, Receipt) {
+/// Six stopped replicas, on which `blocks` adjacent blocks after the returned request have each lost an entry.
+fn with_later_entries_lost(setup: Setup, blocks: usize) -> (Cluster, Request, Receipt) {
     let mut cluster = Cluster::led_by(A, setup);
     let request = cluster.run_for(seconds(2)).request(transfer(1, 2, 100));
     let receipt = cluster.write(&request);
     cut_off_from_archive(&mut cluster, ALL);
-    let lost = cluster.commit_blocks(3).commit(transfer(1, 2, 1));
+    cluster.commit_blocks(3);
+    let lost = Vec::from_iter((0..blocks).map(|_| cluster.commit(transfer(1, 2, 1))));
     cluster.commit_blocks(3).run_for(seconds(1)).crash(ALL);
-    cut_off_from_archive(&mut cluster, []).damage(ALL, lost.position);
+    cut_off_from_archive(&mut cluster, []);
+    for entry in lost {
+        cluster.damage(ALL, entry.position);
+    }
     (cluster, request, receipt)
 }
 
 #[test]
 fn a_request_before_a_lost_entry_gets_its_first_answer_after_a_restart() {
+    assert_first_answer_after_losses_in(1);
+}
+
+#[test]
+fn a_request_before_three_adjacent_lost_blocks_gets_its_first_answer_after_a_restart() {
+    assert_first_answer_after_losses_in(3);
+}
+
+fn assert_first_answer_after_losses_in(blocks: usize) {
     let setup = Setup {
         buckets: 1,
         ..Setup::of(6)
     };
-    let (mut cluster, request, receipt) = with_a_later_entry_lost(setup);
+    let (mut cluster, request, receipt) = with_later_entries_lost(setup, blocks);
     cluster
         .start(ALL)
         .run_for(seconds(10))
@@ -210,11 +223,26 @@ fn a_request_before_a_lost_entry_gets_its_first_answer_after_a_restart() {
 #[test]
 #[should_panic(expected = "the retry did not get its first answer")]
 fn known_bug_t3_the_same_holds_with_no_archive() {
-    let (mut cluster, request, receipt) = with_a_later_entry_lost(Setup::of(6));
+    let (mut cluster, request, receipt) = with_later_entries_lost(Setup::of(6), 1);
     let retry = (cluster.start(ALL).run_for(seconds(10))).ask(C, Call::Write(request));
     assert_eq!(
         retry,
         Ok(Reply::Written(receipt)),
         "the retry did not get its first answer"
     );
+}
+
+#[test]
+#[should_panic(expected = "the bank's repeat was paid too")]
+fn known_bug_k26_a_bank_does_not_pay_again_what_was_paid_without_tls() {
+    let mut cluster = six();
+    let mut payment = transfer(1, 2, 5);
+    payment.id = mendlog_ledger::TransferId(77);
+    cluster.commit(payment);
+    let id = mendlog_ledger::RequestId {
+        caller: mendlog_ledger::Caller::Bank(mendlog_sim::account(1).bank),
+        ..cluster.request(payment).id()
+    };
+    cluster.write(&Request::new(id, &[mendlog_ledger::Operation::Transfer(payment)]).unwrap());
+    assert_eq!(cluster.balance(2), 5, "the bank's repeat was paid too");
 }
