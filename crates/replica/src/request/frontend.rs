@@ -394,6 +394,7 @@ impl Frontend {
         &mut self,
         cx: &mut Context,
         view: View,
+        primary_offers: Level,
         halt: Option<Rejection>,
         read_clocks: impl FnOnce(&Context) -> Option<Timestamp>,
     ) {
@@ -417,6 +418,13 @@ impl Frontend {
             let is_wanted =
                 cx.levels.in_force() >= Level::FINALITY && cx.members.primary_of(view) != cx.me;
             let upper_bound = is_wanted.then(|| read_clocks(cx)).flatten();
+            // Only the primary knows whether a write will come after a raise. But one of the level 4
+            // release would log an author at any level.
+            if cx.levels.in_force() < Level::FINALITY && primary_offers < Level::EVIDENCE {
+                outgoing
+                    .iter_mut()
+                    .for_each(|(_, request)| request.omit_level_4_author());
+            }
             send(cx, view, self.denials.revision(), upper_bound, outgoing);
         }
     }
@@ -608,11 +616,6 @@ fn send(
     upper_bound: Option<Timestamp>,
     mut requests: Vec<(CallId, Request)>,
 ) {
-    if cx.levels.in_force() < Level::FINALITY {
-        requests
-            .iter_mut()
-            .for_each(|(_, request)| request.omit_level_4_author());
-    }
     while !requests.is_empty() {
         let mut total = 0;
         let fit = requests.iter().take_while(|(_, request)| {

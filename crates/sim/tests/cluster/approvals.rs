@@ -276,6 +276,22 @@ fn below_level_4_a_name_is_refused_and_only_controls_record_a_certificate() {
 }
 
 #[test]
+fn a_transfer_that_is_logged_just_after_the_raise_to_level_4_has_its_author() {
+    let cluster = &mut before_the_raise(Setup::of(6));
+    let primary = cluster.run_for(mendlog_sim::seconds(1)).primary();
+    let raise = cluster.request_all([Operation::Control(Control::RaiseLevel(Level::FINALITY))]);
+    cluster.call(primary, Call::Write(raise));
+    let payment = request(cluster, NOBODY, Step::Alone, &[pay(1)]);
+    cluster
+        .ask((primary + 1) % 6, Call::Write(payment))
+        .unwrap();
+    let last = cluster.read_log().pop().unwrap();
+    assert!(last.result.unwrap().0.as_transfer().is_some());
+    assert_eq!(last.author.as_deref(), Some(&author(NOBODY, Step::Alone)));
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
 fn random_operators_agree_with_the_model_while_replicas_fail() {
     let mut outcomes = Vec::new();
     for seed in 0..8 {
