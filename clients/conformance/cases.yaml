@@ -888,3 +888,26 @@ cases:
       - {as: bank-1, forget: 018f0000-0000-7000-8000-000000000001}
       - {as: bank-1, submit: *old_chain, expect: [too_old, too_old]}
       - {as: bank-1, submit: *old_chain, expect: [too_old, too_old]}
+
+  - name: more posts' attachments than one answer holds are shown with their holds
+    steps:
+      - {as: bank-1, pay: &answered {id: $id-a, debit: 1, credit: 2, amount: 7, hold_seconds: 600}, save: held}
+      - {as: bank-2, pay: {post: *answered, attachment: $longest}}
+      - holds: {repeat: 600, item: $held.position}
+        expect: {repeat: 600, item: {closed_by: {omitted_attachment: null, transfer: {attachment: $longest}}}}
+
+  - name: a cursor from beyond the end of the log is refused
+    steps:
+      - {as: bank-2, feed: {after: 1000000}, expect: {error: stale_cursor}}
+      - {feed: {after: 1000000}, expect: {error: stale_cursor}}
+
+  - name: an approval does not pay under an ID that the ledger has forgotten
+    short_window: true
+    steps:
+      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
+      - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}
+      - {as: bank-1, forget: $id-a}
+      - {as: operator-alice, propose: {transfers: [{id: $id-a, debit: 1, credit: 2, amount: 5}]}, expect: [proposed]}
+      - {as: operator-bob, proposals: null}
+      - {as: operator-bob, approve: 0, expect: {error: precondition}}
+      - {accounts: [2], expect: [{balance: 5}]}

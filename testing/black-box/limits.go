@@ -35,10 +35,21 @@ type Limits struct {
 	ownAccounts      map[uint32]uint64
 	returnedPayments map[uint32]uint64 // a run is too short for any to become a day old
 	undatedIDs       map[uint32]uint64
+	importedLines    map[uint32]uint64
 }
 
 func NewLimits() Limits {
-	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}}
+	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}}
+}
+
+// countUndated counts an ID that is kept for good. Of those that look like an import's lines, one in 100 counts.
+func (l Limits) countUndated(sender uint32, isLine bool) {
+	if !isLine || l.importedLines[sender]%100 == 0 {
+		l.undatedIDs[sender]++
+	}
+	if isLine {
+		l.importedLines[sender]++
+	}
 }
 
 func (l Limits) set(change *api.SetLimit) {

@@ -156,15 +156,18 @@ func (m *Model) Run(items []Item) []api.Outcome {
 		}
 	}
 	refusesUndated := m.window.boundsUndated && m.limits.refusesUndated(items[0].SenderBank)
-	chain, refused := 0, -1
+	chain, refused, chainMeetsLimit := 0, -1, false
 	for i, item := range items {
 		entry := item.Entry
+		if i == chain {
+			chainMeetsLimit = refusesUndated && m.level >= keptIDsLevel && m.chainHasUndatedID(items[i:])
+		}
 		if m.position = entry.Position; entry.GetAccount() != nil {
 			outcomes[i] = m.open(entry)
 		} else if entry.GetControl() != nil {
 			outcomes[i] = m.control(entry)
 		} else if outcomes[i] != duplicate {
-			if outcomes[i] = m.claim(item, refusesUndated); outcomes[i] == accepted && refused < 0 {
+			if outcomes[i] = m.claim(item, refusesUndated, chainMeetsLimit); outcomes[i] == accepted && refused < 0 {
 				outcomes[i] = m.transfer(entry)
 			}
 		}
@@ -195,11 +198,11 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 
 // claim judges a transfer's ID and dates. It returns accepted if they let the transfer run, and records the entry if it
 // comes to own the ID.
-func (m *Model) claim(item Item, refusesUndated bool) api.Outcome {
+func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outcome {
 	if isExpiry(item.Entry) {
 		return accepted
 	}
-	if (item.reusesID() || len(m.later[item.id]) > 0) && m.isInUse(item.id, item.Position) {
+	if (item.reusesID() || len(m.later[item.id]) > 0) && m.isInUse(item.id, item.Position) || m.wasOperatorsBeforeRaise(item) {
 		if !item.reusesID() {
 			m.ownsNothing[item.Position] = true
 		}
@@ -214,7 +217,8 @@ func (m *Model) claim(item Item, refusesUndated bool) api.Outcome {
 		_, hasDate := dateInID(item.Entry)
 		isUndated = !hasDate || m.window.IsUndated(item.Entry)
 	}
-	if date := item.TransferOrNote().GetCreatedAt(); isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) {
+	if date := item.TransferOrNote().GetCreatedAt(); isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) ||
+		chainMeetsLimit && !m.window.IsBefore(item.Entry) {
 		m.ownsNothing[item.Position] = true
 		return tooManyUndated
 	}
@@ -231,9 +235,37 @@ func (m *Model) claim(item Item, refusesUndated bool) api.Outcome {
 	}
 	if isUndated && !refusesUndated {
 		m.keptAt[item.Position] = true
-		m.limits.undatedIDs[item.SenderBank]++
+		isLine := item.id.id[6]>>4 == 8 && item.id.id[8]>>6 == 2 && item.TransferOrNote().GetCreatedAt() != 0
+		m.limits.countUndated(item.SenderBank, isLine)
 	}
 	return outcome
+}
+
+// chainHasUndatedID reports whether, at level 5, the chain that items begin with has an ID that would be kept for good.
+func (m *Model) chainHasUndatedID(items []Item) bool {
+	for _, item := range items {
+		if item.TransferOrNote() == nil {
+			break
+		}
+		if _, hasDate := dateInID(item.Entry); (!hasDate || m.window.IsUndated(item.Entry)) && !m.window.IsBefore(item.Entry) {
+			return true
+		}
+		if !item.TransferOrNote().GetLinked() {
+			break
+		}
+	}
+	return false
+}
+
+// wasOperatorsBeforeRaise reports whether a bank's transfer is a duplicate of the operator's from below level 5.
+func (m *Model) wasOperatorsBeforeRaise(item Item) bool {
+	if m.carried[1] == 0 || item.TransferOrNote().GetHoldId() != "" {
+		return false
+	}
+	if date, ok := dateInID(item.Entry); ok && date <= item.Time+furthestAhead && m.window.horizon.Position >= m.carried[1] {
+		return false
+	}
+	return m.isInUse(SentID{operator, item.id.id}, m.carried[1])
 }
 
 // isInUse reports whether an entry before a position still owns an ID.

@@ -161,6 +161,13 @@ func (w *Window) IsTooOld(entry *api.Entry, level uint32) bool {
 	return date != 0 && (date <= w.horizon.Time || date > w.latestDate(entry))
 }
 
+// IsBefore reports whether either of a transfer's dates is before the window.
+func (w *Window) IsBefore(entry *api.Entry) bool {
+	inID, ok := dateInID(entry)
+	date := entry.TransferOrNote().GetCreatedAt()
+	return ok && w.horizon.Position > 0 && inID <= w.horizon.Time || date != 0 && date <= w.horizon.Time
+}
+
 // IsUndated reports whether no date would refuse a repeat of a transfer, so that its ID must be kept for good.
 func (w *Window) IsUndated(entry *api.Entry) bool {
 	if date, ok := dateInID(entry); ok {

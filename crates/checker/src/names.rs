@@ -99,7 +99,30 @@ impl Names {
             Control::Restored(it) => self.add_incarnations([it.incarnation, it.parent]),
             Control::Members(it) => self.rosters.push(it),
             Control::RecordStore(it) => self.add_records(&it.record),
-            _ => {}
+            Control::SetLimit(_)
+            | Control::GaveUp(_)
+            | Control::Open { .. }
+            | Control::Archived { .. }
+            | Control::AcceptArchiveLoss { .. }
+            | Control::AcceptDisks { .. }
+            | Control::DropStore { .. }
+            | Control::MemberAddress { .. }
+            | Control::MemberKey(_)
+            | Control::SetIdWindow(_)
+            | Control::MoveHorizon(_)
+            | Control::SetAccess { .. }
+            | Control::RequireApproval { .. }
+            | Control::WithdrawProposal(_)
+            | Control::FreezeAccount { .. }
+            | Control::CloseAccount(_)
+            | Control::SetOverdraftLimit { .. }
+            | Control::SetBankStatus { .. }
+            | Control::SetReceiving { .. }
+            | Control::SetNetDebitCap { .. }
+            | Control::CloseCycle { .. }
+            | Control::RaiseLevel(_)
+            | Control::SetAccountRange { .. }
+            | Control::AllowDates { .. } => {}
         }
     }
 
@@ -191,6 +214,6 @@ impl Names {
 fn controls(block: &LogBlock) -> impl Iterator<Item = Control> {
     operations(block).filter_map(|operation| match operation {
         Operation::Control(control) => Some(control),
-        _ => None,
+        Operation::Account(_) | Operation::Transfer(_) => None,
     })
 }

@@ -115,7 +115,9 @@ impl Record {
                         has_token |= index == first;
                     }
                     Operation::Control(it) => is_open |= it == Control::Open { incarnation },
-                    _ => is_open = true,
+                    // A plan logs the refusals that it keeps while the ledger is closed.
+                    Operation::Transfer(_) if block.stamp().view == first_view => {}
+                    Operation::Account(_) | Operation::Transfer(_) => is_open = true,
                 }
             }
             if is_open {

@@ -150,6 +150,21 @@ impl InflightRequest {
         self.shares.iter().map(|(_, caller)| caller.latest()).min()
     }
 
+    /// The time until which one of the callers waits. `None` if no caller is left.
+    pub fn last_deadline(&self) -> Option<Instant> {
+        self.shares.iter().map(|(_, caller)| caller.latest()).max()
+    }
+
+    /// Tells each caller whose deadline has passed that its outcome is unknown.
+    pub fn expire(&mut self, now: Instant, cause: &Error) {
+        for (items, caller) in self
+            .shares
+            .extract_if(.., |(_, caller)| caller.deadline <= now)
+        {
+            caller.respond(Err(self.request.in_doubt(items, cause.clone())));
+        }
+    }
+
     /// Moves each payment that shares this request into a new request of its own. Call this only if
     /// the request is invalid, and so has never run.
     pub fn split_off_shared(&mut self, numbering: &Numbering) -> Vec<Self> {
@@ -432,16 +447,12 @@ impl Batcher {
         }
         self.waiting = waiting.into();
 
-        for InflightRequest {
-            request, shares, ..
-        } in self
+        for inflight in self
             .to_resend
             .values_mut()
             .chain(self.in_flight.values_mut())
         {
-            for (items, caller) in shares.extract_if(.., |(_, caller)| caller.deadline <= now) {
-                caller.respond(Err(request.in_doubt(items, cause.clone())));
-            }
+            inflight.expire(now, cause);
         }
         // Do not resend a request whose callers have all timed out. Keep such a request if it is in
         // flight, because its answer may still arrive.

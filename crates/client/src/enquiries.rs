@@ -7,6 +7,7 @@ use mendlog_api as api;
 use serde::Serialize;
 use uuid::Uuid;
 
+use crate::entry::ANSWER_ATTACHMENTS;
 use crate::level::FINALITY;
 use crate::link::Failure;
 use crate::transfer::{id_from_wire, nanos_since_1970};
@@ -48,6 +49,9 @@ pub struct Hold {
     /// The hold's reference, which its post or void is given too.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub reference: String,
+    /// Whether a list left `reference` empty because only the archive has it, and was out of reach.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reference_unavailable: bool,
     /// When the hold times out, in nanoseconds since 1970.
     pub deadline: u64,
     /// Whether the hold is [firm](crate::Transfer::firm_hold).
@@ -96,6 +100,7 @@ impl Hold {
             credit: AccountId(wire.credit_account),
             amount: wire.amount,
             reference: wire.reference.unwrap_or_default().to_owned(),
+            reference_unavailable: wire.reference_unavailable,
             deadline: wire.deadline,
             firm: wire.firm,
             state,
@@ -124,6 +129,22 @@ impl Client {
     /// Like [`hold`](Self::hold), for from 1 to 1,000 positions. Returns the holds that it finds,
     /// in the order requested.
     pub async fn holds(&self, positions: &[u64]) -> Result<Vec<Hold>> {
+        let mut holds = self.get_holds(positions).await?;
+        let is_partial = |it: &Entry| it.omitted_attachment.is_some();
+        let partial = holds
+            .iter_mut()
+            .filter(|it| it.closed_by.as_ref().is_some_and(is_partial));
+        for holds in Vec::from_iter(partial).chunks_mut(ANSWER_ATTACHMENTS) {
+            let positions = Vec::from_iter(holds.iter().map(|it| it.position));
+            for (hold, whole) in holds.iter_mut().zip(self.get_holds(&positions).await?) {
+                **hold = whole;
+            }
+        }
+        Ok(holds)
+    }
+
+    /// Reads holds with one call to `GetHolds`, which may leave attachments out.
+    async fn get_holds(&self, positions: &[u64]) -> Result<Vec<Hold>> {
         let (mut holds, has_references) = self
             .read(positions.len(), |services| async move {
                 let request = api::GetHoldsRequest {
@@ -166,7 +187,8 @@ impl Client {
     /// than `limit` holds is the last page.
     ///
     /// A bank may ask only about itself, by passing its own number or `None`. The operator must
-    /// name a bank.
+    /// name a bank. While the archive is down, an old hold may [lack](Hold::reference_unavailable)
+    /// its reference.
     pub async fn open_holds(
         &self,
         bank: Option<u32>,

@@ -12,6 +12,9 @@ use uuid::Uuid;
 use crate::transfer::id_from_wire;
 use crate::{Account, Control, Transfer, TransferKind};
 
+/// How many of the longest attachments one answer can have.
+pub(crate) const ANSWER_ATTACHMENTS: usize = 256;
+
 /// The ledger's final decision on one account, transfer or control. `Display` gives a short
 /// explanation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]

@@ -287,12 +287,24 @@ async fn hedge_transfers(route: &Route, slow: &Arc<Link>, request: Arc<Request>)
 }
 
 fn spawn_unary(route: Arc<Route>, numbering: Arc<Numbering>, mut inflight: InflightRequest) {
-    let Some(deadline) = inflight.deadline() else {
+    let Some(deadline) = inflight.last_deadline() else {
         return;
     };
     tokio::spawn(async move {
-        let answer = route.write(&inflight.request, deadline).await;
-        let answer = answer.map_err(|gave_up| gave_up.error);
+        let request = inflight.request.clone();
+        let mut write = pin!(route.write(&request, deadline));
+        // Each caller leaves at its own deadline, and the write goes on for the others.
+        let answer = loop {
+            let soonest = inflight.deadline().unwrap_or(deadline);
+            tokio::select! {
+                biased;
+                answer = &mut write => break answer.map_err(|gave_up| gave_up.error),
+                () = sleep_until(soonest), if soonest < deadline => {
+                    let cause = Error::Unavailable("no replica answered in time".to_owned());
+                    inflight.expire(soonest, &cause);
+                }
+            }
+        };
         if matches!(answer, Err(Error::Invalid(_))) {
             // The server has a rule that this client lacks. Send each caller's transfers alone, so
             // that only the faulty one fails.

@@ -12,13 +12,42 @@ use mendlog_base::{Position, Timestamp};
 use crate::Caller;
 use crate::bank_map::BankMap;
 
+/// How many imported lines count as one undated ID. Files are far larger than a sender's other
+/// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
+const LINES_PER_UNDATED_ID: u64 = 100;
+
+/// How many imported lines of all senders together count at that rate. Their IDs take about 2.5 GB of
+/// memory. Anyone can make such IDs, so any further ones count in full.
+const MAX_DISCOUNTED_LINES: u64 = 1_000_000_000;
+
+/// The IDs that a request has used so far. Its sender's count changes only after the request, so
+/// all of a request's undated transfers fit under the limit, or none does.
+#[derive(Default)]
+pub(crate) struct NewIds {
+    /// How many are kept for good.
+    pub undated: u64,
+    /// How many of those look like an import's lines.
+    pub imported: u64,
+    pub has_dated_random: bool,
+}
+
 /// One sender's use of transfer IDs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SenderIds {
-    /// How many undated IDs the sender owns.
+    /// How many undated IDs the sender owns, apart from `imported`.
     pub undated: u64,
+    /// How many more it owns that count at the rate of [`LINES_PER_UNDATED_ID`], from level 5.
+    pub imported: u64,
     /// The times of its first and last entries whose only date was `created_at`.
     pub dated_random: Option<RangeInclusive<Timestamp>>,
+}
+
+impl SenderIds {
+    /// What counts toward the sender's limit.
+    #[inline]
+    pub fn count(&self) -> u64 {
+        self.undated + self.imported.div_ceil(LINES_PER_UNDATED_ID)
+    }
 }
 
 /// Every sender's use of transfer IDs. It stays at its default below level 4.
@@ -34,6 +63,8 @@ pub(crate) struct IdUse {
     pub senders: BankMap<SenderIds>,
     /// The range that covers every sender's `dated_random`. It is derived, and not stored.
     pub dated_random: Option<RangeInclusive<Timestamp>>,
+    /// The sum of every sender's `imported`. It is derived, and not stored.
+    pub imported: u64,
     /// The positions that were in the ID window at the raise to level 5. Their IDs are *carried*:
     /// each stays in use unless its own date refuses it. They count toward no limit.
     pub carried: Option<RangeInclusive<Position>>,
@@ -42,24 +73,29 @@ pub(crate) struct IdUse {
 impl IdUse {
     /// Records a request that was logged at `time`.
     #[inline]
-    pub fn add(&mut self, sender: Caller, time: Timestamp, undated: u64, has_dated_random: bool) {
-        if undated == 0 && !has_dated_random {
+    pub fn add(&mut self, sender: Caller, time: Timestamp, new: NewIds) {
+        if new.undated == 0 && !new.has_dated_random {
             return;
         }
+        let discounted = MAX_DISCOUNTED_LINES
+            .saturating_sub(self.imported)
+            .min(new.imported);
+        self.imported += discounted;
         let ids = self.senders.get_or_default(sender.number());
-        ids.undated += undated;
-        if has_dated_random {
+        ids.imported += discounted;
+        ids.undated += new.undated - discounted;
+        if new.has_dated_random {
             ids.dated_random = covering(ids.dated_random.take(), Some(time..=time));
             self.dated_random = covering(self.dated_random.take(), Some(time..=time));
         }
     }
 
-    /// How many undated IDs a sender owns.
+    /// How many undated IDs count toward a sender's limit.
     #[inline]
     pub fn undated(&self, sender: Caller) -> u64 {
         self.senders
             .get(sender.number())
-            .map_or(0, |ids| ids.undated)
+            .map_or(0, SenderIds::count)
     }
 
     /// A range of time with every entry of `sender`, or of all senders, whose random ID is not kept.
@@ -82,4 +118,28 @@ pub(crate) fn covering(
 ) -> Option<RangeInclusive<Timestamp>> {
     let both = one.into_iter().chain(other);
     both.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BankId;
+
+    #[test]
+    fn imported_lines_count_in_full_once_all_senders_have_used_the_discount() {
+        let lines = |count| NewIds {
+            undated: count,
+            imported: count,
+            has_dated_random: false,
+        };
+        let bank = Caller::Bank(BankId(1));
+        let mut id_use = IdUse::default();
+        id_use.add(
+            Caller::Operator,
+            Timestamp(1),
+            lines(MAX_DISCOUNTED_LINES - 200),
+        );
+        id_use.add(bank, Timestamp(1), lines(250));
+        assert_eq!(id_use.undated(bank), 2 + 50);
+    }
 }

@@ -27,14 +27,21 @@ impl TransferId {
     /// ID.
     pub const NIL: Self = Self(0);
 
+    const VERSION_AND_VARIANT: u128 = 0xf << 76 | 0b11 << 62;
+
+    /// Whether the ID is a version 8 UUID, as those are that `mendlog import` derives for its lines.
+    #[inline]
+    pub fn is_derived(self) -> bool {
+        self.0 & Self::VERSION_AND_VARIANT == 8 << 76 | 0b10 << 62
+    }
+
     /// The date in a version 7 UUID (RFC 9562), or `None` for any other ID. A date after the year
     /// 2554 becomes the last [`Timestamp`].
     #[inline]
     pub fn date(self) -> Option<Timestamp> {
-        const VERSION_AND_VARIANT: u128 = 0xf << 76 | 0b11 << 62;
         const VERSION_7: u128 = 7 << 76 | 0b10 << 62;
         let milliseconds = (self.0 >> 80) as u64;
-        (self.0 & VERSION_AND_VARIANT == VERSION_7)
+        (self.0 & Self::VERSION_AND_VARIANT == VERSION_7)
             .then(|| Timestamp(milliseconds.saturating_mul(1_000_000)))
     }
 }

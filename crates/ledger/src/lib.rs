@@ -34,6 +34,7 @@ mod id_use;
 mod ids;
 mod incarnation;
 mod incoming_holds;
+mod kept_refusals;
 mod ledger;
 mod limits;
 mod members;

@@ -58,6 +58,8 @@ pub struct PreparedTransfer {
     pub(crate) detail: u32,
     pub(crate) kind: Kind,
     pub(crate) linked: bool,
+    /// Whether an operator sent it over TLS.
+    has_author: bool,
 }
 
 /// A [`TransferKind`] without its fields.
@@ -106,6 +108,12 @@ impl PreparedTransfer {
     /// Whether it is a post, a void or an expiry.
     pub fn closes_hold(&self) -> bool {
         self.kind.closes_hold()
+    }
+
+    /// The account whose bank shares this transfer's ID from level 5, if the operator sent it for a bank.
+    #[inline]
+    pub(crate) fn shared_with(&self) -> Option<AccountId> {
+        (self.has_author && !self.closes_hold()).then_some(self.debit)
     }
 
     /// See [`Transfer::created_at`].
@@ -161,6 +169,15 @@ impl PreparedBatch {
         }
     }
 
+    /// Records that an operator sent these operations over TLS.
+    pub fn note_author(&mut self, operations: std::ops::Range<usize>) {
+        for operation in &mut self.operations[operations] {
+            if let Prepared::Transfer(transfer) = operation {
+                transfer.has_author = true;
+            }
+        }
+    }
+
     /// Appends an operation of a proposal.
     pub fn push_proposed(&mut self) {
         self.has_others = true;
@@ -197,6 +214,7 @@ impl PreparedBatch {
             detail,
             kind,
             linked: transfer.linked,
+            has_author: false,
         }));
     }
 }

@@ -210,6 +210,11 @@ impl Catalog {
             && self.has_final_kept_keys == (level >= Level::EVIDENCE)
     }
 
+    /// The position of the raise to level 5, if the ledger was founded below that and has reached it.
+    pub fn raise_to_level_5(&self) -> Option<Position> {
+        self.kept_keys.carried.as_ref().map(|it| *it.end())
+    }
+
     /// Takes from the ledger which IDs are in use.
     pub fn follow(&mut self, ledger: &Ledger, level: Level) {
         let horizon = ledger.window().horizon;

@@ -373,7 +373,8 @@ const (
 	Outcome_OUTCOME_RELEASE_IN_PROGRESS Outcome = 27
 	// The transfer is undated, and its sender had reached LIMIT_UNDATED_IDS when the request began. This is the
 	// one refusal that is not final: the entry does not own its ID. Send it again with that ID once there is room,
-	// or with `created_at` if that counts as its date: see LIMIT_ID_WITH_DATE.
+	// or with `created_at` if that counts as its date: see LIMIT_ID_WITH_DATE. From level 5, the rest of its
+	// chain gets this outcome too.
 	Outcome_OUTCOME_TOO_MANY_UNDATED_IDS Outcome = 28
 	// A firm hold was logged at or after its deadline.
 	Outcome_OUTCOME_DEADLINE_PASSED Outcome = 29
@@ -4409,9 +4410,11 @@ type Hold struct {
 	// See Transfer.
 	Firm bool `protobuf:"varint,10,opt,name=firm,proto3" json:"firm,omitempty"`
 	// The hold's reference. ListOpenHolds gives it only with `with_references`, and the level 4 release never does.
-	Reference     *string `protobuf:"bytes,11,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reference *string `protobuf:"bytes,11,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
+	// Whether ListOpenHolds left `reference` empty because only the archive has it, and is out of reach.
+	ReferenceUnavailable bool `protobuf:"varint,12,opt,name=reference_unavailable,json=referenceUnavailable,proto3" json:"reference_unavailable,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -4519,6 +4522,13 @@ func (x *Hold) GetReference() string {
 		return *x.Reference
 	}
 	return ""
+}
+
+func (x *Hold) GetReferenceUnavailable() bool {
+	if x != nil {
+		return x.ReferenceUnavailable
+	}
+	return false
 }
 
 type GetHoldsRequest struct {
@@ -6056,7 +6066,7 @@ func (x *GetReturnableResponse) GetReturns() []*Entry {
 type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts after this position, so a consumer resumes from the last `through_position`
-	// that it handled, or from the last entry.
+	// that it handled, or from the last entry. A position beyond the end of the log gets FAILED_PRECONDITION.
 	AfterPosition uint64 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
 	// The most entries to send; 0 for no limit.
 	Limit uint64 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -8263,7 +8273,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
 	"\n" +
 	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01B\r\n" +
-	"\v_kept_since\"\xf5\x02\n" +
+	"\v_kept_since\"\xaa\x03\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -8277,7 +8287,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\tclosed_by\x18\t \x01(\v2\x11.mendlog.v1.EntryR\bclosedBy\x12\x12\n" +
 	"\x04firm\x18\n" +
 	" \x01(\bR\x04firm\x12!\n" +
-	"\treference\x18\v \x01(\tH\x00R\treference\x88\x01\x01B\f\n" +
+	"\treference\x18\v \x01(\tH\x00R\treference\x88\x01\x01\x123\n" +
+	"\x15reference_unavailable\x18\f \x01(\bR\x14referenceUnavailableB\f\n" +
 	"\n" +
 	"_reference\"/\n" +
 	"\x0fGetHoldsRequest\x12\x1c\n" +

@@ -24,7 +24,7 @@ from mendlog._errors import (
 from mendlog._feed import read_log
 from mendlog._first_id import accepted_positions, why_not_open
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
-from mendlog._look_up import get_transfers, with_references
+from mendlog._look_up import get_holds, get_transfers, with_references
 from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
@@ -209,9 +209,7 @@ class Client:
 
         A position is left out unless it has an accepted hold that names an account of yours.
         """
-        request = api.GetHoldsRequest(positions=positions)
-        attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.positions))
-        return with_references(self._route, attempts.call("GetHolds", request, api.GetHoldsResponse).holds)
+        return get_holds(self._route, list(positions))
 
     def open_holds(
         self,
@@ -225,7 +223,8 @@ class Client:
         """A page of up to 1,000 open holds that debit a bank, by deadline. A page that is not full is the last.
 
         For the next page, pass the last hold as `after`. The operator must name a bank. With `incoming`, this lists
-        the holds in the bank's favour instead. A pruned hold's reference needs the archive, unless `references` is false.
+        the holds in the bank's favour instead. A pruned hold's reference is read from the archive, unless `references`
+        is false. While that is down, the reference is empty, and `reference_unavailable` is set.
         """
         request = api.ListOpenHoldsRequest(bank=bank, limit=limit, incoming=incoming, with_references=references)
         if after is not None:

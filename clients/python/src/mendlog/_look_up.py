@@ -38,6 +38,22 @@ def get_transfers(route: Route, request: api.GetTransfersRequest, due: float | N
     return answer
 
 
+def get_holds(route: Route, positions: Sequence[int]) -> list[api.Hold]:
+    """Calls `GetHolds`, and asks again for the attachments that its answer left out."""
+
+    def call(wanted: Sequence[int]) -> Sequence[api.Hold]:
+        attempts = Attempts(route, ITEMS_PER_ENTRY * len(wanted))
+        return attempts.call("GetHolds", api.GetHoldsRequest(positions=wanted), api.GetHoldsResponse).holds
+
+    holds = call(positions)
+    partial = [hold for hold in holds if hold.closed_by.omitted_attachment]
+    for start in range(0, len(partial), 256):
+        some = partial[start : start + 256]
+        for hold, whole in zip(some, call([hold.position for hold in some]), strict=True):
+            hold.CopyFrom(whole)
+    return with_references(route, holds)
+
+
 def with_references(route: Route, holds: Sequence[api.Hold]) -> list[api.Hold]:
     """Looks up the references of open holds, which a replica of the level 4 release leaves out."""
     lacking = {it.position: it for it in holds if it.state == api.HOLD_STATE_OPEN and not it.HasField("reference")}

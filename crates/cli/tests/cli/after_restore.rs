@@ -87,6 +87,27 @@ async fn the_time_that_the_log_prints_for_an_entry_names_that_entry() {
 }
 
 #[tokio::test]
+async fn a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_otherwise() {
+    for (flag, paid) in [("", 0), ("--forget-refusals", 5)] {
+        let mut cluster = archiving().await;
+        let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+        let refused = pay(2, 3, 5).with_attachment(b"<Document/>".to_vec());
+        cluster.client().pay(refused.clone()).await.unwrap_err();
+        // The second restore cuts off what the first has kept.
+        for _ in 0..2 {
+            restore(&mut cluster, &format!("--to-position {kept} {flag}")).await;
+        }
+        cluster.client().pay(pay(1, 2, 10)).await.unwrap();
+        let again = cluster.client().submit(vec![refused]).await.unwrap();
+        assert_eq!(balance(&cluster, 3), paid);
+        assert_eq!(
+            again.outcomes == [mendlog_client::Outcome::InsufficientFunds],
+            paid == 0
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_position_alone_names_no_payment_to_return_after_a_restore() {
     let mut cluster = archiving().await;
     let client = cluster.client();

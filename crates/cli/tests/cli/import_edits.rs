@@ -218,10 +218,11 @@ async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
     let cluster = with_short_window_and_banks().await;
     forget(&cluster).await;
     let mut said = String::new();
+    let file = String::from_iter((0..100).map(|it| format!(",1,2,1,pay,e{it}\n")));
     for limit in 0..20 {
         let set = format!("limits set --bank 1 --undated-ids {limit}");
         run_as(&cluster, "operator", &set).assert_ok();
-        let ran = import_as(&cluster, "bank-1", "--name may", ",1,2,5,pay,Rent\n");
+        let ran = import_as(&cluster, "bank-1", "--name may", &file);
         if ran.code == Some(0) {
             break;
         }
@@ -231,21 +232,30 @@ async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
     assert!(said.contains("for want of the import's turn"), "{said}");
     assert!(said.contains("the end of an import's turn"), "{said}");
     run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 99").assert_ok();
-    let longer = ",1,2,5,pay,Rent\n,1,2,70,pay,Gas\n";
-    import_as(&cluster, "bank-1", "--name may", longer).assert_ok();
-    assert_eq!(balance(&cluster, 2).await, 75);
+    let longer = file + ",1,2,70,pay,Gas\n";
+    import_as(&cluster, "bank-1", "--name may", &longer).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 170);
 }
 
 #[tokio::test]
-#[should_panic(expected = "plain lines met the limit")]
-async fn known_bug_w42_plain_lines_do_not_use_up_the_limit_of_undated_ids() {
+async fn a_hundred_plain_lines_count_as_one_undated_id_and_are_kept_for_good() {
     let cluster = with_short_window_and_banks().await;
     forget(&cluster).await;
     run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 20").assert_ok();
-    let lines = Vec::from_iter((0..30).map(|it| format!(",1,2,1,pay,e{it}\n")));
+    let lines = Vec::from_iter((0..500).map(|it| format!(",1,2,1,pay,e{it}\n")));
     let ran = import_as(&cluster, "bank-1", "--name may", &lines.concat());
     assert!(!ran.stderr.contains("undated"), "plain lines met the limit");
     ran.assert_ok();
+
+    forget(&cluster).await;
+    let line = Transfer::new(AccountId(1), AccountId(2), 1)
+        .with_reference("e7")
+        .with_id_and_date(derived_id("3,may,0,0,1,2,1,e7"), SystemTime::now());
+    let bank = cluster.client_as("certs/bank-1");
+    bank.pay(line).await.unwrap();
+    assert_eq!(balance(&cluster, 2).await, 500);
+    // The name's marker counts in full. The claim and the turn count as lines do.
+    assert_eq!(bank.limits(None).await.unwrap()[0].undated_ids, 1 + 6);
 }
 
 /// One payment that the user means to make, whatever becomes of its line.

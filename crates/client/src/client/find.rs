@@ -12,6 +12,7 @@ use std::time::Duration;
 use mendlog_api as api;
 use uuid::Uuid;
 
+use crate::entry::ANSWER_ATTACHMENTS;
 use crate::link::Failure;
 use crate::transfer::{date_in, date_now, id_from_wire, id_to_wire, nanos_since_1970};
 use crate::{Client, Entry, Error, Found, Outcome, Period, Result, Sender};
@@ -25,9 +26,6 @@ const ALLOWED_LEAD_NANOS: u64 = 24 * MAX_DATE_LEAD_NANOS;
 /// The time allowed for looking for one ID in one epoch of the archive. A replica makes 32 such
 /// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
 const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
-
-/// How many of the longest attachments one answer can have.
-const ANSWER_ATTACHMENTS: usize = 256;
 
 /// How many calls for the attachments that an answer left out are made at once.
 const PARALLEL_CALLS: usize = 4;

@@ -385,6 +385,18 @@ async fn an_invalid_payment_does_not_fail_those_that_share_its_request() {
 }
 
 #[tokio::test]
+async fn a_short_deadline_does_not_end_the_wait_of_those_that_share_its_request() {
+    let late = Step::AnswerAfter(Duration::from_secs(3));
+    let fake = Fake::start(&[&[Step::Fail(connectrpc::ErrorCode::InvalidArgument), late]]).await;
+    let patient = fake.client(long_timeouts());
+    let hasty = patient.with_deadline(Duration::from_secs(1));
+
+    let (_, answer) = tokio::join!(biased; hasty.pay(of(1)), patient.pay(of(2)));
+
+    answer.unwrap();
+}
+
+#[tokio::test]
 async fn a_malformed_payment_is_never_sent() {
     let fake = Fake::start(&[&[]]).await;
     let client = fake.client(long_timeouts());

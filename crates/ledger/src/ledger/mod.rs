@@ -21,13 +21,13 @@ pub use self::review::JointRequest;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
-use self::transfer_ids::NewIds;
 pub use self::transfer_ids::UndatedIds;
 use crate::accounts::Accounts;
 use crate::banks::Banks;
 use crate::expiry::{ExpiryCursor, QueueId};
 use crate::holds::{Hold, Holds};
 use crate::id_use::IdUse;
+use crate::id_use::NewIds;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
@@ -223,8 +223,7 @@ impl Ledger {
                 owners,
             });
         }
-        self.id_use
-            .add(first.caller, first.time, ids.undated, ids.has_dated_random);
+        self.id_use.add(first.caller, first.time, ids);
         self.applied = Position(first.position.0 - 1) + operations.len() as u64;
     }
 

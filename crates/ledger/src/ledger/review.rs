@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use mendlog_base::{Hash, Level};
 
-use super::transfer_ids::NewIds;
+use crate::id_use::NewIds;
 use crate::{
     Annex, Applied, Approvals, Author, Credentials, EntryContext, Holder, Ledger, Outcome, Posting,
     Prepared, PreparedBatch, Proposal, Step,
@@ -150,12 +150,16 @@ impl Ledger {
         mut emit: impl FnMut(Applied),
     ) {
         let mut ids = NewIds::default();
+        let unused = self.unused_ids(first.caller, operations, first.time);
         for (nth, operation) in operations.iter().enumerate() {
             let position = first.position + nth as u64;
             let mut posting = Posting::from(outcome);
             if let Prepared::Transfer(transfer) = operation {
                 let doubt = self.check_is_new(first, transfer, taken[nth]).err();
                 posting.outcome = doubt.unwrap_or(outcome);
+                if !taken[nth] && unused.binary_search(&nth).is_ok() {
+                    posting.outcome = Outcome::TooManyUndatedIds;
+                }
                 posting.keeps_id = self.note_id(transfer, first, posting.outcome, &mut ids);
             }
             let owners = self.owners(operation, &posting);
@@ -167,8 +171,7 @@ impl Ledger {
             });
             self.applied = position;
         }
-        self.id_use
-            .add(first.caller, first.time, ids.undated, ids.has_dated_random);
+        self.id_use.add(first.caller, first.time, ids);
     }
 }
 

@@ -219,13 +219,13 @@ impl Ledger {
             .zip(taken.iter().copied());
         let mut made = Vec::with_capacity(chain.len());
         let mut chain_total = 0u64;
-        for (index, (transfer, taken)) in transfers.clone().enumerate() {
+        for (index, (transfer, is_taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
             let context = EntryContext { position, ..first };
             let checked = match transfer.kind {
-                Kind::Note => self.check_note(context, transfer, taken).map(|()| None),
+                Kind::Note => self.check_note(context, transfer, is_taken).map(|()| None),
                 _ => self
-                    .check_transfer(context, transfer, originals, taken, chain_total)
+                    .check_transfer(context, transfer, originals, is_taken, chain_total)
                     .map(Some),
             };
             match checked {
@@ -246,6 +246,10 @@ impl Ledger {
                         Posting::from(doubt.unwrap_or(Outcome::ChainFailed))
                     }));
                     out[index] = refusal.into();
+                    let unused = self.unused_ids(first.caller, chain, first.time);
+                    for index in unused.into_iter().filter(|&it| !taken[it]) {
+                        out[index] = Outcome::TooManyUndatedIds.into();
+                    }
                     return out;
                 }
             }

@@ -9,8 +9,12 @@ use std::ops::RangeInclusive;
 
 use mendlog_base::{Level, Position, Timestamp};
 
+use super::are_linked;
 use super::rules::{EntryContext, refuse_if};
-use crate::{Caller, Ledger, Limit, Outcome, PreparedTransfer, Transfer, TransferId};
+use crate::id_use::NewIds;
+use crate::{
+    AccountId, Caller, Ledger, Limit, Outcome, Prepared, PreparedTransfer, Transfer, TransferId,
+};
 
 /// What a transfer's dates mean for its ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,20 +32,12 @@ enum Dating {
     Untracked,
 }
 
-/// The IDs that a request has used so far. Its sender's count changes only after the request, so
-/// all of a request's undated transfers fit under the limit, or none does.
-#[derive(Default)]
-pub(super) struct NewIds {
-    pub undated: u64,
-    pub has_dated_random: bool,
-}
-
 /// How many undated IDs one sender owns, and how many it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UndatedIds {
     /// Whose IDs they are.
     pub sender: Caller,
-    /// How many it owns.
+    /// How many count toward its limit.
     pub count: u64,
     /// Its [`Limit::UndatedIds`].
     pub limit: u64,
@@ -65,7 +61,7 @@ impl Ledger {
             Outcome::DuplicateId,
         )?;
         let created_at = transfer.created_at();
-        match self.dating(context.caller, transfer.id, created_at, context.time) {
+        match self.dating_of(context.caller, transfer, context.time) {
             Dating::TooOld => return Err(Outcome::TooOld),
             Dating::Undated => refuse_if(
                 self.room_for_undated_ids(context.caller) == 0,
@@ -82,9 +78,21 @@ impl Ledger {
     }
 
     #[inline(always)]
+    fn dating_of(&self, sender: Caller, transfer: &PreparedTransfer, time: Timestamp) -> Dating {
+        self.dating(
+            sender,
+            transfer.shared_with(),
+            transfer.id,
+            transfer.created_at(),
+            time,
+        )
+    }
+
+    #[inline(always)]
     fn dating(
         &self,
         sender: Caller,
+        shared_with: Option<AccountId>,
         id: TransferId,
         created_at: Option<Timestamp>,
         time: Timestamp,
@@ -102,17 +110,25 @@ impl Ledger {
         match id.date() {
             Some(date) if window.has_forgotten(date) => Dating::TooOld,
             Some(date) if date <= time || date <= window.latest_date(time) => Dating::InId(date),
-            None if created_at.is_some() && !is_far_ahead && self.names_by_date(sender) => {
+            None if created_at.is_some()
+                && !is_far_ahead
+                && self.names_by_date(sender, shared_with) =>
+            {
                 Dating::CreatedAt
             }
             Some(_) | None => Dating::Undated,
         }
     }
 
-    /// Whether a sender's random ID names a payment only together with its `created_at`.
+    /// Whether a sender's random ID names a payment only together with its `created_at`. An ID that
+    /// is shared with an account's bank needs that bank's choice too, or the bank could pay it again.
     #[inline]
-    fn names_by_date(&self, sender: Caller) -> bool {
-        self.level < Level::EVIDENCE || self.limit_of(sender, Limit::IdWithDate) != 0
+    fn names_by_date(&self, sender: Caller, shared_with: Option<AccountId>) -> bool {
+        let has_choice = |sender| self.limit_of(sender, Limit::IdWithDate) != 0;
+        let bank = shared_with
+            .and_then(|it| self.bank_of(it))
+            .map(Caller::Bank);
+        self.level < Level::EVIDENCE || has_choice(sender) && bank.is_none_or(has_choice)
     }
 
     /// Records what a raise to a higher level means for the IDs that came before it.
@@ -159,13 +175,14 @@ impl Ledger {
         if matches!(outcome, Outcome::DuplicateId | Outcome::TooManyUndatedIds) {
             return false;
         }
-        let mut dating = self.dating(caller, transfer.id, transfer.created_at(), time);
+        let mut dating = self.dating_of(caller, transfer, time);
         if dating == Dating::TooOld && self.level >= Level::EVIDENCE {
             // The ID could come again with another date, so judge it by itself. If it cannot be
             // kept, look-ups must at least be told to search the archive for it.
-            dating = self.dating(caller, transfer.id, None, time);
+            dating = self.dating(caller, None, transfer.id, None, time);
             if dating == Dating::Undated
-                && (self.names_by_date(caller) || self.room_for_undated_ids(caller) == 0)
+                && (self.names_by_date(caller, transfer.shared_with())
+                    || self.room_for_undated_ids(caller) == 0)
             {
                 dating = Dating::CreatedAt;
             }
@@ -173,7 +190,12 @@ impl Ledger {
         match dating {
             Dating::InId(date) => self.window.note_date(date, time),
             Dating::CreatedAt => ids.has_dated_random = true,
-            Dating::Undated => ids.undated += 1,
+            Dating::Undated => {
+                ids.undated += 1;
+                // Below level 5 an ID with `created_at` is not undated, so this counts none.
+                ids.imported +=
+                    u64::from(transfer.id.is_derived() && transfer.created_at().is_some());
+            }
             Dating::TooOld | Dating::Untracked => {}
         }
         dating == Dating::Undated
@@ -181,7 +203,7 @@ impl Ledger {
 
     /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.
     pub fn is_undated(&self, sender: Caller, transfer: &Transfer, time: Timestamp) -> bool {
-        self.dating(sender, transfer.id, transfer.created_at, time) == Dating::Undated
+        self.dating(sender, None, transfer.id, transfer.created_at, time) == Dating::Undated
     }
 
     /// Like [`Self::is_undated`], for a prepared transfer.
@@ -191,17 +213,29 @@ impl Ledger {
         transfer: &PreparedTransfer,
         time: Timestamp,
     ) -> bool {
-        self.dating(sender, transfer.id, transfer.created_at(), time) == Dating::Undated
+        self.dating_of(sender, transfer, time) == Dating::Undated
     }
 
-    /// Whether a transfer that is no duplicate would get [`Outcome::TooManyUndatedIds`].
-    pub fn leaves_id_unused(
-        &self,
-        sender: Caller,
-        transfer: &PreparedTransfer,
-        time: Timestamp,
-    ) -> bool {
-        self.has_undated_id(sender, transfer, time) && self.room_for_undated_ids(sender) == 0
+    /// The indexes, in order, of a request's transfers that get [`Outcome::TooManyUndatedIds`] unless
+    /// they are duplicates. From level 5 one such transfer brings the rest of its chain with it, since
+    /// the chain could not be sent again if any of its IDs were used up.
+    #[inline]
+    pub fn unused_ids(&self, sender: Caller, request: &[Prepared], time: Timestamp) -> Vec<usize> {
+        let mut unused = Vec::new();
+        if self.room_for_undated_ids(sender) > 0 {
+            return unused;
+        }
+        let dating = |it: &Prepared| Some(self.dating_of(sender, it.as_transfer()?, time));
+        let mut indexes = 0..;
+        for chain in request.chunk_by(|a, b| self.level >= Level::EVIDENCE && are_linked(a, b)) {
+            let meets_limit = chain.iter().any(|it| dating(it) == Some(Dating::Undated));
+            for (link, index) in chain.iter().zip(&mut indexes) {
+                if meets_limit && dating(link) != Some(Dating::TooOld) {
+                    unused.push(index);
+                }
+            }
+        }
+        unused
     }
 
     /// Whether [`Limit::UndatedIds`] applies. It does once the ledger has archived some history.
@@ -242,7 +276,7 @@ impl Ledger {
             .filter_map(|(number, ids)| Some((Caller::from_number(number)?, ids)))
             .map(|(sender, ids)| UndatedIds {
                 sender,
-                count: ids.undated,
+                count: ids.count(),
                 limit: self.limit_of(sender, Limit::UndatedIds),
                 has_dated_random: ids
                     .dated_random

@@ -17,12 +17,13 @@ use mendlog_state::operations;
 use mendlog_store::{Batch, FileName};
 
 use super::choice::Chosen;
-use super::plan::restored_entry;
+use super::plan::{is_planned, restored_entry};
 use super::pool::Pool;
 use super::walk::Walk;
 use super::{RestoreError, Sequential};
 
-/// Whether the ledger is known to be open at the end of `kept`. A closed ledger logs only controls.
+/// Whether the ledger is known to be open at the end of `kept`. A closed ledger logs only controls,
+/// after the refusals that its plan has kept.
 pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
     let mut opened = Vec::new();
     let mut next = pool.source.last_block(kept.blocks, kept.hash)?;
@@ -37,7 +38,8 @@ pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
                     return Ok(opened.contains(&it.incarnation));
                 }
                 Operation::Control(_) => {}
-                _ => return Ok(true),
+                Operation::Transfer(_) if is_planned(&block) => {}
+                Operation::Account(_) | Operation::Transfer(_) => return Ok(true),
             }
         }
         next = pool

@@ -33,6 +33,8 @@ pub struct Settings {
     pub is_rehearsal: bool,
     /// Whether the new disks get all the history, so that the cluster need not have the same stores.
     pub is_self_contained: bool,
+    /// Whether to leave the entries after the target unread, and so free the IDs of their refusals.
+    pub forgets_refusals: bool,
 }
 
 impl Settings {
@@ -76,8 +78,8 @@ pub struct Plan {
     /// The whole batches after the base checkpoint that are kept.
     pub(super) chain: Chain,
     /// The batches that the plan creates after `chain`. If the target is inside a batch, the first
-    /// holds that batch's requests up to the target. The next holds the `Restored` entry, and each
-    /// of the rest records a store.
+    /// holds that batch's requests up to the target. The next holds the `Restored` entry, and the
+    /// rest record stores and keep refusals.
     pub(super) new_batches: Vec<Batch>,
     /// This is stored beside the plan. Only an earlier release's plan has none.
     #[borsh(skip)]
@@ -136,6 +138,17 @@ impl Plan {
     /// The end of the restored log, with the entries that the plan adds.
     pub fn head(&self) -> Head {
         self.new_batches.last().map_or(self.kept, Batch::head)
+    }
+
+    /// How many of the refused transfers that the plan gives up it logs again.
+    pub fn kept_refusals(&self) -> usize {
+        let added = self
+            .new_blocks()
+            .filter(|it| it.index() >= self.kept.blocks);
+        added
+            .flat_map(operations)
+            .filter(|it| it.as_transfer().is_some())
+            .count()
     }
 
     /// The log blocks that the restore itself creates.

@@ -4,7 +4,7 @@ use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
 use mendlog_checker::{Census, KeptLog, LossList, Token, Unknown};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{Control, CursorLimits, GaveUp, IncarnationFlags, Operation, Restored};
-use mendlog_state::Checkpoint;
+use mendlog_state::{Checkpoint, Entry};
 use mendlog_store::Batch;
 use mendlog_vsr::Quorums;
 
@@ -16,7 +16,7 @@ use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
     Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
-    cautions, entry, in_place, undone,
+    cautions, entry, in_place, refusals, undone, unless_missing,
 };
 
 impl Plan {
@@ -105,7 +105,12 @@ impl Plan {
             report: None,
         };
         let report = plan.list_losses(pool, sources, settings, &chosen, host)?;
-        plan.add_entry(pool, settings, walk, &chosen, report)?;
+        let refused = match settings.forgets_refusals {
+            true => Vec::new(),
+            false => unless_missing(refusals::cut_off(&pool.source, &plan, &chosen, host))?
+                .unwrap_or_default(),
+        };
+        plan.add_entry(pool, settings, walk, &chosen, report, &refused)?;
         pool.source.expect_all_opened()?;
         Ok(plan)
     }
@@ -187,6 +192,7 @@ impl Plan {
         walk: Walk,
         chosen: &Chosen,
         mut report: Report,
+        refused: &[Entry],
     ) -> Result<(), RestoreError> {
         let kept = self.kept;
         let mut vouched_for = entry::vouched_for_earlier(pool, chosen, kept)?;
@@ -236,7 +242,8 @@ impl Plan {
             kept,
             losses: report.losses.clone(),
         };
-        report.token = list.token(&borsh::to_vec(&(new, old, &report, &records))?);
+        let refused_at = Vec::from_iter(refused.iter().map(|it| it.position));
+        report.token = list.token(&borsh::to_vec(&(new, old, &report, &records, refused_at))?);
         self.founding = Founding::recovered(
             pool.ledger,
             generation,
@@ -275,6 +282,8 @@ impl Plan {
             let batch = entry::seal_record(self.founding, self.head(), record);
             self.new_batches.push(batch);
         }
+        self.new_batches
+            .extend(refusals::seal(self.founding, self.head(), refused));
         self.report = Some(report);
         Ok(())
     }

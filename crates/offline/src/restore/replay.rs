@@ -6,20 +6,16 @@
 
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Head, Position};
+use mendlog_base::{Hash, Position};
 use mendlog_datadir::{EpochReplay, ReplayFailure};
-use mendlog_state::{Checkpoint, Epoch, Handles, Manifest, SegmentIndex, StateMachine};
-use mendlog_store::{
-    Address, Batch, Block, Disk, Fault, FileName, Store, Table, TableKind, TableName,
-};
+use mendlog_state::{Checkpoint, Epoch, SegmentIndex};
+use mendlog_store::{Address, Disk, Table, TableKind};
 
 use super::chain::{Chain, Run};
 use super::extent::{Extent, newest_usable, parts};
 
-use super::source::Source;
-use super::{
-    ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Sequential, Stage, map_all, map_in_waves,
-};
+use super::replayer::{Replayer, explain};
+use super::{ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Sequential, Stage, map_all};
 
 /// Does the work of [`Scratch::recompute`](mendlog_datadir::Scratch::recompute), on this thread.
 pub fn recompute_epoch(replay: EpochReplay<'_>) -> Result<(), ReplayFailure> {
@@ -47,14 +43,7 @@ pub fn recompute_epoch(replay: EpochReplay<'_>) -> Result<(), ReplayFailure> {
 /// A replay that has reached the end of some epoch.
 pub struct Replay<'a> {
     check: &'a ArchiveCheck,
-    /// A block store on the scratch disk, which reads any block that it lacks from the archive.
-    store: Store,
-    state: Handles,
-    applied: Head,
-    /// Blocks of a batch whose end has yet to be read.
-    unapplied: Vec<Block>,
-    /// The newest checkpoint that the replay has made.
-    checkpoint: Option<Checkpoint>,
+    replayer: Replayer<'a>,
 }
 
 /// Where a replay ended.
@@ -76,50 +65,29 @@ impl<'a> Replay<'a> {
         seed: u64,
         host: &dyn Host,
     ) -> Result<Self, RestoreError> {
-        let source = &check.source;
-        let store = source.as_fallback_for(scratch);
-        let mut manifest = None;
-        if let Some(before) = check.epochs()[..first].last() {
-            store.set_floor(before.floor_after());
-            let base = Manifest::read(&store, before.base).map_err(|it| source.explain(it))?;
-            let extents = Extent::of_tables(source, base.tables());
-            map_in_waves(
-                host,
-                Stage::CopyingCheckpoint,
-                &extents,
-                Extent::blocks,
-                |extent| Ok(store.write(&extent.read(source)?)?),
-            )?;
-            manifest = Some(base);
-        }
-        let applied = manifest
-            .as_ref()
-            .map_or(Head::GENESIS, |it| it.checkpoint.head);
-        let state = StateMachine::open(&store, manifest, seed)
-            .finish()
-            .map_err(|it| explain(source, it))?;
-        Ok(Self {
-            check,
-            store,
-            state,
-            applied,
-            unapplied: Vec::new(),
-            checkpoint: None,
-        })
+        let before = check.epochs()[..first].last();
+        let base = before.map(|it| it.base);
+        let floor = before.map(Epoch::floor_after);
+        let replayer = Replayer::open(&check.source, base, floor, scratch, seed, host)?;
+        Ok(Self { check, replayer })
     }
 
     /// Replays `epoch`, which must be the next one, and compares its outcomes and its base
     /// checkpoint with the archive's.
     pub fn replay_epoch(&mut self, epoch: &Epoch, host: &dyn Host) -> Result<(), RestoreError> {
-        assert_eq!(epoch.start, self.applied, "epochs are replayed in order");
+        assert_eq!(
+            epoch.start, self.replayer.applied,
+            "epochs are replayed in order"
+        );
         let source = &self.check.source;
         for segment in epoch
             .segments(source.store())
             .map_err(|it| source.explain(it))?
         {
             for wave in Extent::of_log(source, &[segment]).chunks(PARTS_AT_ONCE) {
-                self.apply(map_all(host, wave, |extent| extent.read(source))?.concat())?;
-                let done = self.applied.blocks - epoch.start.blocks;
+                self.replayer
+                    .apply(map_all(host, wave, |extent| extent.read(source))?.concat())?;
+                let done = self.replayer.applied.blocks - epoch.start.blocks;
                 host.progress(
                     Stage::Replaying,
                     done,
@@ -129,10 +97,10 @@ impl<'a> Replay<'a> {
             self.compare(segment)?;
             self.remove_unneeded()?;
         }
-        if self.checkpoint != Some(epoch.base) {
+        if self.replayer.checkpoint != Some(epoch.base) {
             return Err(RestoreError::Diverged(epoch.end.position));
         }
-        self.store.set_floor(epoch.floor_after());
+        self.replayer.store.set_floor(epoch.floor_after());
         Ok(())
     }
 
@@ -167,16 +135,17 @@ impl<'a> Replay<'a> {
                 break;
             }
             replay.replay_without_tables(epoch, host)?;
-            let segments = epoch.segments(&replay.store);
+            let segments = epoch.segments(&replay.replayer.store);
             let segments = segments.map_err(|it| check.source.explain(it))?;
             for table in segments.iter().map(|it| it.table).chain([epoch.table]) {
                 uploaded += replay.upload_lacking(table)?;
             }
-            if let Some(run) = lost_run.take_if(|run| replay.state.reader.tables().1.contains(run))
+            if let Some(run) =
+                lost_run.take_if(|run| replay.replayer.state.reader.tables().1.contains(run))
             {
                 uploaded += replay.upload_lacking(run)?;
             }
-            replay.store.set_floor(epoch.floor_after());
+            replay.replayer.store.set_floor(epoch.floor_after());
             replay.remove_unneeded()?;
         }
         Ok(uploaded)
@@ -198,19 +167,19 @@ impl<'a> Replay<'a> {
         for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
             let mut blocks = map_all(host, wave, |run: &Run| run.read(source))?.concat();
             blocks.retain(|block| block.address().index() < epoch.end.blocks);
-            self.apply(blocks)?;
-            self.remove_tables(|name| {
+            self.replayer.apply(blocks)?;
+            self.replayer.remove_tables(|name| {
                 !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch)
-                    && !self.state.reader.needs(name)
+                    && !self.replayer.state.reader.needs(name)
             })?;
-            let done = self.applied.blocks - epoch.start.blocks;
+            let done = self.replayer.applied.blocks - epoch.start.blocks;
             host.progress(
                 Stage::Replaying,
                 done,
                 epoch.end.blocks - epoch.start.blocks,
             );
         }
-        if self.checkpoint != Some(epoch.base) {
+        if self.replayer.checkpoint != Some(epoch.base) {
             return Err(RestoreError::Diverged(epoch.end.position));
         }
         Ok(())
@@ -222,11 +191,12 @@ impl<'a> Replay<'a> {
         let mut uploaded = 0;
         for part in parts(0..table.blocks(), source.part_blocks()) {
             let names = table
-                .names(&self.store, part)
+                .names(&self.replayer.store, part)
                 .map_err(|it| source.explain(it))?;
             for archive in source.archives() {
                 if archive.intact(&names)?.contains(&false) {
                     let blocks = self
+                        .replayer
                         .store
                         .read_all(&names)
                         .map_err(|it| source.explain(it))?;
@@ -244,18 +214,24 @@ impl<'a> Replay<'a> {
     pub fn finish(mut self, host: &dyn Host) -> Result<Replayed, RestoreError> {
         let source = &self.check.source;
         let (chain, _) = self.check.follow_tail(host)?;
-        assert_eq!(chain.start(), self.applied, "every epoch is replayed first");
+        assert_eq!(
+            chain.start(),
+            self.replayer.applied,
+            "every epoch is replayed first"
+        );
         for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
-            self.apply(map_all(host, wave, |run: &Run| run.read(source))?.concat())?;
+            self.replayer
+                .apply(map_all(host, wave, |run: &Run| run.read(source))?.concat())?;
             self.remove_unneeded()?;
             let start = chain.start().blocks;
             host.progress(
                 Stage::Replaying,
-                self.applied.blocks - start,
+                self.replayer.applied.blocks - start,
                 chain.end().blocks - start,
             );
         }
         let (position, state_hash) = self
+            .replayer
             .state
             .reader
             .state_hash()
@@ -267,42 +243,9 @@ impl<'a> Replay<'a> {
         })
     }
 
-    /// Applies the whole batches that these blocks complete, and does all the maintenance that is
-    /// due.
-    fn apply(&mut self, blocks: Vec<Block>) -> Result<(), RestoreError> {
-        let source = &self.check.source;
-        self.unapplied.extend(blocks);
-        let start = self.applied.blocks;
-        for batch in Batch::split(self.unapplied.iter().cloned()) {
-            if !batch.follows(self.applied) {
-                return Err(RestoreError::Diverged(batch.stamp().first));
-            }
-            let resolved = self
-                .state
-                .reader
-                .resolve(batch)
-                .map_err(|it| source.explain(it))?;
-            if let Some(position) = resolved.unknown_entry() {
-                return Err(RestoreError::UnknownEntry(position));
-            }
-            self.state
-                .writer
-                .apply(&resolved)
-                .map_err(|it| source.explain(it))?;
-            self.applied = resolved.batch().head();
-            while let Some(mut task) = self.state.maintainer.next_task() {
-                let manifest = task.work.finish().map_err(|it| explain(source, it))?;
-                self.checkpoint = manifest.map(|it| it.checkpoint).or(self.checkpoint);
-            }
-        }
-        self.unapplied
-            .drain(..(self.applied.blocks - start) as usize);
-        Ok(())
-    }
-
     /// Fails unless the segment index that the replay has just written equals the `archived` one.
     fn compare(&self, archived: SegmentIndex) -> Result<(), RestoreError> {
-        let (segments, _) = self.state.reader.tables();
+        let (segments, _) = self.replayer.state.reader.tables();
         if segments.last() == Some(&archived) {
             Ok(())
         } else {
@@ -314,27 +257,9 @@ impl<'a> Replay<'a> {
     /// not grow with the log. Segment indexes are always deleted, since applying the log never
     /// reads them.
     fn remove_unneeded(&self) -> Result<(), RestoreError> {
-        self.remove_tables(|name| {
-            name.kind == TableKind::SegmentIndex || !self.state.reader.needs(name)
+        self.replayer.remove_tables(|name| {
+            name.kind == TableKind::SegmentIndex || !self.replayer.state.reader.needs(name)
         })
-    }
-
-    fn remove_tables(&self, is_unneeded: impl Fn(TableName) -> bool) -> Result<(), RestoreError> {
-        for file in self.store.disk().list()? {
-            if let FileName::Table(name) = file
-                && is_unneeded(name)
-            {
-                self.store.disk().remove(file)?;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn explain(source: &Source, fault: Fault) -> RestoreError {
-    match fault {
-        Fault::Damage(damage) => source.explain(damage),
-        Fault::Write(error) => error.into(),
     }
 }
 

@@ -6,7 +6,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{Author, Caller, Holder, Outcome, Request, Step};
 use mendlog_state::{Answer, Entry, Found, Query};
 
-use super::{CallerContext, decode, encode};
+use super::{CallerContext, decode, encode, forgotten_ids};
 
 /// How many of a proposal's entries are read at a time.
 const PAGE_ENTRIES: usize = 500;
@@ -47,7 +47,7 @@ pub async fn approval<Read: Future<Output = Result<Answer>>>(
     let mut author = named_author(caller_context, Step::Alone)?;
     let id = decode::request_id(Caller::Operator, message.client_id, message.request_number)?;
     let proposal = Position(message.position);
-    let entries = read_proposal(proposal, read).await?;
+    let entries = read_proposal(proposal, &read).await?;
     let first = entries
         .first()
         .filter(|it| [0, it.time.0].contains(&message.time));
@@ -62,6 +62,7 @@ pub async fn approval<Read: Future<Output = Result<Answer>>>(
             "{proposer} made this proposal, so an operator with another name must approve it"
         )));
     }
+    forgotten_ids::check_unused(proposal, &entries, read).await?;
     author.step = Step::Approves { proposal, proposer };
     let operations: Vec<_> = entries.iter().filter_map(|it| Some(it.result?.0)).collect();
     Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()))

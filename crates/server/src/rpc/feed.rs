@@ -38,6 +38,8 @@ pub struct Feed {
     subscribers: Arc<Subscribers>,
     caller_context: CallerContext,
     cursor: Cursor,
+    /// The position after which the consumer asked to start.
+    start: Position,
     /// The requested time range, until it has been converted to position bounds on the cursor.
     times: Option<RangeInclusive<Timestamp>>,
     /// The incarnation from which the consumer read the entries before the cursor. A restore of the
@@ -109,6 +111,7 @@ impl Feed {
             subscribers: subscribers.clone(),
             caller_context,
             cursor,
+            start: Position(request.after_position),
             times,
             incarnation: request.incarnation,
             subscription,
@@ -132,6 +135,7 @@ impl Feed {
                         .cut_off(feed.caller_context.caller, refusal);
                     encode::refusal(refusal)
                 })?;
+                feed.check_start()?;
                 // Send an empty page only for a bank's feed, where it reports progress past other
                 // banks' entries. The operator's feed has an entry at every position, so its empty
                 // pages report nothing.
@@ -200,6 +204,18 @@ impl Feed {
         }
         self.incarnation = restores.incarnation();
         Ok(())
+    }
+
+    /// Refuses the call if its first page shows that the cursor is beyond the end of the log. Such a
+    /// cursor comes from another ledger, and the consumer would miss every entry up to it.
+    fn check_start(&self) -> Result<(), ConnectError> {
+        let Some(end) = self.cursor.opened_at().filter(|&it| it < self.start) else {
+            return Ok(());
+        };
+        Err(ConnectError::failed_precondition(format!(
+            "position {} is beyond the end of the log, which is {end}; check that the cursor comes from this ledger",
+            self.start
+        )))
     }
 
     /// Converts the requested time range to position bounds on the cursor. Only the first call does

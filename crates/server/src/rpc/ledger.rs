@@ -16,7 +16,7 @@ use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
-use mendlog_replica::{Call, Reply};
+use mendlog_replica::{Call, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, Found, Query};
 
 use super::dispatch::Dispatcher;
@@ -124,6 +124,43 @@ impl Ledger {
             }
             _ => None,
         })
+    }
+
+    /// Reads the references of open holds from the log. While the archive is out of reach, those of
+    /// pruned holds are marked as unavailable, so that a bank can still find and close its holds.
+    async fn add_references(
+        &self,
+        caller_context: &CallerContext,
+        holds: &mut [api::Hold],
+    ) -> Result<(), ConnectError> {
+        let mut wanted = Vec::from_iter(holds);
+        while !wanted.is_empty() {
+            let query = Query::Holds(wanted.iter().map(|it| Position(it.position)).collect());
+            let call = Call::Read(caller_context.caller, query);
+            match self.dispatcher.call(caller_context, call).await {
+                Ok(Reply::Read(Answer {
+                    found: Found::Holds(placed),
+                    ..
+                })) if placed.len() == wanted.len() => {
+                    for (hold, placed) in wanted.drain(..).zip(placed) {
+                        hold.reference = Some(placed.reference);
+                    }
+                }
+                Ok(_) => return Err(encode::mismatch()),
+                Err(refusal @ Rejection::Unavailable(Unavailability::Archive)) => {
+                    let Position(pruned) = self.shared.replica.status().await.pruned;
+                    if wanted.iter().all(|it| it.position > pruned) {
+                        return Err(encode::refusal(refusal));
+                    }
+                    for hold in wanted.extract_if(.., |it| it.position <= pruned) {
+                        hold.reference = Some(String::new());
+                        hold.reference_unavailable = true;
+                    }
+                }
+                Err(refusal) => return Err(encode::refusal(refusal)),
+            }
+        }
+        Ok(())
     }
 
     async fn read(&self, context: &RequestContext, query: Query) -> Result<Answer, ConnectError> {
@@ -442,16 +479,10 @@ impl api::LedgerService for Ledger {
         let Found::OpenHolds(holds) = answer.found else {
             return Err(encode::mismatch());
         };
-        let positions = Vec::from_iter(holds.iter().map(|it| it.position));
         let mut holds = Vec::from_iter(holds.into_iter().map(enquiries::encode_open_hold));
-        if request.view().with_references && !holds.is_empty() {
-            let placed = match self.read(&context, Query::Holds(positions)).await?.found {
-                Found::Holds(placed) if placed.len() == holds.len() => placed,
-                _ => return Err(encode::mismatch()),
-            };
-            for (hold, placed) in holds.iter_mut().zip(placed) {
-                hold.reference = Some(placed.reference);
-            }
+        if request.view().with_references {
+            self.add_references(CallerContext::of(&context)?, &mut holds)
+                .await?;
         }
         Response::ok(api::ListOpenHoldsResponse {
             position: answer.position.0,

@@ -19,6 +19,7 @@ mod dispatch;
 mod encode;
 mod enquiries;
 mod feed;
+mod forgotten_ids;
 mod frames;
 mod grpc_stream;
 mod health;

@@ -501,7 +501,8 @@ impl Replay<'_> {
                 request.operations().eq(operations.iter().copied())
                     && request.annexed_items().map(|it| it.1).eq(annexes.clone())
             });
-        let Some(request) = sent.map(|it| &it.0).or(own_raise.as_ref()) else {
+        let unsent = own_raise.or_else(|| self.kept_refusals(id, &rest[..operations.len()]));
+        let Some(request) = sent.map(|it| &it.0).or(unsent.as_ref()) else {
             Guarantee::Verified.broken(format_args!(
                 "no client sent the request at position {first}"
             ));
@@ -536,6 +537,33 @@ impl Replay<'_> {
         operations.len()
     }
 
+    /// The request of `entries`, if a plan has logged it to keep refusals. Its sender must have sent
+    /// each transfer.
+    fn kept_refusals(&self, id: RequestId, entries: &[Entry]) -> Option<Request> {
+        self.model.kept_refusal(&entries[0])?;
+        let writes = self
+            .history
+            .writes
+            .iter()
+            .filter(|it| it.0.caller == id.caller);
+        let requests = writes.flat_map(|it| &it.1.contents);
+        let sent = requests
+            .flat_map(|it| it.0.operations())
+            .filter_map(|it| it.as_transfer().copied());
+        let operations = Vec::from_iter(entries.iter().filter_map(|it| Some(it.result?.0)));
+        let mut unsent = operations.clone();
+        for mut transfer in sent {
+            transfer.linked = false;
+            unsent.retain(|it| it.as_transfer() != Some(&transfer));
+        }
+        let mut request =
+            Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()));
+        if let Some(author) = &entries[0].author {
+            request = request.and_then(|it| it.with_author(**author));
+        }
+        request.ok().filter(|_| unsent.is_empty())
+    }
+
     /// Replays the next entry, which must be the expiry of a hold whose deadline had passed.
     /// Returns the number of entries replayed, which is 1.
     fn run_expiry(&mut self, coverage: &mut Coverage) -> usize {
@@ -563,7 +591,9 @@ impl Replay<'_> {
         coverage: &mut Coverage,
     ) -> Vec<Outcome> {
         let entries = &self.log[self.done..];
-        let is_allowed = !self.model.is_closed() || matches!(operations[0], Operation::Control(_));
+        let is_allowed = !self.model.is_closed()
+            || matches!(operations[0], Operation::Control(_))
+            || self.model.kept_refusal(&entries[0]).is_some();
         ensure!(
             is_allowed,
             Guarantee::Ledger,

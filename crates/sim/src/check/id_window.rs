@@ -47,6 +47,15 @@ impl WindowModel {
             || judges_ids && date_in(transfer.id).is_some_and(|date| date <= self.horizon.time)
     }
 
+    /// Whether either of a transfer's dates is before the window.
+    pub fn is_before(&self, transfer: Transfer) -> bool {
+        let in_id = date_in(transfer.id).filter(|_| self.horizon.position > Position(0));
+        in_id
+            .into_iter()
+            .chain(transfer.created_at)
+            .any(|it| it <= self.horizon.time)
+    }
+
     /// The date that will refuse a repeat of the transfer, so that its ID may be forgotten.
     /// `trusts_created_at` is whether that counts as such a date.
     pub fn refusing_date(

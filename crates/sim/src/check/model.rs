@@ -17,7 +17,7 @@ use mendlog_ledger::{
 use mendlog_state::{BankLimits, Entry, LimitValue, Returnable};
 
 use super::approvals::ApprovalsModel;
-use super::id_window::WindowModel;
+use super::id_window::{WindowModel, date_in};
 use super::scheme::SchemeModel;
 use crate::{KEY_SEED, seconds};
 
@@ -32,6 +32,8 @@ pub(crate) struct Model {
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The position and sender of every entry that owns its ID for good.
     pub(crate) kept: BTreeMap<Position, Caller>,
+    /// How many of each sender's kept IDs are of version 8, and came with a date.
+    imported: BTreeMap<Caller, u64>,
     /// The deadline of every hold that has ever been accepted, grouped by the hold's ID and
     /// accounts.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
@@ -140,6 +142,15 @@ impl Model {
     /// Whether the ledger is closed after a restore, so that only controls may be logged.
     pub(crate) fn is_closed(&self) -> bool {
         self.money.closed
+    }
+
+    /// The refusal that the next entry must get, if the last restore's plan has logged it to keep one.
+    pub(crate) fn kept_refusal(&self, entry: &Entry) -> Option<Outcome> {
+        let client = entry.request?.client.0.to_be_bytes();
+        let is_plans = self.is_closed()
+            && client.starts_with(b"refused")
+            && client.ends_with(&self.money.incarnation.to_be_bytes());
+        Outcome::from_number(client[7]).filter(|&it| is_plans && it != Outcome::Accepted)
     }
 
     /// The ID and deadline of each open hold.
@@ -410,7 +421,9 @@ impl Model {
         let first = entry.position;
         let time = entry.time;
         let author = entry.author.as_deref().copied();
+        let kept_refusal = self.kept_refusal(entry);
         let withheld = match entry.sender() {
+            _ if kept_refusal.is_some() => vec![kept_refusal; operations.len()],
             Some(Caller::Operator) => {
                 self.approvals
                     .review(author, (first, time), operations, self.level())
@@ -443,13 +456,28 @@ impl Model {
             let before = (chain.len() > 1).then(|| self.money.clone());
             let mut failed = false;
             let mut chain_total = 0;
+            let sender = (caller, author.is_some());
+            let mut links = chain.iter().filter_map(Operation::as_transfer);
+            let chain_meets_limit = refuses_undated
+                && self.level() >= Level::EVIDENCE
+                && links.any(|&it| {
+                    let by_date = self.names_by_date(sender, it);
+                    !self.window.is_before(it)
+                        && self.window.refusing_date(it, time, by_date).is_none()
+                });
             for operation in chain {
                 let id_refusal = operation.as_transfer().and_then(|&transfer| {
                     if held.contains(&transfer.id) {
                         return Some(Outcome::DuplicateId);
                     }
                     let position = first + outcomes.len() as u64;
-                    self.claim(caller, transfer, (position, time), refuses_undated)
+                    if chain_meets_limit
+                        && !self.is_taken(caller, transfer, time)
+                        && !self.window.is_before(transfer)
+                    {
+                        return Some(Outcome::TooManyUndatedIds);
+                    }
+                    self.claim(sender, transfer, (position, time), refuses_undated)
                 });
                 if let Some(refusal) = withheld[outcomes.len()] {
                     outcomes.push(id_refusal.unwrap_or(refusal));
@@ -521,7 +549,7 @@ impl Model {
     /// entry if it comes to own the ID. The nil ID, which expiries have, is never recorded.
     fn claim(
         &mut self,
-        caller: Caller,
+        sender @ (caller, _): (Caller, bool),
         transfer: Transfer,
         (position, time): (Position, Timestamp),
         refuses_undated: bool,
@@ -529,20 +557,13 @@ impl Model {
         if transfer.id == TransferId::NIL {
             return None;
         }
-        let still_owns = |&(sender, at): &(Caller, Position)| {
-            sender == caller && (at > self.window.horizon.position || self.keeps(transfer.id, at))
-        };
-        if self.owners(transfer.id).iter().any(still_owns) {
+        if self.is_taken(caller, transfer, time) {
             return Some(Outcome::DuplicateId);
         }
         let is_too_old = self.window.is_too_old(transfer, time, self.level());
         let is_level_5 = self.level() >= Level::EVIDENCE;
         if is_level_5 || !is_too_old && self.level() >= Level::FINALITY {
-            let bank = match caller {
-                Caller::Bank(bank) => Some(bank),
-                Caller::Operator => None,
-            };
-            let by_date = !is_level_5 || self.money.setting(bank, Limit::IdWithDate) == Some(1);
+            let by_date = !is_level_5 || self.names_by_date(sender, transfer);
             let is_before_window = transfer
                 .created_at
                 .is_some_and(|it| it <= self.window.horizon.time);
@@ -550,12 +571,41 @@ impl Model {
                 Some(date) => self.window.rely_on(position, date),
                 None if is_before_window && (refuses_undated || by_date) => {}
                 None if refuses_undated => return Some(Outcome::TooManyUndatedIds),
-                None => drop(self.kept.insert(position, caller)),
+                None => {
+                    self.kept.insert(position, caller);
+                    let bytes = transfer.id.0.to_be_bytes();
+                    let is_line =
+                        bytes[6] >> 4 == 8 && bytes[8] >> 6 == 2 && transfer.created_at.is_some();
+                    *self.imported.entry(caller).or_default() += u64::from(is_line);
+                }
             }
         }
         let owners = self.owners.entry(transfer.id).or_default();
         owners.push((caller, position));
         is_too_old.then_some(Outcome::TooOld)
+    }
+
+    /// Whether an earlier entry makes a transfer that is logged at `time` a duplicate.
+    fn is_taken(&self, caller: Caller, transfer: Transfer, time: Timestamp) -> bool {
+        let horizon = self.window.horizon.position;
+        let raise = self.window.carried.end;
+        let meets_operators = transfer.kind.closes().is_none()
+            && (horizon < raise || date_in(transfer.id).is_none_or(|it| it > time + seconds(3600)));
+        self.owners(transfer.id).iter().any(|&(sender, at)| {
+            (sender == caller || sender == Caller::Operator && at < raise && meets_operators)
+                && (at > horizon || self.keeps(transfer.id, at))
+        })
+    }
+
+    /// Whether, at level 5, everyone who could repeat a transfer names payments by ID and date.
+    fn names_by_date(&self, (caller, has_author): (Caller, bool), transfer: Transfer) -> bool {
+        let has_choice = |bank| self.money.setting(bank, Limit::IdWithDate) == Some(1);
+        let debited = self.account(transfer.debit).map(|it| it.account.bank);
+        let sharing = debited.filter(|_| has_author && transfer.kind.closes().is_none());
+        match caller {
+            Caller::Bank(bank) => has_choice(Some(bank)),
+            Caller::Operator => has_choice(None) && has_choice(sharing),
+        }
     }
 
     /// Whether the entry at `position`, which came to own `id`, still does after the ID window.
@@ -564,7 +614,9 @@ impl Model {
     }
 
     fn undated_ids(&self, sender: Caller) -> u64 {
-        self.kept.values().filter(|&&it| it == sender).count() as u64
+        let all = self.kept.values().filter(|&&it| it == sender).count() as u64;
+        let imported = self.imported.get(&sender).copied().unwrap_or(0);
+        all - imported + imported.div_ceil(100)
     }
 }
 

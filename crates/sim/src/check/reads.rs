@@ -364,10 +364,22 @@ fn look_up(
             .collect();
         let is_own = times.is_none() && owners.iter().any(|&(owner, _)| owner == caller);
         let only = sender.or(is_own.then_some(caller));
+        // What the operator sent for a bank below level 5 stands in for that bank's own entry.
+        let stands_in = |owner, position: Position| {
+            let transfer = log[position.0 as usize - 1]
+                .result
+                .and_then(|it| it.0.as_transfer().copied());
+            (include_kept && owner == Caller::Operator && position < model.window.carried.end)
+                && owners.iter().all(|it| Some(it.0) != sender)
+                && sender.zip(transfer).is_some_and(|(bank, it)| {
+                    it.kind.closes().is_none()
+                        && (model.may_see(bank, it.debit) || model.may_see(bank, it.credit))
+                })
+        };
         let mut found = Vec::new();
         for &(owner, position) in owners
             .iter()
-            .filter(|&&(owner, _)| only.is_none_or(|only| only == owner))
+            .filter(|&&(owner, at)| only.is_none_or(|only| only == owner) || stands_in(owner, at))
         {
             let entry = &log[position.0 as usize - 1];
             let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;

@@ -20,6 +20,7 @@ use mendlog_state::{Found, Query};
 use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LogBlock, MemoryDisk, TableKind};
 
 use crate::fixtures::*;
+use crate::pruning::cut_off_from_archive;
 use crate::pruning::{archived, pass_epochs, prune};
 
 fn with_bucket() -> Cluster {
@@ -2131,8 +2132,7 @@ fn a_restore_to_a_checkpoint_compares_the_disks_although_its_last_block_is_lost(
 }
 
 #[test]
-#[should_panic(expected = "one request was refused and then accepted")]
-fn known_bug_k30_a_refusal_that_a_restore_gave_up_still_holds_its_id() {
+fn a_refusal_that_a_restore_gave_up_still_holds_its_id() {
     let mut cluster = with_bucket();
     let kept = cluster.commit(transfer(1, 2, 1));
     cluster.commit_all([Operation::Control(mendlog_ledger::Control::FreezeAccount {
@@ -2142,11 +2142,40 @@ fn known_bug_k30_a_refusal_that_a_restore_gave_up_still_holds_its_id() {
     })]);
     let request = cluster.request(transfer(1, 2, 5));
     let first = cluster.write(&request).outcomes;
+    let paid = transfer(2, 1, 1);
+    cluster.commit(paid);
     cluster.assert_archived().destroy_all_disks();
 
     let plan = cluster.restore(&to(Target::Position(kept.position)), &[]);
 
     let second = cluster.start(ALL).open(&plan).write(&request).outcomes;
+    assert_eq!(*second, [mendlog_ledger::Outcome::DuplicateId]);
+    let mut results = cluster.read_log().into_iter().filter_map(|it| it.result);
+    let owner = results.find(|it| request.operations().eq([it.0]));
+    assert_eq!(owner.unwrap().1, first[0]);
+    assert_eq!(plan.kept_refusals(), 1);
+    cluster.commit(paid);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+#[should_panic(expected = "one request was refused and then accepted")]
+fn known_bug_k30_a_refusal_that_no_source_has_still_holds_its_id() {
+    let mut cluster = with_bucket();
+    cluster.commit(transfer(1, 2, 1));
+    cut_off_from_archive(cluster.assert_archived(), ALL);
+    let request = cluster.request(transfer(1, 9, 5));
+    let first = cluster.write(&request).outcomes;
+    cluster.destroy_all_disks();
+    cut_off_from_archive(&mut cluster, []);
+
+    let plan = cluster.restore(&to(Target::End), &[]);
+
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .commit_all([Operation::Account(mendlog_sim::account(9))]);
+    let second = cluster.write(&request).outcomes;
     assert_eq!(first, second, "one request was refused and then accepted");
 }
 

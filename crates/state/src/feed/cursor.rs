@@ -121,6 +121,11 @@ impl Cursor {
         self.after
     }
 
+    /// Where the log ended when the first page was read, if it has been.
+    pub fn opened_at(&self) -> Option<Position> {
+        self.opened_at
+    }
+
     /// Returns the next page from the in-memory tail, or `None` if the caller must run a query
     /// instead.
     ///

@@ -216,6 +216,7 @@ impl Writer {
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.shared)
             && search_result.segments >= catalog.written()
             && search_result.horizon == catalog.horizon_epochs
+            && search_result.raise == catalog.raise_to_level_5()
             && search_result.clients_flushed_through == catalog.clients.flushed_through()
     }
 
@@ -353,6 +354,16 @@ impl Writer {
                 time,
                 position: group.first,
             };
+            if ledger.restores().is_closed()
+                && *level >= Level::EVIDENCE
+                && first_control.is_none()
+                && let Some(id) = group.request
+                && let Some(refusal) = id.client.kept_refusal(ledger.restores().incarnation())
+            {
+                ledger.withhold(operations, first, taken, refusal, |it| results.add(it));
+                results.answer(group);
+                continue;
+            }
             if caller == Caller::Operator && group.request.is_some() {
                 let joint = decoded.joint.get(&group.first);
                 let range = group.operations.clone();

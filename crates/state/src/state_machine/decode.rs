@@ -108,6 +108,9 @@ impl Decoded {
         if !joint.is_empty() {
             add_annexes(&mut joint, &groups, &batch);
         }
+        for group in groups.iter().filter(|it| authored.contains(&it.first)) {
+            prepared.note_author(group.operations.clone());
+        }
         accounts.find_slots(&mut prepared);
         Self {
             batch,

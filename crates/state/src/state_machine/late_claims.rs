@@ -68,14 +68,20 @@ impl LateClaims {
         taken: &mut [bool],
     ) {
         let end = group.first + taken.len() as u64;
+        let operations = &decoded.prepared.operations()[group.operations.clone()];
+        let mut unused = None;
         while let Some((key, position)) = self.0.pop_front_if(|claim| claim.1 < end) {
             let nth = (position - group.first) as usize;
             let sender = group.request.expect("only a request claims IDs").caller;
-            let operation = &decoded.prepared.operations()[group.operations.start + nth];
-            let transfer = operation.as_transfer().expect("only a transfer has an ID");
+            let unused = unused.get_or_insert_with(|| {
+                ledger.unused_ids(sender, operations, decoded.batch.stamp().time)
+            });
+            let transfer = operations[nth]
+                .as_transfer()
+                .expect("only a transfer has an ID");
             if ledger.open_hold(sender, transfer.id).is_some() {
                 taken[nth] = true;
-            } else if ledger.leaves_id_unused(sender, transfer, decoded.batch.stamp().time) {
+            } else if unused.binary_search(&nth).is_ok() {
                 let mut owner = [None];
                 open.look_up(&[key], &mut owner);
                 taken[nth] = owner[0].is_some();

@@ -48,7 +48,7 @@ impl StateMachine {
             (horizon, old_holds, forgotten)
         });
         let window = horizon.epochs..u32::MAX;
-        let candidates = self.read(position, |reader| {
+        let (mut candidates, not_own) = self.read(position, |reader| {
             let owner = sender.unwrap_or(caller);
             let owners = owners(reader, window.clone(), include_kept, owner, ids)?;
             let mut positions = Vec::new();
@@ -60,10 +60,23 @@ impl StateMachine {
                 }
             }
             if sender.is_none() {
-                positions.extend(all_owners(reader, window.clone(), include_kept, not_own)?);
+                positions.extend(all_owners(
+                    reader,
+                    window.clone(),
+                    include_kept,
+                    not_own.clone(),
+                )?);
             }
-            Ok(positions)
+            Ok((positions, not_own))
         })?;
+        if let Some(Caller::Bank(bank)) = sender.filter(|_| include_kept) {
+            candidates.extend(self.sent_for_bank_before_raise(
+                position,
+                bank,
+                window.clone(),
+                &not_own,
+            )?);
+        }
         let mut visible = self.visible_at(position, caller, sender, candidates)?;
         // An operator's entry that is found as a duplicate lost its ID to the debit account's bank.
         // Give that bank's entry in its place, so that a retry learns what became of the payment.
@@ -104,6 +117,42 @@ impl StateMachine {
             position,
             Found::TransfersOrKept(entries, horizon, forgotten),
         ))
+    }
+
+    /// The positions of the operator's transfers from below level 5 that have these IDs, and name
+    /// an account of `bank`. That bank's use of such an ID is a duplicate, and its client needs the owner.
+    fn sent_for_bank_before_raise(
+        &self,
+        position: Position,
+        bank: BankId,
+        window: Range<u32>,
+        ids: &[TransferId],
+    ) -> Result<Vec<Position>, Damage> {
+        let entries = self.read(position, |reader| {
+            let Some(raise) = reader
+                .catalog
+                .raise_to_level_5()
+                .filter(|&it| it <= position)
+            else {
+                return Ok(Vec::new());
+            };
+            let owners = owners(reader, window.clone(), true, Caller::Operator, ids)?;
+            let early = BTreeSet::from_iter(owners.into_iter().flatten().filter(|&it| it < raise));
+            entries_at(reader, &Vec::from_iter(early))
+        })?;
+        let names_bank = |entry: &&Entry| match &entry.result {
+            Some((Operation::Transfer(transfer), _)) if transfer.kind.closes().is_none() => {
+                let accounts = [transfer.debit, transfer.credit];
+                let (_, banks) = self.with_ledger(|ledger| accounts.map(|it| ledger.bank_of(it)));
+                banks.contains(&Some(bank))
+            }
+            _ => false,
+        };
+        Ok(entries
+            .iter()
+            .filter(names_bank)
+            .map(|it| it.position)
+            .collect())
     }
 
     /// Answers `caller`'s look-up of transfer IDs among the entries that were logged within

@@ -20,7 +20,7 @@ use parking_lot::RwLockReadGuard;
 
 use super::Shared;
 use super::decode::{Decoded, Group};
-use super::shared_ids::SharedIds;
+use super::shared_ids::{SharedIds, taken_before_raise};
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
@@ -64,6 +64,8 @@ pub(crate) struct IdSearchResult {
     /// How many epochs had left the ID window when the search was made. The search must be repeated
     /// if this changes.
     pub horizon: u32,
+    /// The raise to level 5, if it came before the search. The search must be repeated after it.
+    pub raise: Option<Position>,
     /// How many segments the log had when the in-memory client table was last flushed to disk
     /// before the search. The search must be repeated after another flush.
     pub clients_flushed_through: u32,
@@ -166,14 +168,22 @@ impl StateMachine {
 
         // Collect the transfer IDs to look up, leaving out repeated requests. A repeated request's
         // IDs are all in the index, so looking them up could cost a disk read each.
-        let claims = claims_of(decoded, &repeated);
-        let taken = vec![false; decoded.entries()];
+        let mut claims = claims_of(decoded, &repeated);
+        let mut taken = vec![false; decoded.entries()];
+        let operators = taken_before_raise(catalog, decoded, &look_up)?;
+        if !operators.is_empty() {
+            operators
+                .iter()
+                .for_each(|&it| taken[decoded.offset(it)] = true);
+            claims.retain(|&(_, position)| !taken[decoded.offset(position)]);
+        }
         let state_machine = Arc::downgrade(&self.shared);
         let segments = catalog.open().number;
         let mut search_result = IdSearchResult {
             state_machine,
             segments,
             horizon: catalog.horizon_epochs,
+            raise: catalog.raise_to_level_5(),
             clients_flushed_through: catalog.clients.flushed_through(),
             highest_flushed,
             repeated,

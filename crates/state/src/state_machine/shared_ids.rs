@@ -4,13 +4,16 @@
 //! debit account's bank, and is a duplicate if that bank has used it. The banks' own payments pay
 //! nothing for this. Without TLS there are no other senders. Posts and voids are left out: a hold
 //! closes only once, and their IDs are often the payee's.
+//!
+//! The operator's keys from below level 5 name no account, so no bank may use those IDs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{BankId, Caller, Ledger, Prepared};
+use mendlog_ledger::{BankId, Caller, Ledger, MAX_DATE_LEAD, Prepared};
 
 use super::decode::{Decoded, Group};
+use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 
@@ -55,6 +58,7 @@ impl SharedIds {
         }
         let time = decoded.batch.stamp().time;
         let operations = &decoded.prepared.operations()[group.operations.clone()];
+        let unused = ledger.unused_ids(Caller::Operator, operations, time);
         for ((operation, taken), nth) in operations.iter().zip(taken).zip(0..) {
             let Some(transfer) = operation
                 .as_transfer()
@@ -65,7 +69,7 @@ impl SharedIds {
             let Some(bank) = ledger.bank_of(transfer.debit).map(Caller::Bank) else {
                 continue;
             };
-            if ledger.leaves_id_unused(Caller::Operator, transfer, time) {
+            if unused.binary_search(&(nth as usize)).is_ok() {
                 continue;
             }
             let key = Key::transfer(bank, transfer.id);
@@ -105,4 +109,49 @@ pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) ->
         keys.extend(banks.map(|bank| Key::transfer(Caller::Bank(bank), transfer.id)));
     }
     keys
+}
+
+/// The positions, in order, of the banks' transfers whose IDs the operator took before the raise to
+/// level 5. `look_up` searches the finished segments.
+pub(super) fn taken_before_raise<E>(
+    catalog: &Catalog,
+    decoded: &Decoded,
+    look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+) -> Result<Vec<Position>, E> {
+    let Some(raise) = catalog.raise_to_level_5() else {
+        return Ok(Vec::new());
+    };
+    let horizon = catalog.end_of_epochs(catalog.horizon_epochs);
+    let has_left_window = horizon.is_some_and(|it| it.position >= raise);
+    let latest_date = decoded.batch.stamp().time + MAX_DATE_LEAD;
+    let mut keys = Vec::new();
+    let mut positions = Vec::new();
+    let is_banks = |group: &&Group| {
+        group
+            .request
+            .is_some_and(|it| it.caller != Caller::Operator)
+    };
+    for group in decoded.groups.iter().filter(is_banks) {
+        let operations = &decoded.prepared.operations()[group.operations.clone()];
+        for (operation, nth) in operations.iter().zip(0..) {
+            // Once the raise has left the window, a version 7 ID from before it is too old anyway. So
+            // the usual payment then needs no second look-up.
+            if let Some(transfer) = operation.as_transfer().filter(|it| !it.closes_hold())
+                && !(has_left_window && transfer.id.date().is_some_and(|it| it <= latest_date))
+            {
+                keys.push(Key::transfer(Caller::Operator, transfer.id));
+                positions.push(group.first + nth);
+            }
+        }
+    }
+    if keys.is_empty() {
+        return Ok(positions);
+    }
+    let mut owners = look_up(&keys)?;
+    if catalog.open().start.position < raise {
+        catalog.open().look_up(&keys, &mut owners);
+    }
+    let mut owners = owners.into_iter();
+    positions.retain(|_| owners.next().flatten().is_some_and(|it| it < raise));
+    Ok(positions)
 }

@@ -140,8 +140,16 @@ impl Follower<'_> {
         let after = |position| client.read_log(position).in_incarnation(incarnation);
         if let Some(before) = position.checked_sub(1) {
             // The first read fails, and says how far to go back, if a restore has given up the entry.
-            after(position).limit(1).next().await.map_err(explain)?;
-            let last = after(before).limit(1).next().await.map_err(explain)?;
+            let last = match after(position).limit(1).next().await {
+                // With no restore since, the cursor is beyond the end of the log.
+                Err(mendlog_client::Error::StaleCursor(_))
+                    if self.source.incarnation(0).await.ok() == Some(incarnation) =>
+                {
+                    None
+                }
+                Err(error) => return Err(explain(error)),
+                Ok(_) => after(before).limit(1).next().await.map_err(explain)?,
+            };
             if last.is_none_or(|it| it[0].time != time) {
                 return Err(Error::new(format!(
                     "{} was exported from another ledger",

@@ -77,6 +77,10 @@ pub struct Args {
     /// Keep the log only up to this time, in UTC, such as 2027-03-01T09:00:00.250Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     to_time: Option<Timestamp>,
+    /// Free the IDs of the refused transfers that the target cuts off, so that a retry can pay them.
+    /// Give it only if those entries cannot be replayed, or are an intruder's
+    #[arg(long)]
+    forget_refusals: bool,
     /// Make a copy for a drill: write nothing to the archive, and leave the real cluster running
     #[arg(long)]
     rehearsal: bool,
@@ -259,6 +263,7 @@ impl Args {
             name: self.cluster.clone(),
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
+            forgets_refusals: self.forget_refusals,
             is_self_contained: matches!(self.history, Some(HistoryFlag::All)),
             ..self.planning.settings()
         }

@@ -65,10 +65,11 @@ pub fn describe(plan: &Plan) -> String {
         ),
     });
     if report.given_up().next().is_some() || report.old_disks_tolerated().is_none() {
-        sections.push(
-            "A refusal that is given up no longer holds its ID, so the banks must discard their queued retries. \
-            Entries that were not read may include denials and freezes.".into(),
-        );
+        sections.push(format!(
+            "The plan keeps {} of the refusals that it gives up. Any other no longer holds its ID, so the banks must \
+            discard their queued retries. Entries that were not read may include denials and freezes.",
+            plan.kept_refusals()
+        ));
     }
     sections.extend(report.cautions.iter().map(|it| format!("warning: {it}")));
     sections.push(match disks_needed(plan) {

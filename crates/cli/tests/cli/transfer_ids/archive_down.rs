@@ -102,8 +102,7 @@ async fn known_bug_w1_a_payee_looks_up_new_random_ids_without_searching_the_arch
 }
 
 #[tokio::test]
-#[should_panic(expected = "the list needs the archive: Unavailable")]
-async fn known_bug_w2_a_pruned_hold_is_listed_while_the_archive_is_down() {
+async fn a_pruned_hold_is_listed_while_the_archive_is_down() {
     let mut cluster = at_level(5).await;
     let held = hold(1, 2, 5).with_reference("invoice");
     banks(&cluster)[0].pay(held).await.unwrap();
@@ -113,6 +112,11 @@ async fn known_bug_w2_a_pruned_hold_is_listed_while_the_archive_is_down() {
     let bare = payer.holds_without_references(false, None, None, 10).await;
     assert_eq!(bare.unwrap().len(), 1);
     let payer = payer.with_deadline(Duration::from_secs(10));
-    let listed = payer.open_holds(None, None, 10).await;
-    assert_eq!(listed.expect("the list needs the archive").len(), 1);
+    let newer = hold(1, 2, 7).with_reference("rent");
+    payer.pay(newer).await.unwrap();
+    let listed = payer.open_holds(None, None, 10).await.unwrap();
+    let references = listed
+        .iter()
+        .map(|it| (&*it.reference, it.reference_unavailable));
+    assert_eq!(Vec::from_iter(references), [("", true), ("rent", false)]);
 }

@@ -80,6 +80,31 @@ async fn a_forgotten_id_is_neither_paid_again_by_a_proposal_nor_hidden_by_anothe
 }
 
 #[tokio::test]
+async fn a_librarys_approval_does_not_pay_under_either_senders_forgotten_id() {
+    let cluster = at_level(4).await;
+    let [operators, banks_own, unused] =
+        [5, 70, 900].map(|it| pay(1, 2, it).with_id(Uuid::new_v4()));
+    cluster.client().pay(dated_now(&operators)).await.unwrap();
+    banks(&cluster)[0].pay(dated_now(&banks_own)).await.unwrap();
+    forget(&cluster).await;
+
+    let [alice, bob] =
+        ["alice", "bob"].map(|it| cluster.client_as(&format!("certs/operator-{it}")));
+    for (transfer, was_paid) in [(operators, true), (banks_own, true), (unused, false)] {
+        let proposed = alice.propose(Change::Transfers(vec![transfer])).await;
+        assert_eq!(proposed.unwrap().outcomes, [Outcome::Proposed]);
+        let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
+        let answer = bob.approve(&proposal).await;
+        assert_eq!(
+            matches!(answer, Err(Error::Precondition(_))),
+            was_paid,
+            "{answer:?}"
+        );
+    }
+    assert_eq!(balance(&cluster, 2).await, 975);
+}
+
+#[tokio::test]
 async fn a_post_or_void_of_one_senders_hold_never_closes_anothers() {
     let cluster = at_level(4).await;
     let [payer, ..] = banks(&cluster);
@@ -356,18 +381,66 @@ async fn new_version_7_ids_are_granted_and_looked_up_without_searching_level_3_h
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bank's repeat was paid too")]
-async fn known_bug_k26_a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
+async fn a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
     let mut cluster = at_level(4).await;
-    let payment = pay(1, 2, 5);
-    cluster.client().pay(payment.clone()).await.unwrap();
+    let [dated, random] = [pay(1, 2, 5), pay(1, 2, 70).with_id(Uuid::new_v4())];
+    let first = cluster.client().pay(dated.clone()).await.unwrap();
+    let second = cluster.client().pay(random.clone()).await.unwrap();
     raise(&mut cluster, 5).await;
-    banks(&cluster)[0].pay(payment).await.unwrap();
+    let [payer, ..] = banks(&cluster);
+    assert_eq!(payer.pay(dated.clone()).await.unwrap(), first);
+    assert_eq!(payer.pay(random.clone()).await.unwrap(), second);
+
+    forget(&cluster).await;
+    cluster.kill([0]).start([0]).settle().await;
+    assert_eq!(outcome(&payer, dated).await, Outcome::TooOld);
+    assert_eq!(payer.pay(random.clone()).await.unwrap(), second);
+    let changed = payer.pay(pay(1, 2, 6).with_id(random.id)).await;
+    assert!(matches!(changed, Err(Error::IdConflict(_))), "{changed:?}");
+    let onward = banks(&cluster)[1]
+        .pay(pay(2, 3, 6).with_id(random.id))
+        .await;
+    assert!(matches!(onward, Err(Error::IdConflict(_))), "{onward:?}");
+    assert_eq!(balance(&cluster, 2).await, 75);
+}
+
+#[tokio::test]
+async fn the_operators_choice_of_id_with_date_lets_no_bank_pay_twice() {
+    let cluster = at_level(5).await;
+    run_as(
+        &cluster,
+        "operator",
+        "limits set --default --id-with-date 1",
+    )
+    .assert_ok();
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    let first = cluster.client().pay(dated_now(&payment)).await.unwrap();
+    forget(&cluster).await;
     assert_eq!(
-        balance(&cluster, 2).await,
-        5,
-        "the bank's repeat was paid too"
+        banks(&cluster)[0].pay(dated_now(&payment)).await.unwrap(),
+        first
     );
+}
+
+#[tokio::test]
+async fn a_chain_that_meets_the_limit_of_undated_ids_can_be_sent_again() {
+    let cluster = at_level(5).await;
+    forget(&cluster).await;
+    let set_limit = |limit| {
+        let line = format!("limits set --default --undated-ids {limit}");
+        run_as(&cluster, "operator", &line).assert_ok()
+    };
+    for sender in [cluster.client_as("certs/bank-1"), cluster.client()] {
+        let undated = pay(1, 2, 70).with_id(Uuid::new_v4());
+        let chain = vec![pay(1, 2, 5).linked(), undated.linked(), pay(1, 2, 900)];
+        set_limit(0);
+        let request = [&chain[..], &[pay(1, 2, 1)]].concat();
+        let outcomes = sender.submit(request).await.unwrap().outcomes;
+        set_limit(9);
+        pay_all(&sender, chain).await;
+        assert_eq!(outcomes[..3], [Outcome::TooManyUndatedIds; 3]);
+    }
+    assert_eq!(balance(&cluster, 2).await, 2 * 976);
 }
 
 #[tokio::test]
@@ -384,6 +457,16 @@ async fn known_bug_k25_an_id_that_was_forgotten_before_the_upgrade_is_not_paid_a
         5,
         "the forgotten ID was paid again"
     );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the new payment was refused")]
+async fn known_bug_k41_a_new_id_that_looks_like_an_old_version_7_one_is_paid() {
+    let cluster = at_level(5).await;
+    forget(&cluster).await;
+    let id = Uuid::from_u128(0x00ab_cdef_0123_7456_89ab_cdef_0123_4567);
+    let outcome = outcome(&cluster.client(), dated_now(&pay(1, 2, 5).with_id(id))).await;
+    assert_eq!(outcome, Outcome::Accepted, "the new payment was refused");
 }
 
 /// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.

@@ -11,12 +11,16 @@ use crate::id_use::{IdUse, SenderIds, covering};
 const IS_BOUNDED: u8 = 1;
 /// The header's flag which says that [`IdUse::carried`] follows, from level 5.
 const HAS_CARRIED: u8 = 2;
+/// The header's flag which says that each sender's record has [`SenderIds::imported`], from level 5.
+const HAS_IMPORTED: u8 = 4;
 
 /// Appends all the records.
 pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     put_optional(out, id_use.raised_at.map(|time| time.0));
     out.push(
-        u8::from(id_use.is_bounded) * IS_BOUNDED + u8::from(id_use.carried.is_some()) * HAS_CARRIED,
+        u8::from(id_use.is_bounded) * IS_BOUNDED
+            + u8::from(id_use.carried.is_some()) * HAS_CARRIED
+            + u8::from(id_use.imported > 0) * HAS_IMPORTED,
     );
     if let Some(carried) = &id_use.carried {
         varint::put(out, carried.start().0);
@@ -26,6 +30,9 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     for (sender, ids) in id_use.senders.sorted() {
         varint::put(out, sender);
         varint::put(out, ids.undated);
+        if id_use.imported > 0 {
+            varint::put(out, ids.imported);
+        }
         put_optional(out, ids.dated_random.as_ref().map(|it| it.start().0));
         if let Some(times) = &ids.dated_random {
             varint::put(out, times.end().0);
@@ -39,6 +46,7 @@ pub(super) struct IdUseReader {
     /// How many senders are still to be read. `None` until the header has been read.
     senders_left: Option<u32>,
     last_sender: Option<Caller>,
+    has_imported: bool,
 }
 
 impl IdUseReader {
@@ -51,27 +59,39 @@ impl IdUseReader {
     pub fn read(&mut self, id_use: &mut IdUse, bytes: &mut &[u8]) -> Option<()> {
         let Some(left) = &mut self.senders_left else {
             id_use.raised_at = take_optional(bytes)?.map(Timestamp);
-            let [flags] = take_array(bytes).filter(|&[flags]| flags <= IS_BOUNDED | HAS_CARRIED)?;
+            let [flags] = take_array(bytes)
+                .filter(|&[flags]| flags <= IS_BOUNDED | HAS_CARRIED | HAS_IMPORTED)?;
+            self.has_imported = flags & HAS_IMPORTED != 0;
             id_use.is_bounded = flags & IS_BOUNDED != 0;
             if flags & HAS_CARRIED != 0 {
                 id_use.carried =
                     Some(Position(varint::take(bytes)?)..=Position(varint::take(bytes)?));
             }
             self.senders_left = Some(take_u32(bytes)?);
-            return Some(());
+            return self.check_flags(id_use);
         };
         *left -= 1;
         let sender = Caller::from_number(varint::take(bytes)?)?;
         let mut ids = SenderIds {
             undated: take_count(bytes)?,
-            dated_random: None,
+            ..SenderIds::default()
         };
+        if self.has_imported {
+            ids.imported = take_count(bytes)?;
+            id_use.imported = id_use.imported.checked_add(ids.imported)?;
+        }
         if let Some(first) = take_optional(bytes)? {
             ids.dated_random = Some(Timestamp(first)..=Timestamp(varint::take(bytes)?));
         }
         id_use.dated_random = covering(id_use.dated_random.take(), ids.dated_random.clone());
         let is_in_order = self.last_sender.replace(sender) < Some(sender);
         *id_use.senders.get_or_default(sender.number()) = ids;
-        is_in_order.then_some(())
+        self.check_flags(id_use).filter(|()| is_in_order)
+    }
+
+    /// Fails if the records have ended without the lines that the header announced, since a state has
+    /// only one encoding.
+    fn check_flags(&self, id_use: &IdUse) -> Option<()> {
+        (!self.is_done() || self.has_imported == (id_use.imported > 0)).then_some(())
     }
 }

@@ -19,6 +19,8 @@ const PARTS: [fn(&mut Ledger); 15] = [
     |it| it.window_shares.add(BANK, 0, 3),
     |it| {
         it.id_use.senders.get_or_default(2).undated = 4;
+        it.id_use.senders.get_or_default(3).imported = 7;
+        it.id_use.imported = 7;
         it.id_use.carried = Some(mendlog_base::Position(3)..=mendlog_base::Position(9));
     },
     |it| Arc::make_mut(&mut it.denials).set_access(Subject::Bank(BANK), false),

@@ -40,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A client of one cluster. Make one, keep it, and share it between threads.
@@ -298,13 +299,29 @@ public final class Client implements AutoCloseable {
    * caller's.
    */
   public CompletableFuture<List<Hold>> holds(Collection<Long> positions) {
+    var found = wholeHolds(List.copyOf(positions));
+    return unwrapped(found.thenCompose(holds -> HoldReferences.decode(this, holds)));
+  }
+
+  /** Calls GetHolds. If its answer leaves attachments out, asks for each half by itself. */
+  private CompletableFuture<List<io.mendlog.v1.Hold>> wholeHolds(List<Long> positions) {
     var found =
         read(
             LedgerServiceGrpc.getGetHoldsMethod(),
             GetHoldsRequest.newBuilder().addAllPositions(positions).build(),
             Config.ITEMS_PER_ENTRY * positions.size(),
             answer -> answer.getHoldsList());
-    return unwrapped(found.thenCompose(holds -> HoldReferences.decode(this, holds)));
+    return found.thenCompose(
+        holds -> {
+          if (holds.stream().allMatch(it -> it.getClosedBy().getOmittedAttachment() == 0)) {
+            return found;
+          }
+          int half = positions.size() / 2;
+          return wholeHolds(positions.subList(0, half))
+              .thenCombine(
+                  wholeHolds(positions.subList(half, positions.size())),
+                  (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+        });
   }
 
   /**

@@ -16,6 +16,8 @@ import java.util.UUID;
  * @param creditAccount the account that a post pays
  * @param amount the amount that it reserves
  * @param reference its reference, which its post or void is given too
+ * @param referenceUnavailable whether a list left the reference empty because only the archive has
+ *     it, and was out of reach
  * @param deadline when it times out
  * @param firm whether it is {@linkplain Transfer#firmHold firm}
  * @param state whether it is open, and if not, how it was closed
@@ -29,6 +31,7 @@ public record Hold(
     long creditAccount,
     long amount,
     String reference,
+    boolean referenceUnavailable,
     Instant deadline,
     boolean firm,
     State state,

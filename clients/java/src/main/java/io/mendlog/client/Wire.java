@@ -378,6 +378,7 @@ final class Wire {
         wire.getCreditAccount(),
         wire.getAmount(),
         wire.getReference(),
+        wire.getReferenceUnavailable(),
         time(wire.getDeadline()),
         wire.getFirm(),
         HOLD_STATES.decode(wire.getState()),
