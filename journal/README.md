@@ -151,3 +151,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [watermarks.md](watermarks.md) | Watermarks: a floor for the log, off the data disk |
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
+| [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |

@@ -42,3 +42,32 @@ It now works ahead only from level 5. Below that, a checkpoint may wait for the 
 The first build shared the IDs of voids too. That broke `import`, whose markers are voids that both senders log under one ID. A hold closes only once, so posts and voids need no sharing.
 A refusal must count anyway: a bank that was told "refused" may have paid again under a new ID. Without TLS everyone is the operator, so those requests claim one key, and keep their speed.
 The replica, and not each client, replaces the operator's duplicate with the bank's entry in a look-up, so existing clients report the first outcome too.
+
+## What the operator sent before the raise
+
+| Option | Against it |
+|---|---|
+| Add the banks' keys at the raise | Needs the window's log, which may be pruned |
+| On a match, read the operator's entry for its account | Any payee could then make applying wait for the archive |
+| Check before logging, where a read may wait | A second probe of every ID on the primary's one thread |
+| **No bank may use such an ID** | A payment that is passed on across the raise needs a new ID, and so does a bank that numbers its IDs as the operator did |
+
+Batches are resolved ahead of the raise, so a search now records whether it saw the raise, and is repeated if it did not. Otherwise replicas would have diverged.
+
+## Approvals
+
+Only the command searched for a proposal's forgotten IDs. The Python and Java clients have no such search, so the replica now makes it in `Approve`, for every client. A proposal pays nothing, and is not searched.
+
+## What stays open
+
+Each of these has two histories that look the same to whatever must decide, and that need different answers.
+
+| Bug | One history | The other | What could tell them apart |
+|---|---|---|---|
+| [K25](bugs/K25.md) | A random ID is new | It was paid, and an earlier release forgot it | Only the archive. A search costs 25 ms an epoch, or 160 s for a year, for each payment. Loading those IDs back is possible, at 2.5 bytes of memory for each one ever paid, and was not built |
+| `id-with-date` | The operator sends a new random ID for such a bank | The bank paid it, and it was forgotten | The same. This is what the choice means, from either sender. The first date is refused |
+| [K27](bugs/K27.md) | A command from before level 3 sends an altered line | A program sends a new payment with a version 8 ID | Nothing: each is one write, with the same bytes, and the ID is a hash that does not reveal its name |
+| K27, `--never-imported` | The word is true | It is false | The statements, which the flag skips only once they have proved too long to read |
+| [W1](bugs/W1.md) | A payee finds a new payment under a random ID | It finds a penny that hides an old payment | Only the archive. Stopping early would bring back [N3](bugs/N3.md), a wrong answer |
+| [K41](bugs/K41.md) | A version 7 ID was paid and forgotten | The same 128 bits were drawn at random | Nothing. A new `created_at` cannot, since a retry may have one |
+| K38 | The replica that cannot read its superblock has the only copy | It has none, or another ledger's | Nothing until it has read its disk, since it does not know its own ledger. It counts as stopped, and `DATA_LOSS` speaks only of replicas in reach |

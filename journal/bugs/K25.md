@@ -13,3 +13,5 @@
 **Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it`.
 
 **Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion. IDs that an earlier release had already forgotten stay forgotten, since applying may not read the archive: `known_bug_k25_an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again`. Only that part is open.
+
+[The design](../one-id-one-payment.md#what-stays-open) says what closing it would take. Commands and approvals search the archive.

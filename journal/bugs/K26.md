@@ -13,6 +13,13 @@
 At first the operator was told of a conflict in about one race of ten, although the payment was made once. Within a batch the bank's entry won
 even if it was the later one. Letting the look-up return that later owner did not help, since every client ignores one. Contested IDs are now claimed in log order.
 
-**Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, and a conformance case.
+Two more cases paid twice. The operator's keys from below level 5 were not shared, so now no bank may use those IDs. And the operator's own `id-with-date` let the ledger forget
+the key of a bank that had made no such choice, so now both must have it.
 
-**Cost, and what is left.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS, which has not been timed. The rule covers all of a bank's accounts, and not only the one. It does not cover what the operator sent below level 5, whose keys name no account: `known_bug_k26_a_bank_does_not_pay_again_what_the_operator_paid_below_level_5`. Only that part is open.
+**Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, `a_bank_does_not_pay_again_what_the_operator_paid_below_level_5`, `the_operators_choice_of_id_with_date_lets_no_bank_pay_twice`, and a conformance case.
+
+**Cost.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS. On an upgraded ledger, a second look-up for each bank's transfer for one window, and for each random ID for good.
+None of that has been timed. The rule covers all of a bank's accounts, and not only the one.
+
+**What is left.** A ledger that runs at level 5 without TLS, and is given TLS later: `known_bug_k26_a_bank_does_not_pay_again_what_was_paid_without_tls`. Sharing those keys too would close it, but
+would double the index of every cluster without TLS, and put its look-ups on the apply thread. That was not built.

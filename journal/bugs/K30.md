@@ -8,8 +8,10 @@
 
 **Cause.** A restore gives up refusals like any other entry.
 
-**Fix.** None. A plan that gives anything up now says so. Refusing every earlier ID would also refuse the payments that banks must send again, and the log has no outcomes. So the plan must replay what it gives up, and log each refused ID in a new kind of entry, at a new level. That was not built. A refusal that was only on disks that are gone looks like a request that never arrived, so that part cannot be closed.
+**Fix.** From level 5, a plan replays what its target cuts off, and logs the refused transfers again. [The design](../kept-refusals.md) has the options, and shows why the rest stays open:
+a refusal that no source has, that follows a hole or is on another branch, or that is beyond the replay's limits.
 
-**Test.** `known_bug_k30_a_refusal_that_a_restore_gave_up_still_holds_its_id`.
+**Test.** `a_refusal_that_a_restore_gave_up_still_holds_its_id`, `a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_otherwise`.
+`known_bug_k30_a_refusal_that_no_source_has_still_holds_its_id` is expected to fail.
 
-**Cost.** None so far.
+**Cost.** A plan with a target loads its checkpoint and replays the log, up to 2 GiB in memory, and grows by up to about 16 MiB. This has not been timed.

@@ -444,6 +444,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K37](K37.md) | `archive verify` fails for good if entries turn up after `open` | fixed |
 | [K39](K39.md) | `archive verify` calls sound log blocks damaged if their index is lost | fixed |
 | [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
+| [K41](K41.md) | An ID of 128 random bits can be refused as too old | open |
+| [K42](K42.md) | Just after a raise from level 3, an operator's transfer has no author | fixed |
 | [K43](K43.md) | Retired members' keys can sign a false receipt | open |
 | [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | open |
 | [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
@@ -547,20 +549,21 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V4](V4.md) | A pruned proposal cannot be approved while the archive is down | open |
 | [V5](V5.md) | A restore to a position calls a store that it has read not read | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
-| [W2](W2.md) | The clients cannot list open holds while the archive is down | open |
+| [W2](W2.md) | The clients cannot list open holds while the archive is down | fixed |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
 | [W4](W4.md) | During the upgrade to level 5, a listed hold's post loses its reference | fixed |
 | [W7](W7.md) | `lost+found` deep in a store stops a cold start and a restore | fixed |
 | [W10](W10.md) | A proposed post settles another sender's hold | fixed |
 | [W11](W11.md) | `open` takes a filled mount point for the store | fixed |
 | [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
+| [W23](W23.md) | Retries get `DATA_LOSS` if two adjacent blocks each lose an entry | fixed |
 | [W25](W25.md) | A wait for a log ends if its notes cannot be read for over ten seconds | fixed |
 | [W26](W26.md) | A chain whose root CA has expired is let in | open |
 | [W27](W27.md) | An ASCII line that is appended to a UTF-16 deny list denies nobody | open |
 | [W40](W40.md) | `pay --id` by the other sender pays a forgotten ID again | fixed |
 | [W41](W41.md) | A paid pacs.008 gets no answer if the operator sent it first | fixed |
-| [W42](W42.md) | At level 5, imports stop after a sender's millionth line | open |
-| [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | open |
+| [W42](W42.md) | At level 5, imports stop after a sender's millionth line | fixed |
+| [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | fixed |
 | [W44](W44.md) | A plan does not hear of the watermarks | fixed |
 | [W50](W50.md) | A cold start trusts a plan's mark on an earlier incarnation | fixed |
 | [W51](W51.md) | A store that returns after epochs have been archived never halts the cluster | fixed |
@@ -569,8 +572,13 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W54](W54.md) | An older copy of a branch that was given up halts the cluster | fixed |
 | [W56](W56.md) | A store answers for its copy, under another URL | fixed |
 | [W57](W57.md) | Payments that reach a store after `open` never halt a cold start | fixed |
+| [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
+| [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
+| [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |
 | [gateway-signs-off-another](gateway-signs-off-another.md) | Stopping one of a bank's two payee gateways signs both off | fixed |
 | [gateway-signs-on-when-stale](gateway-signs-on-when-stale.md) | A gateway signs on before it checks for a stale cursor | fixed |
 | [late-lineage-note](late-lineage-note.md) | Late-lineage-note: a replica with a healthy disk never catches up | fixed |
+| [merged-deadlines](merged-deadlines.md) | Merged Rust payments can get the shortest of their deadlines | fixed |
+| [posts-attachments](posts-attachments.md) | A look-up of many holds leaves out their posts' attachments | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |

@@ -1,6 +1,6 @@
 # W43: `25,000F` pays 25, and `1250,500` pays 1250
 
-**Status:** open, for three decimals with no unit
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,10 +8,11 @@
 
 **Cause.** The check of [N12](N12.md) took those suffixes for codes, and passed any three digits after four or more.
 
-**Fixed so far.** `,000` is refused whatever follows, short of a fourth digit. A suffix is a code only if it has a digit, or is an ordinal, a month, `a`, `b` or `x`. Three decimals with a unit are refused.
+**Fix.** One to three digits after the amount's comma are refused, however long the amount is. A suffix makes them a code only if it has a digit, or is an ordinal, a month, `a`, `b` or `x`.
 
-**Still open.** `1250,500` has the form of `2500,417`, which pays invoice 417 and which other tests require. Telling them apart needs the account's currency, and the parser has no cluster to ask.
+The first fix let `1250,500` through, because `2500,417` is the plain way to pay invoice 417. Asking the cluster whether the currency has three decimals was considered. It would still pay 1250 for
+1,250,500 pounds typed with one comma, and `--dry-run` has no cluster. `25,417` was already refused, so the rule no longer depends on the amount's size.
 
-**Tests.** `an_amount_with_a_comma_and_a_unit_is_refused`, and `known_bug_w43_three_decimals_with_no_unit_are_refused`, which is expected to fail.
+**Test.** `an_amount_with_a_comma_and_a_unit_is_refused`
 
-**Cost.** Straight after the amount, references such as `12-INV`, `12d` and `417 rent` need quotes, which do not change a line's ID.
+**Cost.** Straight after the amount, references such as `417`, `12-INV` and `12d` need quotes or semicolons, which do not change a line's ID.
