@@ -46,6 +46,16 @@ impl Ledger {
     /// this is the operator's first request. Call this before applying each request.
     #[inline]
     pub fn note_request(&mut self, id: RequestId, time: Timestamp, seed: Option<&KeySeed>) {
+        // The refusals that a restore keeps have no seed and a public client ID.
+        if self.restores.is_closed()
+            && self.level >= Level::EVIDENCE
+            && id
+                .client
+                .kept_refusal(self.restores.incarnation())
+                .is_some()
+        {
+            return;
+        }
         if self.returns.key.is_none() && id.caller == Caller::Operator {
             self.returns.key = Some(MacKey::derive(id, time, seed));
         }

@@ -146,7 +146,11 @@ impl Model {
 
     /// The refusal that the next entry must get, if the last restore's plan has logged it to keep one.
     pub(crate) fn kept_refusal(&self, entry: &Entry) -> Option<Outcome> {
-        let client = entry.request?.client.0.to_be_bytes();
+        self.refusal_kept_by(entry.request?)
+    }
+
+    fn refusal_kept_by(&self, id: RequestId) -> Option<Outcome> {
+        let client = id.client.0.to_be_bytes();
         let is_plans = self.is_closed()
             && client.starts_with(b"refused")
             && client.ends_with(&self.money.incarnation.to_be_bytes());
@@ -356,7 +360,7 @@ impl Model {
     /// Derives `mac_key`, the key that authenticates returnable payments, if `id` is the operator's
     /// first request. Call this before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
-        if id.caller == Caller::Operator {
+        if id.caller == Caller::Operator && self.refusal_kept_by(id).is_none() {
             self.mac_key
                 .get_or_insert_with(|| MacKey::derive(id, time, Some(&KEY_SEED)));
         }
