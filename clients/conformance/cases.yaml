@@ -892,7 +892,7 @@ cases:
   - name: more posts' attachments than one answer holds are shown with their holds
     steps:
       - {as: bank-1, pay: &answered {id: $id-a, debit: 1, credit: 2, amount: 7, hold_seconds: 600}, save: held}
-      - {as: bank-2, pay: {post: *answered, attachment: $longest}}
+      - {as: bank-2, pay: {post: *answered, amount: 7, attachment: $longest}}
       - holds: {repeat: 600, item: $held.position}
         expect: {repeat: 600, item: {closed_by: {omitted_attachment: null, transfer: {attachment: $longest}}}}
 
