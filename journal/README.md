@@ -152,3 +152,5 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |
+| [denying-replicas.md](denying-replicas.md) | Denying the replicas' own certificates |
+| [retired-keys.md](retired-keys.md) | Retired receipt keys |

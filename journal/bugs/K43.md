@@ -1,6 +1,6 @@
 # K43: retired members' keys can sign a false receipt
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A key has no last position, and stays in the list since old receipts need it.
 
-**A fix, not yet tried.** Drop retired keys, and prove old entries again under the new ones. A last position alone would still let them sign a false old entry.
+**Fix.** A seat's last key in a list is current, and all four verifiers need [one current key among the signers](../retired-keys.md).
 
-**Test.** `known_bug_k43_retired_members_keys_cannot_sign_for_later_entries`
+**Test.** `retired_members_keys_cannot_sign_for_later_entries`, and seven shared vectors.
+
+**Cost.** A genuine receipt whose signers have all been replaced no longer verifies with the extended list. It cannot be told from a forged one.

@@ -1,6 +1,6 @@
 # K46: a starting replica knows no logged denial
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
@@ -8,6 +8,17 @@
 
 **Cause.** A replica admits callers before it has caught up with the log's denials.
 
-**A fix, not yet tried.** Admit no bank until the denials are known to be current. The operator still needs the status of a start that waits.
+**Fix.** A replica keeps its deny list beside its founding file, and enforces that from its first handshake, on both ports. A logged entry lasts until the replica has caught up,
+and an `operator` or `replica-I` line until the file is usable. Until it has caught up, a bank's status there has only its identity, levels and trouble.
+Refusing that call was tried first, and failed two tests of the promise that `GetStatus` answers without a quorum.
 
-**Test.** `known_bug_k46_a_replica_that_missed_a_denial_shows_that_bank_no_status`. It does not cover the peer port, or the lines that an unusable deny list drops.
+An earlier copy of the list was removed because it stood in for the file, and went back with the data disk. This one only adds denials, and is on another volume.
+Having peers send their lists was rejected: one stale list could then keep a cold start's replicas apart.
+
+**What no fix can do.** A replica that was down or cut off at a denial cannot know of it. It must admit peers in order to learn, and the operator in order to end a wait.
+Whatever it shows of the ledger meanwhile is from before the denial.
+
+**Test.** `a_replica_that_missed_a_denial_shows_that_bank_no_figures`, `a_replica_that_starts_on_an_empty_disk_keeps_its_denials_until_it_has_caught_up` and
+`a_line_that_is_never_logged_outlasts_a_restart_with_an_unusable_file`.
+
+**Cost.** One more file beside the founding file, which lags a change by a quarter of a second.

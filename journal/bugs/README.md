@@ -424,12 +424,16 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K11](K11.md) | Standbys with a copy's disks serve its ledger | fixed |
 | [K12](K12.md) | Retired machines form a second cluster | fixed |
 | [K13](K13.md) | Four disks of another ledger serve it | fixed |
+| [K14](K14.md) | A wrong waiver or `--gone` leaves two ledgers | open |
+| [K15](K15.md) | A plan cannot know of a cluster that left no trace in its sources | open |
 | [K16](K16.md) | Two sites fill one plan, and both pay | fixed |
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
 | [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
 | [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | open |
+| [K20](K20.md) | Clones of two replicas form a second majority | open |
 | [K21](K21.md) | A plan does not list a standby that only a checkpoint names | fixed |
 | [K22](K22.md) | A recovery that may have lost payments takes new ones at once | fixed |
+| [K23](K23.md) | Below level 4, a cold start does not know of a store that its settings leave out | fixed |
 | [K24](K24.md) | A random ID is paid again under a new date | fixed |
 | [K25](K25.md) | An ID from before a raise is paid again | open |
 | [K26](K26.md) | A bank and the operator each pay one ID | open |
@@ -439,6 +443,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K30](K30.md) | A refusal that a restore gave up no longer holds its ID | open |
 | [K31](K31.md) | A restore undoes a denial in silence | fixed |
 | [K32](K32.md) | Clocks that are hours fast at a restart expire holds | fixed |
+| [K33](K33.md) | One running clone makes a read between distant sites stale | fixed |
 | [K35](K35.md) | A store that fills gets a hole, and is called damaged | fixed |
 | [K36](K36.md) | `archive verify` fails after `--branch` | fixed |
 | [K37](K37.md) | `archive verify` fails for good if entries turn up after `open` | fixed |
@@ -446,14 +451,14 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
 | [K41](K41.md) | An ID of 128 random bits can be refused as too old | open |
 | [K42](K42.md) | Just after a raise from level 3, an operator's transfer has no author | fixed |
-| [K43](K43.md) | Retired members' keys can sign a false receipt | open |
-| [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | open |
+| [K43](K43.md) | Retired members' keys can sign a false receipt | fixed |
+| [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | fixed |
 | [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
-| [K46](K46.md) | A starting replica knows no logged denial | open |
+| [K46](K46.md) | A starting replica knows no logged denial | fixed |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
 | [K48](K48.md) | Whoever can read the log can forge a return | fixed |
 | [K49](K49.md) | One future date lengthens the ID window for good | open |
-| [K51](K51.md) | Banks' caps are shown without a certificate | open |
+| [K51](K51.md) | Banks' caps are shown without a certificate | fixed |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
 | [K55](K55.md) | A member that missed replacements cannot find the successors | open |
 | [K56](K56.md) | An empty successor cannot be the fourth voter | open |
@@ -466,6 +471,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
+| [K110](K110.md) | Without watermarks, too many old disks lose payments | open |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
 | [L2](L2.md) | Three replicas drop acknowledged payments beside one old disk | fixed |
 | [L3](L3.md) | Reads stop under a primary that has a gap and a full disk | fixed |
@@ -520,13 +526,15 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [R1](R1.md) | `member replace` reports a replacement that never happened | fixed |
 | [R2](R2.md) | `member add` takes the number of a voter that is down | fixed |
 | [R3](R3.md) | A retired founder stops serving, and cannot be removed | fixed |
-| [R4](R4.md) | No proof of a key is saved after a recovery has finished a replacement | open |
+| [R4](R4.md) | No proof of a key is saved after a recovery has finished a replacement | fixed |
 | [R5](R5.md) | `scrub` passes a replica that lacks committed payments | fixed |
 | [T1](T1.md) | A failed flush, a restart and a power cut lose a payment | fixed |
 | [T2](T2.md) | `scrub` reports a repair that the disk dropped | fixed |
 | [T3](T3.md) | After a restart, requests before a lost entry get no first answer | open |
+| [T4](T4.md) | An unreadable receipt key is never mended | fixed |
 | [T5](T5.md) | Passing read errors beside one old disk drop acknowledged payments | fixed |
-| [T7](T7.md) | One operator can deny so many replicas that nobody can undo it | open |
+| [T6](T6.md) | One failed listing ends a starting replica | fixed |
+| [T7](T7.md) | One operator can deny so many replicas that nobody can undo it | fixed |
 | [T8](T8.md) | One bad sector in a watermark file keeps its replica down | fixed |
 | [T9](T9.md) | Objects count as archived although their flush failed | fixed |
 | [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
@@ -558,13 +566,14 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
 | [W23](W23.md) | Retries get `DATA_LOSS` if two adjacent blocks each lose an entry | fixed |
 | [W25](W25.md) | A wait for a log ends if its notes cannot be read for over ten seconds | fixed |
-| [W26](W26.md) | A chain whose root CA has expired is let in | open |
-| [W27](W27.md) | An ASCII line that is appended to a UTF-16 deny list denies nobody | open |
+| [W26](W26.md) | A chain whose root CA has expired is let in | fixed |
+| [W27](W27.md) | An ASCII line that is appended to a UTF-16 deny list denies nobody | fixed |
 | [W40](W40.md) | `pay --id` by the other sender pays a forgotten ID again | fixed |
 | [W41](W41.md) | A paid pacs.008 gets no answer if the operator sent it first | fixed |
 | [W42](W42.md) | At level 5, imports stop after a sender's millionth line | fixed |
 | [W43](W43.md) | `25,000F` pays 25, and `1250,500` pays 1250 | fixed |
 | [W44](W44.md) | A plan does not hear of the watermarks | fixed |
+| [W45](W45.md) | A read-only key directory stalls an upgrade | fixed |
 | [W50](W50.md) | A cold start trusts a plan's mark on an earlier incarnation | fixed |
 | [W51](W51.md) | A store that returns after epochs have been archived never halts the cluster | fixed |
 | [W52](W52.md) | A voter with an empty disk takes a copy's log from standbys | fixed |
@@ -572,6 +581,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W54](W54.md) | An older copy of a branch that was given up halts the cluster | fixed |
 | [W56](W56.md) | A store answers for its copy, under another URL | fixed |
 | [W57](W57.md) | Payments that reach a store after `open` never halt a cold start | fixed |
+| [W60](W60.md) | Beside a store that lists late or is slow, a copy displaces a serving cluster | fixed |
+| [W61](W61.md) | Machines that go back in place of their spares exit | fixed |
+| [W62](W62.md) | A moved replica that reaches one of two stores claims in neither | fixed |
+| [W63](W63.md) | A machine that was replaced during one store's outage holds up a start of four | fixed |
+| [W64](W64.md) | Machines that joined while no store recorded them are left behind in a cold start | open |
+| [W65](W65.md) | Two sites with one plan both start if their only store is new | open |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

@@ -1,6 +1,6 @@
 # T7: one operator can deny so many replicas that nobody can undo it
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the scheme's rules, by a model.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Nothing compares a denial with the certificates that the replicas use.
 
-**A fix that would be wrong.** A replica knows the serial number of each link, so we began to refuse a denial that covers too many links. But a link keeps
-the certificate that it was made with. That rule would refuse the usual order of renewing every certificate, and then denying the old ones. A fix must first
-learn each replica's present certificate, for example by dialling again after a renewal. It must also cover approvals, and lines of `--deny-list`.
+**Fix.** A denial of certificates is logged only if [a quorum presents other ones](../denying-replicas.md).
 
-**Test.** `known_bug_t7_a_denial_that_would_leave_no_quorum_is_refused`
+**Test.** The three tests in `crates/cli/tests/cli/denied_replicas.rs`, and `of_denials_that_were_checked_at_one_revision_only_one_is_logged`.
+
+**Cost.** Denying a serial number takes a read and a handshake with each voter. The primary compares each request's sender once more as it seals a batch.

@@ -1,6 +1,6 @@
 # W26: a chain whose root CA has expired is let in
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,6 +8,9 @@
 
 **Cause.** By reading, `Keys::verify` does not look at a trust anchor's dates, and the fix of [K52](K52.md) watches only the presented chain.
 
-**Why it is open.** No fix has been tried, for lack of time. One needs care, since the expiry of the only root would then stop the whole cluster.
+**Fix.** A chain must lead to a root that has not expired, and open connections are verified again when any root expires. The expiry of the only root stops the cluster, as that of the replicas' own certificates does.
+The expiry metric already counted the root, and an exception for the last root would have left the usual cluster unprotected.
 
-**Test.** `known_bug_w26_a_chain_whose_root_has_expired_is_refused`
+**Test.** `a_chain_whose_root_has_expired_is_refused` and `a_connection_does_not_outlive_its_root`.
+
+**Cost.** While the file has an expired root, each handshake verifies its chain twice.

@@ -1,6 +1,6 @@
 # W27: an ASCII line that is appended to a UTF-16 deny list denies nobody
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The mark makes `decode_leniently` read the appended bytes as UTF-16 too.
 
-**Why it is open.** No fix has been tried, for lack of time. The raw bytes, without their NULs, could be parsed as well.
+**Fix.** In a UTF-16 file, the runs of bytes between NULs are parsed too, and ASCII there is reported in the status. A second byte order mark at the start of a line is skipped.
+Parsing the whole file without its NULs was the first idea. But the character U+4E0A contains a line feed's byte, so a comment could have denied a bank.
 
-**Test.** `known_bug_w27_an_ascii_line_that_is_appended_to_a_utf_16_file_is_in_force`
+**Test.** `an_ascii_line_that_is_appended_to_a_utf_16_file_is_in_force` and `a_line_that_is_appended_in_another_encoding_is_in_force_or_reported`.
+
+**Cost.** None.

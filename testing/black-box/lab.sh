@@ -489,7 +489,7 @@ if [ -n "${ARCHIVE:-}" ]; then
     if [ -n "${STORE_DELAY:-}" ]; then
         "$BLACKBOX" store --data "$home/disk-a/store" --listen 10.0.0.1:9001 --delay "$STORE_DELAY" &
         "$BLACKBOX" store --data "$home/disk-b/store" --listen 10.0.0.1:9002 --delay "$STORE_DELAY" &
-        export MENDLOG_ARCHIVE=s3://a?endpoint=http://10.0.0.1:9001,s3://b?endpoint=http://10.0.0.1:9002 AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any
+        export MENDLOG_ARCHIVE=s3://a?endpoint=http://10.0.0.1:9001,s3://b?endpoint=http://10.0.0.1:9002 AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any
     fi
     export MENDLOG_KEEP=${KEEP:-0s} MENDLOG_GEOMETRY=${GEOMETRY:-tiny} MENDLOG_ID_WINDOW=10s,1000
 fi

@@ -32,7 +32,7 @@ open_membership() {
     for machine in $standbys; do enlist "$machine" || return; done
     await_spare
     rm -rf "$home/proofs" "$home/first-receipt" && mkdir "$home/proofs" && insist receipt keys && cp "$home/answer" "$home/keys" &&
-        insist receipt get --position 2 --keys "$home/keys" --output "$home/first-receipt"
+        cp "$home/keys" "$home/first-keys" && insist receipt get --position 2 --keys "$home/keys" --output "$home/first-receipt"
 }
 
 # After a restore, the first six machines are the founders, and members are counted again.
@@ -90,9 +90,9 @@ change_members() {
     for machine in $leavers; do renew "$machine" || return; done
 }
 
-# The list that was extended only by proofs must verify both the first receipt and a new one.
+# The list that was extended only by proofs must verify a new receipt, and a tree that extends the first receipt's.
 verify_with_extended_keys() {
-    "$MENDLOG" receipt verify-entry "$home/first-receipt" --keys "$home/keys" >/dev/null &&
+    "$MENDLOG" receipt verify-entry "$home/first-receipt" --keys "$home/first-keys" >/dev/null &&
         "$MENDLOG" receipt get --addresses "$addresses" --position 2 --keys "$home/keys" >/dev/null &&
-        "$MENDLOG" receipt checkpoint --addresses "$addresses" --keys "$home/keys" >/dev/null
+        "$MENDLOG" receipt checkpoint --addresses "$addresses" --keys "$home/keys" --trusted "$home/first-receipt" >/dev/null
 }

@@ -53,13 +53,11 @@ type checkpoint struct {
 // parseKeys reads a list of keys. It refuses a list that would let a minority of the replicas sign.
 func parseKeys(text string) ([]key, error) {
 	var keys []key
-	seen := map[string]bool{}
 	for _, line := range strings.Split(text, "\n") {
 		line = strings.TrimSpace(line)
-		if line == "" || line[0] == '#' || seen[line] {
+		if line == "" || line[0] == '#' {
 			continue
 		}
-		seen[line] = true
 		parts := keyText.FindStringSubmatch(line)
 		verifier, err := note.NewVerifier(line)
 		if parts == nil || err != nil {
@@ -129,10 +127,17 @@ func verifyCheckpoint(keys []key, text string) (*checkpoint, error) {
 		return nil, err
 	}
 	var verifiers []note.Verifier
+	seen := map[string]bool{}
+	// A replica's last key in the list is its current one.
+	current := map[string]key{}
 	needed := 1
 	for _, k := range keys {
 		if k.origin == c.origin {
-			verifiers = append(verifiers, k)
+			if !seen[k.encoded] {
+				verifiers = append(verifiers, k)
+			}
+			seen[k.encoded] = true
+			current[k.Name()] = k
 			needed = k.replicas/2 + 1
 		}
 	}
@@ -162,7 +167,12 @@ func verifyCheckpoint(keys []key, text string) (*checkpoint, error) {
 	if c.signers = len(names); c.signers < needed {
 		return nil, fmt.Errorf("the checkpoint needs %d verified signatures, and has %d", needed, c.signers)
 	}
-	return c, nil
+	for _, signature := range opened.Sigs {
+		if current[signature.Name].KeyHash() == signature.Hash {
+			return c, nil
+		}
+	}
+	return nil, errors.New("only retired keys have signed the checkpoint")
 }
 
 func verifyReceipt(keys []key, text string) (*checkpoint, error) {

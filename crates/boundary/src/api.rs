@@ -50,6 +50,9 @@ pub struct CallToken(pub u64);
 pub enum Call {
     /// Logs and applies a request, at most once however often it is sent.
     Write(Request),
+    /// Like `Write`, for a request that is safe only while the denials have this revision. Once they
+    /// have another, it is no longer forwarded, and gets [`Reply::DenialsChanged`].
+    WriteAtRevision(Request, u64),
     /// Runs a linearizable query.
     Read(Caller, Query),
     /// Waits for applied entries after a position, to serve a feed. The entries returned are
@@ -73,6 +76,8 @@ pub enum Call {
 pub enum Reply {
     /// The position and outcomes of a write.
     Written(Receipt),
+    /// An answer to [`Call::WriteAtRevision`]. The request itself may have made the change.
+    DenialsChanged,
     /// The result of a query.
     Read(Answer),
     /// The next entries, or `None` if none were applied before the wait ended, normally after a

@@ -104,6 +104,7 @@ impl Error {
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
             Precondition(why) if why.contains("level") => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
+            Precondition(why) if why.contains("nothing was denied") => self.exit(Exit::Refused),
             Precondition(_) => self,
             SearchTooLong { needs } => self
                 .help(format!("nothing was sent; to make that search, run this again with --deadline {}m", needs.as_secs() / 50 + 1))

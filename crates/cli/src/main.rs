@@ -11,6 +11,7 @@ mod attachment;
 mod commands;
 mod connect;
 mod data;
+mod denials_file;
 mod error;
 mod founding_file;
 mod hints;

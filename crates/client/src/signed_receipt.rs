@@ -102,8 +102,12 @@ impl ReceiptKeys {
     /// Verifies the proof that `mendlog member replace` saved for a successor, and returns this list
     /// with that member's key added. Add proofs in the order of the replacements.
     pub fn with_member_key(&self, proof: &str) -> Result<Self, VerifyError> {
-        let leaf = self.0.verify_receipt(proof)?;
-        let entry = decode_entry(&leaf).ok_or(VerifyError::UnknownEntry)?;
+        self.0.with_proved_key(proof, Self::member_key_in).map(Self)
+    }
+
+    /// The seat and the key that a leaf gives to a member.
+    fn member_key_in(leaf: &VerifiedLeaf) -> Result<(u8, [u8; 32]), VerifyError> {
+        let entry = decode_entry(leaf).ok_or(VerifyError::UnknownEntry)?;
         let origin = leaf.checkpoint.signed.checkpoint.origin;
         if let Some(Operation::Control(Control::MemberKey {
             replica,
@@ -115,7 +119,7 @@ impl ReceiptKeys {
             && incarnation == origin.incarnation
             && let (Ok(replica), Ok(key)) = (replica.try_into(), key.try_into())
         {
-            return self.0.with(origin, replica, key).map(Self);
+            return Ok((replica, key));
         }
         Err(VerifyError::NoMemberKey)
     }

@@ -267,6 +267,20 @@ impl Request {
                 .any(|it| matches!(it, Control::SetAccess { .. }))
     }
 
+    /// The certificates that the request denies by their serial numbers.
+    pub fn denied_certificates(&self) -> impl Iterator<Item = CertificateSerial> {
+        let controls = self
+            .controls()
+            .filter(|_| self.id.caller == Caller::Operator);
+        controls.filter_map(|control| match control {
+            Control::SetAccess {
+                subject: crate::Subject::Certificate(serial),
+                is_allowed: false,
+            } => Some(serial),
+            _ => None,
+        })
+    }
+
     /// The request's controls. For any other request, this decodes only the first operation.
     fn controls(&self) -> impl Iterator<Item = Control> {
         self.operations().map_while(|operation| match operation {

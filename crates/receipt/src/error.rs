@@ -37,6 +37,11 @@ pub enum Error {
         /// A majority of the cluster's replicas.
         needed: usize,
     },
+    /// The list has a later key for every signer, so whoever now has the old keys may have signed.
+    #[error(
+        "only retired keys have signed the checkpoint; ask for a new receipt of the same entry"
+    )]
+    RetiredSigners,
     /// The leaf, its opening and the inclusion proof do not lead to the signed root hash.
     #[error("the entry is not in the log that the replicas signed")]
     NotIncluded,

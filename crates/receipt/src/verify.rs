@@ -7,7 +7,7 @@ use std::str::FromStr;
 use crate::leaf::split_leaf;
 use crate::tree::{is_consistent, is_included};
 use crate::{
-    Checkpoint, Consistency, Error, KeyName, Opening, Origin, PublicKey, Receipt, SignedCheckpoint,
+    Checkpoint, Consistency, Error, KeyName, Opening, PublicKey, Receipt, SignedCheckpoint,
     leaf_hash,
 };
 
@@ -15,7 +15,8 @@ use crate::{
 /// Blank lines, and lines that start with `#`, are ignored.
 ///
 /// The list may have several keys for one replica, so that receipts from before the replica was
-/// replaced still verify. The replica still counts once. A list that has a restored log's keys
+/// replaced still verify. The replica still counts once. Its last key in the list is *current*, and
+/// its others are *retired*. Nobody guards a retired key, so one signer's key must be current. A list that has a restored log's keys
 /// verifies no receipt of another origin, since that restore may have given its entry up. The key of a cluster of one counts
 /// only in a list that has no larger cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,8 +65,17 @@ impl Keys {
         Ok(Self(keys))
     }
 
-    /// This list, with another key for a replica of one of its origins.
-    pub fn with(&self, origin: Origin, replica: u8, bytes: [u8; 32]) -> Result<Self, Error> {
+    /// This list, with the key that the receipt `proof` gives to a replica. `read` finds the replica's
+    /// number and the key in the verified leaf. A key that the list has keeps its place.
+    pub fn with_proved_key(
+        &self,
+        proof: &str,
+        read: impl FnOnce(&VerifiedLeaf) -> Result<(u8, [u8; 32]), Error>,
+    ) -> Result<Self, Error> {
+        // A proof that was added long ago may be given again, when all its signers have retired.
+        let leaf = self.verify_leaf(proof)?;
+        let (replica, bytes) = read(&leaf)?;
+        let origin = leaf.checkpoint.signed.checkpoint.origin;
         let known = self.0.iter().find(|key| key.name.origin == origin);
         let name = KeyName {
             replica,
@@ -75,12 +85,21 @@ impl Keys {
             return Err(Error::Malformed("a public key"));
         }
         let new = Some(PublicKey { name, bytes }).filter(|key| !self.0.contains(key));
+        if new.is_some() {
+            self.require_current_signer(&leaf.checkpoint.signed)?;
+        }
         Self::new(self.0.iter().copied().chain(new).collect())
     }
 
     /// Verifies the text of a receipt: its inclusion proof, its opening if it has one, and the
     /// signatures of a majority of the replicas.
     pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedLeaf, Error> {
+        let leaf = self.verify_leaf(receipt)?;
+        self.require_current_signer(&leaf.checkpoint.signed)?;
+        Ok(leaf)
+    }
+
+    fn verify_leaf(&self, receipt: &str) -> Result<VerifiedLeaf, Error> {
         let receipt: Receipt = receipt.parse()?;
         if !receipt.is_included() {
             return Err(Error::NotIncluded);
@@ -92,7 +111,7 @@ impl Keys {
             return Err(Error::NotIncluded);
         }
         let origin = receipt.signed.checkpoint.origin;
-        let checkpoint = self.verify_checkpoint(receipt.signed)?;
+        let checkpoint = self.verify_majority(receipt.signed)?;
         // Incarnations have no order, except that 0 is the first.
         let mut origins = self.0.iter().map(|key| key.name.origin);
         if let Some(restored) = origins.find(|&it| it != origin && it.incarnation != 0) {
@@ -130,10 +149,26 @@ impl Keys {
         extends.then_some(verified).ok_or(Error::Inconsistent)
     }
 
-    /// Checks that a majority of the replicas have signed the checkpoint. As `signed-note`
+    /// Checks that a majority of the replicas have signed the checkpoint, one of them with its
+    /// current key. As `signed-note`
     /// specifies, signatures by unknown keys are ignored, and a wrong signature by a known key is
     /// an error.
     pub fn verify_checkpoint(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Error> {
+        let verified = self.verify_majority(signed)?;
+        self.require_current_signer(&verified.signed)?;
+        Ok(verified)
+    }
+
+    /// Fails if only retired keys have signed. The signatures must have been verified.
+    fn require_current_signer(&self, signed: &SignedCheckpoint) -> Result<(), Error> {
+        let is_current =
+            |key: &&PublicKey| self.0.iter().rfind(|it| it.name == key.name) == Some(key);
+        let mut current = self.0.iter().filter(is_current);
+        let has_signed = current.any(|key| signed.signatures_of(key).next().is_some());
+        has_signed.then_some(()).ok_or(Error::RetiredSigners)
+    }
+
+    fn verify_majority(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Error> {
         let origin = signed.checkpoint.origin;
         let keys = || self.0.iter().filter(|key| key.name.origin == origin);
         let first = keys().next().ok_or(Error::UnknownOrigin(origin))?;

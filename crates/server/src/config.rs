@@ -660,3 +660,10 @@ pub const HEAP_PURGE_PERIOD: Duration = Duration::from_secs(4);
 /// pages only when the thread next allocates or ends. So the extra threads that a burst starts
 /// would otherwise hold their peak memory for ever.
 pub const POOL_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How many loads of an unreadable receipt key must fail before its sectors are taken for bad. They
+/// are five seconds apart, so this gives the ten seconds for which a start waits for other sectors.
+pub const RECEIPT_KEY_READ_RETRIES: u32 = 2;
+
+/// How often a start tries again to list its data directory.
+pub const LISTING_RETRY_PERIOD: Duration = Duration::from_millis(100);

@@ -23,6 +23,8 @@ use crate::receipt_key::ReceiptKeyFile;
 #[derive(Clone)]
 pub struct DirectoryWatch {
     found: Arc<Mutex<AtPath>>,
+    /// Why the receipt key of the data directory cannot be retired, if it cannot.
+    key_failure: Arc<Mutex<Option<String>>>,
 }
 
 impl DirectoryWatch {
@@ -35,6 +37,7 @@ impl DirectoryWatch {
     ) -> io::Result<Self> {
         let watch = Self {
             found: Arc::new(Mutex::new(AtPath::Same)),
+            key_failure: Arc::default(),
         };
         let own = watch.clone();
         let directory = disk.directory()?;
@@ -57,7 +60,8 @@ impl DirectoryWatch {
                 unlinkat(&directory, name, AtFlags::empty()).ok();
             }
             if status.level >= Level::FINALITY {
-                receipt_key.erase_replaced().ok();
+                *own.key_failure.lock() =
+                    receipt_key.erase_replaced().err().map(|it| it.to_string());
             }
         };
         thread::Builder::new()
@@ -69,6 +73,15 @@ impl DirectoryWatch {
     /// A warning for the operator, if the path does not name the replica's directory.
     pub fn warning(&self) -> Option<String> {
         (self.at_path() == AtPath::Nothing).then(|| MOVED.to_owned())
+    }
+
+    /// A notice for the operator, if the data directory still has a receipt key that it should not.
+    pub fn notice(&self) -> Option<String> {
+        let failure = self.key_failure.lock().clone()?;
+        Some(format!(
+            "a copy of the data directory may have this replica's receipt key, which it cannot replace: {failure}; \
+             let it write there, or give it a new --receipt-key"
+        ))
     }
 
     /// What the path named at the last check.

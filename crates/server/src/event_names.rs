@@ -113,7 +113,7 @@ pub const SERVER_EVENTS: &[(&str, &str)] = &[
     ),
     (
         "ReceiptKeyReplaced",
-        "The file `receipt-key` had no intact copy at the start, so the replica made a new key",
+        "The file `receipt-key` had no intact copy at the start, or its key is not to be used with TLS from level 4, so the replica made a new key",
     ),
     (
         "DataDirectoryMoved",

@@ -6,11 +6,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use mendlog_base::Level;
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Credentials;
 use mendlog_replica::{Call, CallToken, Done, Message, Status, Watermark};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
+
+use crate::logged_denials::LoggedDenials;
 
 /// A client's call, with the token that its reply will have, and who made it.
 pub(crate) type NewCall = (CallToken, Credentials, Call);
@@ -51,6 +54,7 @@ struct Inbox {
     arrived: Notify,
     watermark: watch::Sender<Option<Watermark>>,
     watermark_failure: Mutex<Option<String>>,
+    denials: Mutex<LoggedDenials>,
 }
 
 #[derive(Default)]
@@ -84,10 +88,19 @@ impl Handle {
     pub async fn status(&self) -> Status {
         let mut status = self.ask(Input::Status).await;
         if let Some(failure) = &*self.0.watermark_failure.lock() {
-            status.warnings.push(format!(
+            let text = format!(
                 "this machine would not notice an old disk, because it cannot write {failure}; let it write there, \
                  or move the founding file and give --founding-file"
-            ));
+            );
+            // The level 4 release keeps no watermark at all, so the upgrade from it must not stall here.
+            if status.level >= Level::EVIDENCE {
+                status.warnings.push(text);
+            } else {
+                let level = Level::EVIDENCE;
+                status.notices.push(format!(
+                    "{text}; from level {level}, this fails `mendlog status --wait`"
+                ));
+            }
         }
         status
     }
@@ -100,6 +113,15 @@ impl Handle {
     /// Reports, for the status, why the watermark cannot be written, or that it can.
     pub fn set_watermark_failure(&self, failure: Option<String>) {
         *self.0.watermark_failure.lock() = failure;
+    }
+
+    /// The log's denials. They are at least as new as any reply that the caller has had.
+    pub(crate) fn denials(&self) -> LoggedDenials {
+        self.0.denials.lock().clone()
+    }
+
+    pub(crate) fn publish_denials(&self, denials: LoggedDenials) {
+        *self.0.denials.lock() = denials;
     }
 
     pub(crate) fn publish_watermark(&self, watermark: Option<Watermark>) {

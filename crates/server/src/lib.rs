@@ -32,6 +32,7 @@ pub mod event_names;
 mod file_reader;
 mod inbox;
 mod log_rate_limiter;
+mod logged_denials;
 mod metrics;
 mod net;
 mod observe;

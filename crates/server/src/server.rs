@@ -7,19 +7,21 @@
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_archive::Addresses;
 use mendlog_base::Level;
 use mendlog_replica::{Config, OpenError, Replica, Status, StopReason};
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime;
 
 use crate::ReceiptKeyFile;
 use crate::config::{
-    DESCRIPTOR_TABLE_SIZE, HANDOVER_TIMEOUT, MIN_OPEN_FILES, SHUTDOWN_LINGER, STOP_CHECK_PERIOD,
+    DESCRIPTOR_TABLE_SIZE, HANDOVER_TIMEOUT, LISTING_RETRY_PERIOD, MIN_OPEN_FILES, SHUTDOWN_LINGER,
+    STOP_CHECK_PERIOD,
 };
 use crate::directory_watch::DirectoryWatch;
 use crate::disk::{AtPath, Writer, spawn_space_keeper};
@@ -136,7 +138,7 @@ impl Server {
             None => None,
         };
 
-        let disk = Arc::new(FileDisk::open(&data)?);
+        let disk = Arc::new(open_disk(&data).await?);
         receipt_key.attach(disk.directory()?);
         let clock = Clock::start();
         config.uptime = clock.uptime();
@@ -288,6 +290,31 @@ impl Server {
             .await
             .ok();
         tokio::time::sleep(SHUTDOWN_LINGER).await;
+    }
+}
+
+/// Opens the data directory, and waits for as long as its device fails to list it.
+async fn open_disk(path: &Path) -> Result<FileDisk, DirectoryError> {
+    let may_pass = |error: &io::Error| {
+        matches!(
+            Errno::from_io_error(error),
+            Some(Errno::IO | Errno::TIMEDOUT | Errno::STALE)
+        )
+    };
+    let mut has_logged = false;
+    loop {
+        let error = match FileDisk::open(path) {
+            Err(DirectoryError::Io(error)) if may_pass(&error) => error,
+            opened => return opened,
+        };
+        if !std::mem::replace(&mut has_logged, true) {
+            tracing::warn!(
+                event = "Unreadable",
+                "cannot list {}: {error}; the replica retries, and changes nothing",
+                path.display()
+            );
+        }
+        tokio::time::sleep(LISTING_RETRY_PERIOD).await;
     }
 }
 

@@ -168,7 +168,8 @@ class ReceiptKeys:
     """The replicas' public keys, from the text that `mendlog receipt keys` prints.
 
     The list may also have the keys of replaced replicas, for old receipts, but must be replaced after a restore. Each
-    replica counts once. The constructor and the methods raise `NotVerified` for anything that they refuse.
+    replica counts once. Its last key in the list is current, and one signer's key must be current.
+    The constructor and the methods raise `NotVerified` for anything that they refuse.
     """
 
     def __init__(self, text: str) -> None:
@@ -188,7 +189,8 @@ class ReceiptKeys:
 
         Add proofs in the order of the replacements.
         """
-        entry, checkpoint = self.verify_entry(proof)
+        # A proof that was added long ago may be given again, when all its signers have retired.
+        entry, checkpoint = self._verify_leaf(proof)
         new = entry.control.member_key
         incarnation = int(checkpoint.origin.partition("-")[2] or "0", 16)
         if not new.key or entry.outcome != api.OUTCOME_ACCEPTED or new.incarnation != incarnation:
@@ -197,7 +199,10 @@ class ReceiptKeys:
         name, encoded = f"{checkpoint.origin}/replica-{new.replica}-of-{replicas}", ED25519 + new.key
         key_id = _hash(name.encode(), b"\n", encoded)[:4]
         line = f"{name}+{key_id.hex()}+{b64encode(encoded).decode()}"
-        return self if any(key.line == line for key in self._keys) else ReceiptKeys(f"{self}{line}")
+        if any(key.line == line for key in self._keys):
+            return self
+        self._require_current_signer(checkpoint)
+        return ReceiptKeys(f"{self}{line}")
 
     def verify_receipt(self, receipt: str) -> VerifiedReceipt:
         """Verifies that a receipt proves that money moved, and returns its entry, decoded from the signed bytes.
@@ -211,6 +216,11 @@ class ReceiptKeys:
 
     def verify_entry(self, receipt: str) -> VerifiedReceipt:
         """Verifies the receipt of any entry, such as a refusal or a hold. Success is not proof of payment."""
+        verified = self._verify_leaf(receipt)
+        self._require_current_signer(verified.checkpoint)
+        return verified
+
+    def _verify_leaf(self, receipt: str) -> VerifiedReceipt:
         found = _match(RECEIPT, receipt, "the receipt")
         extra = _decode(found["extra"])
         if extra[0] not in (0, OPENING_SIZE) or len(extra) <= extra[0]:
@@ -243,10 +253,17 @@ class ReceiptKeys:
         hashes = list(map(_decode, found["proof"].split()))
         note = Note(found["note"])
         checkpoint = self._verify_signatures(note)
+        self._require_current_signer(checkpoint)
         extends = note.extends(old, hashes) if old else not hashes
         if not extends or int(found["old"]) != (old.size if old else 0):
             raise NotVerified("the signed log does not extend the trusted checkpoint")
         return checkpoint
+
+    def _require_current_signer(self, checkpoint: Checkpoint) -> None:
+        note = Note(checkpoint.text)
+        current = {key.name: key for key in self._keys if key.origin == note.origin}
+        if not any(key.has_signed(note) for key in current.values()):
+            raise NotVerified("only retired keys have signed the checkpoint; ask for a new receipt of the same entry")
 
     def _verify_signatures(self, note: Note) -> Checkpoint:
         keys = [key for key in self._keys if key.origin == note.origin]

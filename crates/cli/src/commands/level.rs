@@ -52,9 +52,17 @@ pub async fn run(args: Args) -> Result {
     }
     // The replicas' notices say who is affected by the new level's rules.
     let statuses = reports.iter().flat_map(|report| &report.status);
-    let mut notices = statuses.flat_map(|status| &status.notices);
-    if let Some(notice) = notices.find(|it| it.contains(&format!("from level {level},"))) {
+    let notices = statuses.flat_map(|status| &status.notices);
+    let notices = notices.filter(|it| it.contains(&format!("from level {level},")));
+    for notice in std::collections::BTreeSet::from_iter(notices) {
         eprintln!("note: {notice}");
+    }
+    let mut statuses = reports.iter().flat_map(|report| &report.status);
+    let finality = u32::from(mendlog_base::Level::FINALITY.0);
+    if level >= finality && statuses.any(|it| it.level < finality && !it.receipt_key.is_empty()) {
+        eprintln!(
+            "note: from level {finality}, a replica with TLS replaces a receipt key that was in its data directory; in a minute, publish `mendlog receipt keys` again"
+        );
     }
     controlling.send([Control::RaiseLevel { level }]).await
 }

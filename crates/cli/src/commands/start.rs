@@ -20,6 +20,7 @@ use mendlog_server::{
 
 use crate::archive::{ArchiveFlags, find_foreign_store};
 use crate::data::{self, Member};
+use crate::denials_file;
 use crate::error::{Error, Exit, Result};
 use crate::founding_file::FoundingFile;
 use crate::logging::Logging;
@@ -54,8 +55,9 @@ pub struct Args {
     /// Where to serve /metrics, /livez, /readyz and the console, to anyone who can reach it
     #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_HTTP", value_parser = address)]
     http: Option<String>,
-    /// Show each bank's own metrics in /metrics on --http, although that port asks for no
-    /// certificate. Without this flag, that page shows only sums over all banks
+    /// Show each bank's own traffic in /metrics on --http, although that port asks for no
+    /// certificate. Without this flag, that page shows only sums over all banks. With TLS it never
+    /// shows a cap or headroom
     #[arg(long, env = "MENDLOG_BANK_METRICS", value_parser = clap::builder::BoolishValueParser::new())]
     bank_metrics: bool,
     #[command(flatten)]
@@ -143,14 +145,24 @@ pub async fn run(args: Args) -> Result {
     if let Some(path) = &address_file {
         book.learn(&address_file::read(path));
     }
+    let denials_file = founding_file
+        .as_ref()
+        .map(|it| it.sibling(&format!("denials-{}", args.member.replica)));
+    let denied = denials_file
+        .as_deref()
+        .map(denials_file::read)
+        .unwrap_or_default();
+    let security = options.security.clone();
+    security.remember_denied(&denied);
 
     let cluster = options.config.cluster.clone();
     let buckets = options.config.archive.buckets.clone();
-    let stop = signals::stop()?;
+    let mut stop = std::pin::pin!(signals::stop()?);
 
-    let server = Server::start(options)
-        .await
-        .map_err(|error| explain(&args, &cluster, error))?;
+    let server = tokio::select! {
+        started = Server::start(options) => started.map_err(|error| explain(&args, &cluster, error))?,
+        () = &mut stop => return Ok(()),
+    };
     let version = crate::VERSION;
     let listen = server.address();
     let replica = args.member.replica;
@@ -176,6 +188,9 @@ pub async fn run(args: Args) -> Result {
     }
     if let Some(path) = address_file {
         tokio::spawn(address_file::keep(path, book));
+    }
+    if let Some(path) = denials_file {
+        tokio::spawn(denials_file::keep(path, denied, security));
     }
     let replica = server.handle();
     let keeper = (watermark_file.clone()).map(|it| tokio::spawn(it.keep(server.handle())));

@@ -4,6 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use mendlog_client::{AccountId, Client, Transfer};
+use rustix::process::Signal;
+use serde_json::json;
 
 use crate::cluster::{Cluster, eventually};
 
@@ -195,8 +197,7 @@ async fn without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the appended line denies nobody")]
-async fn known_bug_w27_an_ascii_line_that_is_appended_to_a_utf_16_file_is_in_force() {
+async fn an_ascii_line_that_is_appended_to_a_utf_16_file_is_in_force() {
     let cluster = Cluster::secure(1).await;
     let saved = "\u{feff}bank-1\r\n"
         .encode_utf16()
@@ -216,4 +217,87 @@ async fn known_bug_w27_an_ascii_line_that_is_appended_to_a_utf_16_file_is_in_for
         ["bank-1", "bank-2"],
         "the appended line denies nobody"
     );
+}
+
+#[tokio::test]
+async fn a_replica_that_missed_a_denial_shows_that_bank_no_figures() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.kill([0]).settle().await;
+    operate(&cluster, "access deny bank-1");
+    cluster.kill([1, 2]).start([0]);
+
+    eventually(async || status_as(&cluster, "operator")).await;
+    let has_figures = |status: &serde_json::Value| {
+        let figures = [
+            "durablePosition",
+            "commitPosition",
+            "storedBytes",
+            "freeBytes",
+            "peers",
+            "version",
+        ];
+        figures.iter().any(|it| status.get(it).is_some())
+    };
+    let bare = status_as(&cluster, "bank-1").unwrap();
+    assert!(!has_figures(&bare), "{bare}");
+    cluster.start([1, 2]);
+    eventually(async || {
+        assert!(!status_as(&cluster, "bank-1").is_ok_and(|it| has_figures(&it)));
+        let status = status_as(&cluster, "bank-2")?;
+        has_figures(&status).then_some(()).ok_or(status.to_string())
+    })
+    .await;
+}
+
+fn status_as(cluster: &Cluster, holder: &str) -> Result<serde_json::Value, String> {
+    cluster.curl(
+        &format!("certs/{holder}"),
+        "ReplicaService/GetStatus",
+        &json!({}),
+    )
+}
+
+#[tokio::test]
+async fn a_replica_that_starts_on_an_empty_disk_keeps_its_denials_until_it_has_caught_up() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.certs("--dir certs --issue operator-eve");
+    operate(&cluster, "access deny operator-eve");
+    wait_until_remembered(&cluster, "operator-eve").await;
+    cluster.kill([0]).settle().await;
+    operate(&cluster, "access allow operator-eve");
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+
+    [1, 2]
+        .into_iter()
+        .for_each(|it| cluster.signal(it, Signal::STOP));
+    cluster.start([0]);
+    eventually(async || status_as(&cluster, "operator")).await;
+    assert!(status_as(&cluster, "operator-eve").is_err());
+    [1, 2]
+        .into_iter()
+        .for_each(|it| cluster.signal(it, Signal::CONT));
+    eventually(async || status_as(&cluster, "operator-eve")).await;
+}
+
+#[tokio::test]
+async fn a_line_that_is_never_logged_outlasts_a_restart_with_an_unusable_file() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.set_deny_list("operator\n");
+    wait_until_remembered(&cluster, "operator").await;
+    cluster.kill([0]).set_deny_list("opertaor\n");
+
+    cluster.start([0]);
+    eventually(async || status_as(&cluster, "bank-1")).await;
+    assert!(status_as(&cluster, "operator").is_err());
+    cluster.set_deny_list("");
+    eventually(async || status_as(&cluster, "operator")).await;
+}
+
+async fn wait_until_remembered(cluster: &Cluster, entry: &str) {
+    let path = cluster.root().join("certs/replica-0.founding.denials-0");
+    eventually(async || {
+        let text = fs::read_to_string(&path).map_err(|it| it.to_string())?;
+        text.contains(entry).then_some(()).ok_or(text)
+    })
+    .await;
 }

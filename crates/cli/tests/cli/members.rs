@@ -170,6 +170,7 @@ async fn all_six_members_move_under_load_and_receipts_verify_from_the_first_keys
     cluster
         .run("receipt verify after --keys keys")
         .assert_fails(1, "needs the signatures of 4");
+    cluster.run("receipt verify before --keys keys").assert_ok();
     let proofs: Vec<_> = (6..12)
         .map(|it| format!("proofs/member-{it}.tlog-proof"))
         .collect();
@@ -182,7 +183,10 @@ async fn all_six_members_move_under_load_and_receipts_verify_from_the_first_keys
     cluster
         .run("receipt add-keys before --keys keys -o keys")
         .assert_fails(1, "gives no member a key");
-    cluster.run("receipt verify before --keys keys").assert_ok();
+    cluster
+        .run("receipt verify before --keys keys")
+        .assert_fails(1, "only retired keys");
+    operate(&cluster, "receipt checkpoint --keys keys --trusted before").assert_ok();
     cluster.run("receipt verify after --keys keys").assert_ok();
     let extended = fs::read_to_string(cluster.root().join("keys")).unwrap();
     let fetched = operate(

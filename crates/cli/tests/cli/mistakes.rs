@@ -344,3 +344,30 @@ async fn a_replica_of_another_cluster_is_kept_out_and_both_logs_say_why() {
     stranger.kill().unwrap();
     stranger.wait().unwrap();
 }
+
+#[tokio::test]
+async fn an_unencrypted_store_that_is_not_on_loopback_must_be_allowed() {
+    // This address reaches the test's own listener, and is not a loopback address.
+    let store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = store.local_addr().unwrap().port();
+    let mut cluster = Cluster::formatted(1);
+    let keys = cluster.root().join("keys");
+    std::fs::write(&keys, "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b\n").unwrap();
+    let query = format!(
+        "endpoint=http://0.0.0.0:{port}&credentials={}",
+        keys.display()
+    );
+    cluster.add_flags([format!("--archive=s3://ledger?{query}")]);
+    let ran = cluster.start_and_exit(0).await;
+    assert!(ran.stderr.contains("set AWS_ALLOW_HTTP=true"), "{ran:?}");
+
+    let mut start = cluster.start_command(0);
+    start
+        .env("AWS_ALLOW_HTTP", "true")
+        .stderr(std::process::Stdio::null());
+    let mut replica = start.spawn().unwrap();
+    store.set_nonblocking(true).unwrap();
+    crate::cluster::eventually(async || store.accept().map_err(|it| it.to_string())).await;
+    replica.kill().unwrap();
+    replica.wait().unwrap();
+}

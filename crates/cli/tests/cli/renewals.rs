@@ -258,13 +258,12 @@ async fn a_connection_does_not_outlive_its_intermediate_certificate() {
     assert_logs(&cluster, "whose certificate has expired", 1).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "a bank paid under an expired root")]
-async fn known_bug_w26_a_chain_whose_root_has_expired_is_refused() {
+/// A running cluster that also trusts a CA with this `expiry`, which has issued bank 1's certificate.
+async fn with_second_root(expiry: SystemTime) -> Cluster {
     let cluster = Cluster::certified(1);
     let (mut root, key) = (CertificateParams::default(), p256());
     root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    root.not_after = (SystemTime::now() - Duration::from_secs(86_400)).into();
+    root.not_after = expiry.into();
     let bundle = read(&cluster, "certs/ca.pem") + &root.self_signed(&key).unwrap().pem();
     write(&cluster, "certs/ca.pem", &bundle);
     let expired = Authority {
@@ -274,8 +273,21 @@ async fn known_bug_w26_a_chain_whose_root_has_expired_is_refused() {
     let name = format!("urn:mendlog:{NAME}:bank-1").try_into().unwrap();
     let params = sound_but(|it| it.subject_alt_names = vec![SanType::URI(name)]);
     expired.issue(&cluster, "bank-1", &params, &p256());
-    let cluster = cluster.start_with_banks().await;
+    cluster.start_with_banks().await
+}
 
+#[tokio::test]
+async fn a_connection_does_not_outlive_its_root() {
+    let cluster = with_second_root(SystemTime::now() + Duration::from_secs(30)).await;
+    let mut feed = cluster.client_as("certs/bank-1").read_log(0).follow();
+    feed.next().await.unwrap();
+
+    assert_logs(&cluster, "whose certificate has expired", 1).await;
+}
+
+#[tokio::test]
+async fn a_chain_whose_root_has_expired_is_refused() {
+    let cluster = with_second_root(SystemTime::now() - Duration::from_secs(86_400)).await;
     let payment = Transfer::new(AccountId(1), AccountId(2), 1);
     let paid = cluster.client_as("certs/bank-1").pay(payment).await;
     assert!(paid.is_err(), "a bank paid under an expired root");

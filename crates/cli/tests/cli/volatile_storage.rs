@@ -22,7 +22,7 @@
 
 mod uring;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -36,7 +36,8 @@ use std::thread;
 use parking_lot::Mutex;
 
 /// The system calls that go to the supervisor. Sockets use none of them, and so run at full speed.
-const INTERCEPTED: [libc::c_long; 11] = [
+const INTERCEPTED: [libc::c_long; 12] = [
+    libc::SYS_getdents64,
     libc::SYS_io_uring_setup,
     libc::SYS_io_uring_enter,
     libc::SYS_pwrite64,
@@ -55,7 +56,11 @@ const IDLE_MILLISECONDS: libc::c_int = 20;
 
 /// The test's handle on the model.
 #[derive(Default)]
-pub struct VolatileStorage(Mutex<Model>);
+pub struct VolatileStorage {
+    model: Mutex<Model>,
+    /// It has a lock of its own, because a power cut lists a directory while it holds the model's.
+    failing_listings: Mutex<BTreeMap<Inode, u32>>,
+}
 
 impl VolatileStorage {
     /// Runs a test on its own thread, because a seccomp filter cannot be removed.
@@ -86,13 +91,13 @@ impl VolatileStorage {
     /// Simulates a power cut: resets a directory's files to what is on the medium. Nothing may be
     /// using the directory.
     pub fn cut_power(&self, directory: &Path) {
-        self.0.lock().cut_power(directory).unwrap();
+        self.model.lock().cut_power(directory).unwrap();
     }
 
     /// Whether the entry for this path in its directory would survive a power cut.
     pub fn has_name(&self, path: &Path) -> bool {
         let parent = Inode::of(&fs::metadata(path.parent().unwrap()).unwrap());
-        let model = self.0.lock();
+        let model = self.model.lock();
         let entries = model.directories.get(&parent);
         entries.is_some_and(|it| it.contains_key(path.file_name().unwrap()))
     }
@@ -100,35 +105,47 @@ impl VolatileStorage {
     /// Makes the next flush of any file fail, and then every `period`th flush. With a period of 0,
     /// only the next flush fails. A synchronous write counts as a flush.
     pub fn fail_flushes(&self, period: u32) {
-        let mut model = self.0.lock();
+        let mut model = self.model.lock();
         model.flushes_before_failure = Some(0);
         model.failure_period = period;
     }
 
     /// Undoes [`fail_flushes`](Self::fail_flushes).
     pub fn stop_failing_flushes(&self) {
-        self.0.lock().flushes_before_failure = None;
+        self.model.lock().flushes_before_failure = None;
+    }
+
+    /// Makes the next `count` listings of a directory fail.
+    pub fn fail_listings(&self, directory: &Path, count: u32) {
+        let inode = Inode::of(&fs::metadata(directory).unwrap());
+        self.failing_listings.lock().insert(inode, count);
+    }
+
+    /// Makes reads at this offset of a file fail until it is written, as on a bad sector.
+    pub fn spoil_sector(&self, path: &Path, offset: usize) {
+        let inode = Inode::of(&fs::metadata(path).unwrap());
+        self.model.lock().bad_sectors.insert((inode, offset));
     }
 
     /// Makes the kernel refuse io_uring from now on, as it does in many containers.
     pub fn forbid_io_uring(&self) {
-        self.0.lock().forbids_io_uring = true;
+        self.model.lock().forbids_io_uring = true;
     }
 
     /// How many writes have been submitted on an io_uring so far.
     pub fn ring_writes(&self) -> u32 {
-        self.0.lock().ring_writes
+        self.model.lock().ring_writes
     }
 
     /// How many flushes have failed so far.
     pub fn failed_flushes(&self) -> u32 {
-        self.0.lock().failed_flushes
+        self.model.lock().failed_flushes
     }
 
     /// Inverts a flushed byte on the medium. The page cache keeps the good byte until a read goes
     /// around the cache with `O_DIRECT`, or the cache is dropped with `POSIX_FADV_DONTNEED`.
     pub fn corrupt_medium(&self, path: &Path, offset: usize) {
-        let mut model = self.0.lock();
+        let mut model = self.model.lock();
         let file = model
             .files
             .get_mut(&Inode::of(&fs::metadata(path).unwrap()))
@@ -142,9 +159,22 @@ impl VolatileStorage {
             let Some(notification) = receive(listener) else {
                 continue;
             };
-            let result = self.0.lock().handle(&SystemCall(notification));
+            let result = match SystemCall(notification) {
+                call if call.number() == libc::SYS_getdents64 => self.list(&call),
+                call => self.model.lock().handle(&call),
+            };
             respond(listener, notification.id, result);
         }
+    }
+
+    fn list(&self, call: &SystemCall) -> io::Result<Handled> {
+        if let Ok(metadata) = fs::metadata(call.path())
+            && let Some(left @ 1..) = self.failing_listings.lock().get_mut(&Inode::of(&metadata))
+        {
+            *left -= 1;
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        Ok(Handled::ByKernel)
     }
 }
 
@@ -175,6 +205,7 @@ struct Model {
     flushes_before_failure: Option<u32>,
     failure_period: u32,
     failed_flushes: u32,
+    bad_sectors: BTreeSet<(Inode, usize)>,
     forbids_io_uring: bool,
     ring_writes: u32,
 }
@@ -221,6 +252,13 @@ impl Model {
             libc::SYS_fsync | libc::SYS_fdatasync if metadata.is_dir() => {
                 self.flush_directory(&call.path())?;
                 Ok(Handled::Returns(0))
+            }
+            libc::SYS_pread64
+                if self
+                    .bad_sectors
+                    .contains(&(inode, call.argument(3) as usize)) =>
+            {
+                Err(io::Error::from_raw_os_error(libc::EIO))
             }
             _ if !metadata.is_file() => Ok(Handled::ByKernel),
             libc::SYS_fsync | libc::SYS_fdatasync => {
@@ -269,6 +307,8 @@ impl Model {
         if is_synchronous && self.next_flush_fails() {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
+        self.bad_sectors
+            .remove(&(Inode::of(&fs::metadata(path)?), write.offset));
         let file = self.file(path)?;
         file.cache.write_all_at(&write.bytes, write.offset as u64)?;
         if is_synchronous {

@@ -122,7 +122,9 @@ impl Claims {
                 .place_of(member)
                 .is_some_and(|it| own.forked.contains(it))
         };
-        let claims = self.of(cx, known.founding).filter(|it| !is_forked(it.0));
+        // A removed member's certificate still opens a link, so that it can be told. It brings no news.
+        let is_heeded = |member| !is_forked(member) && !known.roster.is_removed(member);
+        let claims = self.of(cx, known.founding).filter(|it| is_heeded(it.0));
         let mut verdict = Verdict {
             sure: known.roster,
             effective: known.roster,

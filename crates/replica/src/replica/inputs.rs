@@ -55,6 +55,11 @@ impl Replica {
         self.requests.denials()
     }
 
+    /// Whether [`Self::denials`] has every denial that was answered before this process started.
+    pub fn has_caught_up_with_denials(&self) -> bool {
+        self.requests.has_caught_up_with_denials()
+    }
+
     /// Reports that the callers of these reads have disconnected. Reads that have not started will
     /// be rejected instead of run. This scans all open calls, so report many at a time.
     pub fn cancel_reads(&mut self, tokens: &BTreeSet<CallToken>) {
@@ -65,8 +70,12 @@ impl Replica {
     pub(super) fn dispatch(&mut self, token: CallToken, call: Call, credentials: Credentials) {
         self.reopener.on_call(token, &call);
         match call {
-            Call::Write(_) | Call::Read(..) | Call::Tail(_) => {
-                let source = CallSource { token, credentials };
+            Call::Write(_) | Call::WriteAtRevision(..) | Call::Read(..) | Call::Tail(_) => {
+                let source = CallSource {
+                    token,
+                    credentials,
+                    is_for_one_revision: false,
+                };
                 self.requests.on_call(
                     &mut self.cx,
                     &mut self.replication,

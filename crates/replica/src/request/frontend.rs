@@ -65,6 +65,8 @@ pub(crate) struct Frontend {
 pub(crate) struct CallSource {
     pub token: CallToken,
     pub credentials: Credentials,
+    /// Whether the call must end when the denials change.
+    pub is_for_one_revision: bool,
 }
 
 struct Open {
@@ -129,6 +131,9 @@ impl Frontend {
                     call,
                     Err(Rejection::Unavailable(Unavailability::Denied)),
                 );
+            } else if matches!(self.slot(call), Some(Some(open)) if open.source.is_for_one_revision)
+            {
+                self.answer(cx, call, Ok(Reply::DenialsChanged));
             }
         }
         self.denials = denials;

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use super::http::{Client, UnusableCa};
 use super::response::{ErrorResponse, is_message};
-use super::url::{S3Location, check_endpoint};
+use super::url::{S3Location, check_endpoint, leaves_unencrypted};
 use super::{ArchiveUrlError, Call, Caller, unreachable};
 use crate::file_reader::{FileReader, read_lazily};
 
@@ -48,8 +48,15 @@ impl S3Bucket {
             .iter()
             .find_map(|key| builder.get_config_value(key));
         if let Some(endpoint) = location.endpoint.clone().or(from_environment) {
-            builder =
-                builder.with_config(AmazonS3ConfigKey::S3Endpoint, check_endpoint(&endpoint)?);
+            let endpoint = check_endpoint(&endpoint)?;
+            let allows_http =
+                std::env::var("AWS_ALLOW_HTTP").is_ok_and(|it| it.eq_ignore_ascii_case("true"));
+            if leaves_unencrypted(&endpoint) && !allows_http {
+                return Err(ArchiveUrlError::new(format!(
+                    "{endpoint} would get the ledger unencrypted; use https://, or on a network that you trust, set AWS_ALLOW_HTTP=true"
+                )));
+            }
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
         if let Some(region) = &location.region {
             builder = builder.with_region(region);

@@ -165,6 +165,18 @@ pub(super) fn check_endpoint(endpoint: &str) -> Result<String, ArchiveUrlError> 
     Ok(endpoint.trim_end_matches('/').to_owned())
 }
 
+/// Whether requests to a valid endpoint may leave this machine without TLS.
+pub(super) fn leaves_unencrypted(endpoint: &str) -> bool {
+    ::url::Url::parse(endpoint).is_ok_and(|url| {
+        let is_loopback = match url.host() {
+            Some(::url::Host::Ipv4(address)) => address.is_loopback(),
+            Some(::url::Host::Ipv6(address)) => address.is_loopback(),
+            host => host == Some(::url::Host::Domain("localhost")),
+        };
+        url.scheme() == "http" && !is_loopback
+    })
+}
+
 fn keys_in_url() -> ArchiveUrlError {
     ArchiveUrlError::new(
         "keys do not belong in a URL; give them in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or with \

@@ -120,8 +120,9 @@ impl Pages {
         {
             return page.clone();
         }
-        let labels = match self.is_operator(port) || self.bank_metrics {
+        let labels = match self.is_operator(port) {
             true => BankLabels::Each,
+            false if self.bank_metrics => BankLabels::EachWithoutAmounts,
             false => BankLabels::Summed,
         };
         let page = Bytes::from(scrape::scrape(&self.monitor, status, labels));

@@ -32,6 +32,8 @@ type Labels<const N: usize> = [(&'static str, String); N];
 pub enum BankLabels {
     /// Each bank has its own series.
     Each,
+    /// Like `Each`, but with no amount of money, for a port that asks for no certificate.
+    EachWithoutAmounts,
     /// All banks are summed under the label `all`. This is for readers who have not presented a
     /// certificate.
     Summed,
@@ -41,7 +43,9 @@ impl BankLabels {
     /// The `bank` label to show for the caller whose own label is `caller`.
     fn of(self, caller: &str) -> String {
         match (self, caller) {
-            (Self::Each, _) | (_, "operator" | "none") => caller.to_owned(),
+            (Self::Each | Self::EachWithoutAmounts, _) | (_, "operator" | "none") => {
+                caller.to_owned()
+            }
             (Self::Summed, _) => "all".to_owned(),
         }
     }

@@ -93,15 +93,19 @@ pub(super) fn erase(directory: &File) -> io::Result<()> {
 
 /// Returns the key of a data directory, after rewriting every copy that is not intact. `known` is
 /// the key that this process has already loaded. With no such key and no intact copy, a new key is
-/// made, unless some copy could not be read. If every copy is intact and has one other key, the
+/// made. If some copy could not be read, that needs `may_give_up`, and a disk that otherwise works.
+/// If every copy is intact and has one other key, the
 /// operator has put that key there, and it is used instead. A key with no home gets `environment`.
 pub(super) fn load_and_mend(
     directory: &File,
     known: Option<StoredKey>,
     environment: u64,
+    may_give_up: bool,
 ) -> io::Result<StoredKey> {
     let file = open(directory)?;
     let is_new = file.metadata()?.len() == 0;
+    // The probe comes first, or an outage that ended between the two would pass for bad sectors.
+    let gives_up = may_give_up && known.is_none() && probe(&file).is_ok();
     // Drop the cached pages, so that the reads show what the device has.
     fadvise(&file, 0, None, Advice::DontNeed).ok();
     let copies = COPY_OFFSETS.map(|offset| read_copy(&file, offset));
@@ -115,8 +119,8 @@ pub(super) fn load_and_mend(
     let seed = match (found, copies.into_iter().find_map(Result::err)) {
         (Some(key), _) => key.seed,
         // A copy that cannot be read now may be intact, so do not replace the key.
-        (None, Some(error)) => return Err(error),
-        (None, None) => random_seed()?,
+        (None, Some(error)) if !gives_up => return Err(error),
+        (None, _) => random_seed()?,
     };
     let home = found.and_then(|key| key.home).or(Some(environment));
     let key = StoredKey { seed, home };
@@ -147,6 +151,15 @@ pub(super) fn load_and_mend(
         );
     }
     Ok(key)
+}
+
+/// Writes an unused page of the file, and reads it back from the device.
+fn probe(file: &File) -> io::Result<()> {
+    let offset = COPY_OFFSETS[1] / 2;
+    file.write_all_at(&[0; PADDED_COPY_SIZE], offset)?;
+    file.sync_all()?;
+    fadvise(file, 0, None, Advice::DontNeed)?;
+    read_copy(file, offset).map(drop)
 }
 
 fn open(directory: &File) -> io::Result<File> {

@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 pub use data_file::RECEIPT_KEY_FILE;
 use data_file::StoredKey;
 
+use crate::config::RECEIPT_KEY_READ_RETRIES;
+
 type Seed = [u8; 32];
 
 /// Where a replica keeps its receipt key.
@@ -26,7 +28,7 @@ pub enum KeyPlace {
     /// replica without a key signs nothing, but does all else.
     Supplied(PathBuf),
     /// A PEM file that the replica makes if it is absent. A key that the data directory already
-    /// has is moved there, so that the published keys stay valid.
+    /// has is moved there, and used until the ledger has level 4.
     Managed(PathBuf),
     /// The data directory. If there is no key yet, the first load makes one.
     DataDirectory,
@@ -48,6 +50,8 @@ pub struct ReceiptKeyFile {
 struct Loaded {
     from_pem: Option<Seed>,
     from_data: Option<StoredKey>,
+    /// How many loads from the data directory have failed in a row.
+    failures: u32,
 }
 
 impl ReceiptKeyFile {
@@ -68,13 +72,26 @@ impl ReceiptKeyFile {
         self.directory.get_or_init(|| locked);
     }
 
-    /// Erases the data directory's key, if a key elsewhere is in use. Call this only from level 4,
+    /// Erases the data directory's key, if a key elsewhere is in use. If that is the same key, it is
+    /// replaced first, since any copy of the directory has it. Call this only from level 4,
     /// since until then the replica may be rolled back to a release that needs that file.
     pub(crate) fn erase_replaced(&self) -> io::Result<()> {
         // A load that hangs must not hold up the caller, which will try again.
-        let loaded = self.loaded.try_lock();
-        let is_replaced = loaded.as_ref().is_some_and(|it| it.from_pem.is_some());
-        if is_replaced && data_file::exists(self.directory())? {
+        let Some(mut loaded) = self.loaded.try_lock().filter(|it| it.from_pem.is_some()) else {
+            return Ok(());
+        };
+        if let KeyPlace::Managed(path) = &self.place
+            && loaded.from_pem == loaded.from_data.map(|it| it.seed)
+        {
+            let seed = random_seed()?;
+            pem_file::write(path, &seed).map_err(about(path))?;
+            loaded.from_pem = Some(seed);
+            tracing::warn!(
+                event = "ReceiptKeyReplaced",
+                "copies of the data directory have the receipt key, so a new key was made; give the banks the new public key"
+            );
+        }
+        if data_file::exists(self.directory())? {
             data_file::erase(self.directory())?;
         }
         Ok(())
@@ -93,7 +110,14 @@ impl ReceiptKeyFile {
     }
 
     fn load_from_data(&self, loaded: &mut Loaded) -> io::Result<StoredKey> {
-        let key = data_file::load_and_mend(self.directory(), loaded.from_data, self.environment);
+        let may_give_up = loaded.failures >= RECEIPT_KEY_READ_RETRIES;
+        let key = data_file::load_and_mend(
+            self.directory(),
+            loaded.from_data,
+            self.environment,
+            may_give_up,
+        );
+        loaded.failures = if key.is_ok() { 0 } else { loaded.failures + 1 };
         let key = key.map_err(about(&self.data.join(RECEIPT_KEY_FILE)))?;
         loaded.from_data = Some(key);
         Ok(key)
@@ -238,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_releases_key_is_kept_by_its_own_replica_and_used_by_no_copy() {
+    fn an_earlier_releases_key_is_kept_until_level_4_and_used_by_no_copy() {
         let [data, outside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let data = data.path();
         let file = File::create(data.join(RECEIPT_KEY_FILE)).unwrap();
@@ -260,7 +284,13 @@ mod tests {
         assert_eq!(load_after_restart(data), seed);
 
         real.erase_replaced().unwrap();
-        assert_eq!(started(managed("real"), data, HOME).load().unwrap(), seed);
+        let replacement = real.load().unwrap();
+        assert_ne!(replacement, seed);
+        real.erase_replaced().unwrap();
+        assert_eq!(
+            started(managed("real"), data, HOME).load().unwrap(),
+            replacement
+        );
         assert!(!data.join(RECEIPT_KEY_FILE).exists());
     }
 

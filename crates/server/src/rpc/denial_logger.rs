@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use mendlog_base::Level;
-use mendlog_ledger::{Caller, ClientId, Control, MAX_ITEMS, Operation, Request, RequestId};
-use mendlog_replica::Call;
+use mendlog_ledger::{
+    Caller, ClientId, Control, MAX_ITEMS, Operation, Request, RequestId, Subject,
+};
 
 use super::dispatch::Dispatcher;
-use super::{CallerContext, Shared};
+use super::{CallerContext, Shared, denial_guard};
 use crate::config::TLS_RELOAD_PERIOD;
 
 /// Sends a denial for each entry that the log lacks, for as long as the process runs. The entries
@@ -23,7 +24,7 @@ pub(super) async fn run(shared: Arc<Shared>, dispatcher: Arc<Dispatcher>) {
     };
     loop {
         tokio::time::sleep(TLS_RELOAD_PERIOD / 4).await;
-        let unlogged = shared.security.unlogged_denials();
+        let mut unlogged = shared.security.unlogged_denials();
         if unlogged.is_empty() || shared.replica.status().await.level < Level::FINALITY {
             continue;
         }
@@ -33,16 +34,22 @@ pub(super) async fn run(shared: Arc<Shared>, dispatcher: Arc<Dispatcher>) {
                 is_allowed: false,
             })
         };
-        let controls: Vec<_> = unlogged.into_iter().take(MAX_ITEMS).map(deny).collect();
-        id.number += 1;
-        let request = Request::new(id, &controls).expect("the file's entries are valid");
-        let request = request.with_certificate(shared.security.own_serial());
+        while !unlogged.is_empty() {
+            let controls: Vec<_> = unlogged.iter().copied().take(MAX_ITEMS).map(deny).collect();
+            id.number += 1;
+            let request = Request::new(id, &controls).expect("the file's entries are valid");
+            let request = request.with_certificate(shared.security.own_serial());
+            match denial_guard::write(&shared, &dispatcher, &caller_context, request).await {
+                // The voters' certificates stay denied only here, and must not hold up the other entries.
+                Err(no_quorum) => unlogged.retain(|subject| match subject {
+                    Subject::Certificate(serial) => no_quorum.spares(*serial),
+                    _ => true,
+                }),
+                Ok(_) => break,
+            }
+        }
         // After a failure the entries are still unlogged, so the next round sends them again. After
         // a success, this replica may need a moment to apply them.
-        dispatcher
-            .call(&caller_context, Call::Write(request))
-            .await
-            .ok();
         tokio::time::sleep(TLS_RELOAD_PERIOD).await;
     }
 }

@@ -11,7 +11,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use mendlog_ledger::{
-    AccountState, Author, Credentials, Holder, MAX_PROPOSALS, PlacedHold, Proposal, RequestId,
+    AccountState, Author, Credentials, Holder, MAX_PROPOSALS, PlacedHold, Proposal, Request,
+    RequestId,
 };
 use mendlog_replica::{Call, CallToken, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
@@ -201,20 +202,25 @@ impl Dispatcher {
             );
             return Err(Rejection::Overloaded(Overload::Memory));
         };
-        let call = match (call, &caller_context.holder, &caller_context.certificate) {
-            (Call::Write(request), &Holder::Operator(name), &Some(certificate)) => {
+        let signed = |request: Request| match (caller_context.holder, caller_context.certificate) {
+            (Holder::Operator(name), Some(certificate)) => {
                 let author = Author {
                     certificate,
                     name,
                     step: request.step(),
                 };
-                Call::Write(
-                    request
-                        .with_author(author)
-                        .expect("a step is checked where it is set"),
-                )
+                request
+                    .with_author(author)
+                    .expect("a step is checked where it is set")
             }
-            (call, ..) => call,
+            _ => request,
+        };
+        let call = match call {
+            Call::Write(request) => Call::Write(signed(request)),
+            Call::WriteAtRevision(request, revision) => {
+                Call::WriteAtRevision(signed(request), revision)
+            }
+            call => call,
         };
         Ok(Accepted {
             call,
@@ -324,7 +330,9 @@ impl Dispatcher {
 fn kind_and_size(call: &Call) -> (CallKind, usize) {
     let entries = |count: usize| count * size_of::<Entry>();
     match call {
-        Call::Write(request) => (CallKind::Write, request.size()),
+        Call::Write(request) | Call::WriteAtRevision(request, _) => {
+            (CallKind::Write, request.size())
+        }
         Call::Read(_, Query::Accounts(ids)) => {
             (CallKind::Read, ids.len() * size_of::<AccountState>())
         }

@@ -28,8 +28,8 @@ use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
-    CallerContext, Shared, approvals, controls, decode, encode, enquiries, outdated_import,
-    receipts, settlement,
+    CallerContext, Shared, approvals, controls, decode, denial_guard, encode, enquiries,
+    outdated_import, receipts, settlement,
 };
 use crate::config::OFFLOAD_ITEMS;
 
@@ -180,6 +180,11 @@ impl Ledger {
         request: Request,
     ) -> ServiceResult<api::WriteResponse> {
         let id = request.id();
+        if request.sets_access() {
+            let guarded =
+                denial_guard::write(&self.shared, &self.dispatcher, caller_context, request);
+            return Response::ok(encode::written(id, Box::pin(guarded).await?)?);
+        }
         Response::ok(encode::written(
             id,
             self.dispatcher

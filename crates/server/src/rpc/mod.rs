@@ -14,6 +14,7 @@ mod coalesce;
 mod connections;
 mod controls;
 mod decode;
+mod denial_guard;
 mod denial_logger;
 mod dispatch;
 mod encode;

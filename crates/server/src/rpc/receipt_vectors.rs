@@ -609,6 +609,78 @@ impl Vectors {
         }
     }
 
+    fn add_retired_keys(&mut self) {
+        let successor = |seat| signer(ORIGIN, seat, 10 + seat);
+        let renewed = self.keys.clone() + &key_list(&[0, 1, 2, 3].map(successor));
+        let by_retired = self.paid(&self.four);
+        let mut mixed = signers(ORIGIN, 0..3);
+        mixed.push(successor(3));
+        let by_mixed = self.paid(&mixed);
+        let mut with_stranger = signers(ORIGIN, 0..4);
+        with_stranger.push(successor(4));
+        let by_stranger = self.paid(&with_stranger);
+        let retired = json!("only retired keys");
+        let accepted = json!({"checkpoint": {"signers": [0, 1, 2, 3]}});
+        let taken_back = renewed.clone() + &self.keys;
+        let cases = [
+            ("four retired keys", &by_retired, &renewed, &retired),
+            (
+                "four retired keys, and an unknown one",
+                &by_stranger,
+                &renewed,
+                &retired,
+            ),
+            (
+                "three retired keys, and a current one",
+                &by_mixed,
+                &renewed,
+                &accepted,
+            ),
+            (
+                "four keys that were retired, and listed again",
+                &by_retired,
+                &taken_back,
+                &accepted,
+            ),
+        ];
+        for (name, receipt, keys, expect) in cases {
+            self.receipt(name, receipt, expect.clone())["keys"] = keys.as_str().into();
+        }
+
+        let cases = [
+            ("a new key that only retired keys prove", 4, &retired),
+            ("a listed key that only retired keys prove", 0, &accepted),
+        ];
+        for (name, seat, expect) in cases {
+            let operation = Operation::Control(Control::MemberKey(MemberKey {
+                member: ReplicaId(6 + seat),
+                replica: ReplicaId(seat),
+                incarnation: 0,
+                key: successor(seat).public_key().bytes,
+            }));
+            let logged = Entry {
+                result: Some((operation, Outcome::Accepted)),
+                ..entry((Some(operation), 0))
+            };
+            let proof = Log::new(&[logged]).receipt(0, 1, &self.four).to_string();
+            let vector = self.receipt(name, &by_mixed, expect.clone());
+            vector["keys"] = renewed.as_str().into();
+            vector["member_keys"] = json!([proof]);
+        }
+
+        let proof = Consistency {
+            old_size: 0,
+            proof: Vec::new(),
+            signed: by_retired.signed,
+        };
+        self.list.push(json!({
+            "name": "a checkpoint that four retired keys have signed",
+            "proof": proof.to_string(),
+            "keys": renewed,
+            "refused": retired,
+        }));
+    }
+
     fn add_encodings(&mut self) {
         let receipt = self.paid(&self.four);
         let text = receipt.to_string();
@@ -967,6 +1039,7 @@ fn the_vectors_of_receipts_have_not_changed() {
     vectors.add_consistency();
     vectors.add_cluster_of_one();
     vectors.add_member_keys();
+    vectors.add_retired_keys();
     let made = json!({"keys": vectors.keys, "vectors": vectors.list});
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(VECTORS, format!("{made:#}\n")).unwrap();

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
 use mendlog_api as api;
+use mendlog_ledger::Credentials;
 use mendlog_replica::{
     ArchiveStatus, BucketHealth, BucketStatus, Call, Decision, PeerStatus, Reply, Role,
     StateTransferProgress, Status, Unavailability, WaitKind, WireVersion,
@@ -31,6 +32,16 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// Whether this replica cannot rule out that the log denies a caller.
+    fn may_be_denied(&self, caller_context: &CallerContext) -> bool {
+        let logged = self.shared.replica.denials();
+        let credentials = Credentials {
+            holder: caller_context.holder,
+            certificate: caller_context.certificate,
+        };
+        !logged.is_caught_up || logged.denials.covers(credentials)
+    }
+
     async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
         let caller_context = CallerContext::of(context)?;
         self.dispatcher
@@ -61,8 +72,12 @@ impl api::ReplicaService for Replica {
                 unusable.map(|why| format!("{why}; what it could not read is not in force, so fix it now, and before this replica restarts"));
             fresh.warnings.extend(unusable);
             fresh.warnings.extend(self.shared.directory.warning());
+            fresh.notices.extend(self.shared.directory.notice());
         }
         let mut response = status(&self.shared, fresh);
+        if !may_watch && self.may_be_denied(CallerContext::of(&context)?) {
+            return Response::ok(bare(response));
+        }
         response.denied = denied;
         for member in response.members.iter_mut().filter(|_| !may_watch) {
             member.peer_address.clear();
@@ -185,6 +200,28 @@ fn redact(status: &mut Status) {
     }
     if let Some(error) = &mut status.receipts.key_error {
         *error = "the key cannot be used; the operator's status says why".to_owned();
+    }
+}
+
+/// Only what a client needs to choose a replica and to say why it waits, for a bank that may be denied.
+fn bare(full: api::GetStatusResponse) -> api::GetStatusResponse {
+    api::GetStatusResponse {
+        cluster: full.cluster,
+        replica: full.replica,
+        member: full.member,
+        replicas: full.replicas,
+        founding: full.founding,
+        incarnation: full.incarnation,
+        restored_position: full.restored_position,
+        closed: full.closed,
+        receipt_key: full.receipt_key,
+        role: role(Role::Recovering).into(),
+        trouble: full.trouble,
+        oldest_wire_version: full.oldest_wire_version,
+        newest_wire_version: full.newest_wire_version,
+        offered_level: full.offered_level,
+        level: full.level,
+        ..Default::default()
     }
 }
 

@@ -25,6 +25,7 @@ use tokio::sync::oneshot;
 use crate::config::MAX_CALL_DELAY;
 use crate::disk::Writer;
 use crate::inbox::{Handle, Input};
+use crate::logged_denials::LoggedDenials;
 use crate::metrics::Metrics;
 use crate::net::peers::Links;
 use crate::net::security::Security;
@@ -87,7 +88,7 @@ impl Driver {
     }
 
     async fn run(mut self, mut timer: Timer, security: Security) {
-        let mut denials_revision = 0;
+        let mut logged = LoggedDenials::default();
         let mut watermark = None;
         let mut inputs = Vec::new();
         let mut calls = Vec::new();
@@ -101,12 +102,21 @@ impl Driver {
             calls.shrink_to(BUFFERED_CALLS);
 
             let deadline = self.replica.poll(now, &mut effects);
-            self.links
-                .follow(self.replica.contacts(), self.replica.addresses());
+            self.links.follow(
+                self.replica.contacts(),
+                self.replica.roster(),
+                self.replica.addresses(),
+            );
             let denials = self.replica.denials();
-            if denials.revision() != denials_revision {
-                denials_revision = denials.revision();
-                security.set_logged_denials(denials.clone());
+            let is_caught_up = self.replica.has_caught_up_with_denials();
+            // A replica that moves to another place loads its state again, and forgets no denial meanwhile.
+            if denials.revision() > logged.denials.revision()
+                || is_caught_up && !logged.is_caught_up
+            {
+                logged.denials = denials.clone();
+                logged.is_caught_up |= is_caught_up;
+                security.set_logged_denials(logged.clone());
+                self.inbox.publish_denials(logged.clone());
             }
             self.perform(now, &mut effects);
             if self.replica.watermark().get() != watermark {

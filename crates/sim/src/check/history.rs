@@ -63,7 +63,7 @@ impl History {
 
     /// Records the start of a call, and returns its token.
     pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> CallToken {
-        if let Call::Write(request) = &call {
+        if let Call::Write(request) | Call::WriteAtRevision(request, _) = &call {
             let contents = &mut self.writes.entry(request.id()).or_default().contents;
             if contents.iter().all(|(earlier, _)| earlier != request) {
                 contents.push((request.clone(), self.seen));
@@ -131,7 +131,11 @@ impl History {
             seen,
         } = self.calls[token.0 as usize];
         match (call, response) {
-            (Call::Write(request), Ok(Reply::Written(receipt))) => {
+            (Call::WriteAtRevision(..), Ok(Reply::DenialsChanged)) => {}
+            (
+                Call::Write(request) | Call::WriteAtRevision(request, _),
+                Ok(Reply::Written(receipt)),
+            ) => {
                 let write = self.writes.get_mut(&request.id()).expect("it was sent");
                 coverage.reach(if write.acknowledged.is_some() {
                     Mark::RetryAnswered

@@ -4,7 +4,7 @@
 use mendlog_ledger::{
     BankId, Caller, ClientId, Control, Operation, Request, RequestId, Subject, Transfer, TransferId,
 };
-use mendlog_replica::{Call, CallToken, Lane, Rejection, Unavailability};
+use mendlog_replica::{Call, CallToken, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, millis, transfer};
 use mendlog_state::Query;
 
@@ -118,5 +118,33 @@ fn a_denial_reaches_a_new_disk_in_a_checkpoint() {
         let calls = try_both(&mut cluster, replica);
         assert_denied(&mut cluster, calls);
     }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn of_denials_that_were_checked_at_one_revision_only_one_is_logged() {
+    let deny = |number: u64| {
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(78),
+            number,
+        };
+        let control = Control::SetAccess {
+            subject: format!("serial=0{number}").parse().unwrap(),
+            is_allowed: false,
+        };
+        Call::WriteAtRevision(Request::new(id, &[Operation::Control(control)]).unwrap(), 0)
+    };
+    let mut cluster = six();
+    let start = cluster.assert_converges().status(A).commit;
+    // Several calls share each frontend, so that they reach the primary together.
+    let calls =
+        [(B, 1), (B, 2), (B, 3), (C, 4), (C, 5)].map(|(at, number)| cluster.call(at, deny(number)));
+    let replies = calls.map(|call| cluster.response(call).unwrap());
+    let written = replies.iter().filter(|it| matches!(it, Reply::Written(_)));
+    assert!(written.count() <= 1);
+    let late = cluster.assert_converges().ask(D, deny(6));
+    assert!(matches!(late, Ok(Reply::DenialsChanged)));
+    assert_eq!(cluster.status(A).commit, start + 1);
     cluster.assert_guarantees_hold();
 }

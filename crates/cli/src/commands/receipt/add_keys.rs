@@ -8,7 +8,8 @@ use crate::output;
 
 /// Extend a list of keys with those of later members, from proofs that the earlier members signed
 ///
-/// It needs no cluster. The proofs may be in any order. The new list also verifies older receipts.
+/// It needs no cluster. The proofs may be in any order. The new list also verifies an older
+/// receipt, until all its signers have been replaced.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

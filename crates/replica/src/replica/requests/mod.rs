@@ -37,6 +37,11 @@ pub(super) struct Requests {
     queries: QueryScheduler,
     tail_reader: TailReader,
     division_note: DivisionNote,
+    /// The shortest length, in blocks, that the primary's log has had while this process might answer
+    /// reads. It covers every entry that was answered before the process started.
+    first_served: Option<u64>,
+    /// How many blocks had been applied when the denials were last enforced.
+    enforced: Option<u64>,
 }
 
 impl Requests {
@@ -48,12 +53,19 @@ impl Requests {
             queries: QueryScheduler::default(),
             tail_reader: TailReader::default(),
             division_note: DivisionNote::open(cx),
+            first_served: None,
+            enforced: None,
         }
     }
 
     /// The banks and certificates that the log denies, as far as this replica has applied it.
     pub fn denials(&self) -> &Arc<Denials> {
         self.frontend.denials()
+    }
+
+    /// Whether [`Self::denials`] has every denial that was answered before this process started.
+    pub fn has_caught_up_with_denials(&self) -> bool {
+        self.first_served.is_some() && self.enforced >= self.first_served
     }
 
     /// Whether no call is waiting here.
@@ -103,6 +115,17 @@ impl Requests {
                 {
                     self.queries.submit(cx, retry);
                 }
+            }
+            Call::WriteAtRevision(request, revision) => {
+                if revision != self.denials().revision() {
+                    let reply = Ok(crate::Reply::DenialsChanged);
+                    return cx.effects.push(crate::Effect::Reply(source.token, reply));
+                }
+                let source = CallSource {
+                    is_for_one_revision: true,
+                    ..source
+                };
+                self.on_call(cx, replication, support, source, Call::Write(request));
             }
             Call::Read(caller, query) => {
                 if let Some(refusal) = self.queries.refusal(cx, caller, &query) {
@@ -246,6 +269,7 @@ impl Requests {
     pub fn enforce_denials(&mut self, cx: &mut Context, apply: &Apply) {
         if let Some(state_machine) = apply.state_machine() {
             self.frontend.enforce(cx, state_machine.denials());
+            self.enforced = apply.applied().map(|it| it.blocks);
         }
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.note_denials(cx, self.frontend.denials().revision());

@@ -34,6 +34,13 @@ impl Requests {
             .apply
             .applied()
             .filter(|_| support.permits.reads.is_ok());
+        if applied.is_some()
+            && replication.node().is_caught_up()
+            && let RoleInfo::Backup { target: end, .. } | RoleInfo::Primary { start: end, .. } =
+                replication.node().role_info()
+        {
+            self.first_served = Some(end.blocks.min(self.first_served.unwrap_or(u64::MAX)));
+        }
         self.tail_reader.poll(
             cx,
             support.apply.state_machine().zip(applied),

@@ -403,6 +403,7 @@ impl Sequencer {
         if let Some(rejection) = primary.controls_only {
             taken = self.only_controls(cx, taken, rejection);
         }
+        self.keep_one_denial(cx, &mut taken);
         if primary.time.latest.is_none() {
             let doubted = self.stamper.doubted(primary, self.batcher.unapplied());
             let dismiss = |origin, request, rejection| {
@@ -455,6 +456,23 @@ impl Sequencer {
             expiries,
             needs_seed.then_some(&cx.key_seed),
         )
+    }
+
+    /// Drops all but the first of the requests that deny certificates. Each was checked without the
+    /// others, and together they might leave no quorum. Their frontends check them again.
+    fn keep_one_denial(&mut self, cx: &mut Context, (origins, requests): &mut Taken) {
+        let denies = |request: &Request| {
+            request.sets_access() && request.denied_certificates().next().is_some()
+        };
+        let Some(first) = requests.iter().position(denies) else {
+            return;
+        };
+        while let Some(nth) = requests.iter().rposition(denies).filter(|&it| it > first) {
+            let request = requests.remove(nth);
+            self.batcher.release(&request);
+            self.answerer
+                .dismiss(cx, [(origins.remove(nth), request)], None);
+        }
     }
 
     /// Refuses every request except the operator's control entries. A control entry may be what

@@ -167,7 +167,7 @@ impl Listener {
             }
             let bytes = match frame.split_first() {
                 Some((&(MESSAGE | LATE_MESSAGE), bytes)) => bytes,
-                Some((&CONSOLE_SAMPLE, bytes)) => {
+                Some((&CONSOLE_SAMPLE, bytes)) if !self.peer_links.is_removed(from) => {
                     (self.peer_links.on_sample)(from, bytes);
                     continue;
                 }

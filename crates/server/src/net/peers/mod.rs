@@ -57,11 +57,18 @@ struct PeerLinks {
     security: Security,
     metrics: Arc<Metrics>,
     on_sample: SampleHandler,
+    /// The latest roster that the replica is sure of, once it has been polled.
+    roster: parking_lot::Mutex<Option<Roster>>,
     /// The links to each member that has ever been a contact, by number.
     peers: [OnceLock<Arc<Peer>>; Roster::MEMBER_LIMIT as usize],
 }
 
 impl PeerLinks {
+    /// Whether a member has been removed. Its links then carry only the news of that.
+    fn is_removed(&self, member: MemberId) -> bool {
+        self.roster.lock().is_some_and(|it| it.is_removed(member))
+    }
+
     fn peer(&self, member: MemberId) -> Option<&Arc<Peer>> {
         self.peers.get(member.index())?.get()
     }
@@ -155,8 +162,8 @@ pub struct Links {
     batches: BTreeMap<Class, (Batch, mpsc::Sender<Batch>)>,
     runtimes: Runtimes,
     addresses: AddressBook,
-    /// The contacts, and the revision of the log's addresses, that the links last followed.
-    followed: Option<(MemberSet, u64)>,
+    /// The contacts, the roster, and the revision of the log's addresses, that the links last followed.
+    followed: Option<(MemberSet, Roster, u64)>,
 }
 
 impl Links {
@@ -185,6 +192,7 @@ impl Links {
             security,
             metrics,
             on_sample,
+            roster: None.into(),
             peers: std::array::from_fn(|_| OnceLock::new()),
         });
         let batches = BTreeMap::from(Class::ALL.map(|class| {
@@ -213,11 +221,12 @@ impl Links {
     }
 
     /// Keeps links to `contacts`, and to nobody else. It is cheap if nothing has changed.
-    pub fn follow(&mut self, contacts: MemberSet, logged: &Addresses) {
-        let wanted = (contacts, logged.revision);
+    pub fn follow(&mut self, contacts: MemberSet, roster: Roster, logged: &Addresses) {
+        let wanted = (contacts, roster, logged.revision);
         if self.followed.replace(wanted) == Some(wanted) {
             return;
         }
+        *self.peer_links.roster.lock() = Some(roster);
         self.addresses.learn(&logged.by_member);
         let me = self.peer_links.speaker.me;
         for member in contacts.iter().filter(|&it| it != me) {
@@ -269,7 +278,10 @@ impl Links {
             let frame = frame(&mut Vec::new(), CONSOLE_SAMPLE, |buffer| {
                 buffer.extend(console_sample)
             });
-            for peer in peer_links.all() {
+            for peer in peer_links
+                .all()
+                .filter(|it| !peer_links.is_removed(it.member))
+            {
                 peer.push(wanted, frame.clone(), WireVersion::OLDEST);
             }
         }

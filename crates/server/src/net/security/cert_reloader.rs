@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{CertificateSerial, Denials};
+use mendlog_ledger::CertificateSerial;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
@@ -28,6 +28,7 @@ use super::trust::{CertRejection, Keys, Trust};
 use super::{TlsError, TlsFiles, refusal};
 use crate::config::{FIRST_DENY_LIST_TIMEOUT, TLS_READ_TIMEOUT, TLS_RELOAD_PERIOD};
 use crate::file_reader::{Contents, FileReader, Unread};
+use crate::logged_denials::LoggedDenials;
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
 /// withdrawn.
@@ -54,7 +55,7 @@ struct GrantEntry {
     cert_identity: CertIdentity,
     chain: Vec<CertificateDer<'static>>,
     verified_by: Arc<Keys>,
-    /// When the chain's certificates expire. Not every one need matter, so it is then verified again.
+    /// When the chain's certificates and the CAs' expire. Not every one need matter, so it is then verified again.
     expiries: Vec<SystemTime>,
     grant: oneshot::Sender<()>,
 }
@@ -78,7 +79,7 @@ pub struct CertReloader {
     never_usable: Mutex<Option<TlsError>>,
     /// How long a start that needs that file waits for it.
     give_up_at: Instant,
-    logged: mpsc::Sender<Arc<Denials>>,
+    logged: mpsc::Sender<LoggedDenials>,
     /// Held while the trust is changed or enforced, which two threads do.
     changing: Mutex<()>,
     /// Why a file is being ignored, if one is.
@@ -179,12 +180,20 @@ impl CertReloader {
     }
 
     /// Has the log's denials applied to new and open connections. This does not block.
-    pub fn set_logged(&self, denials: Arc<Denials>) {
+    pub fn set_logged(&self, denials: LoggedDenials) {
         let sent = self.logged.send(denials);
         sent.expect("its thread runs for as long as the process");
     }
 
-    fn enforce(&self, denials: Arc<Denials>) {
+    /// Enforces the entries that an earlier process had, until their sources have been read.
+    pub fn remember(&self, entries: &str) {
+        let _changing = self.changing.lock();
+        let mut deny_list = DenyList::clone(&self.trust().deny_list);
+        deny_list.remember(entries);
+        self.set_deny_list(deny_list);
+    }
+
+    fn enforce(&self, denials: LoggedDenials) {
         let _changing = self.changing.lock();
         let mut deny_list = DenyList::clone(&self.trust().deny_list);
         deny_list.set_logged(denials);
@@ -206,7 +215,7 @@ impl CertReloader {
             .ok_or(io::ErrorKind::InvalidData)?;
         let (identity, (grant, held)) = (cert_identity.identity, oneshot::channel());
         let certificate = Some(cert_identity.serial);
-        let expiries = client_view::expiries(&chain);
+        let expiries = trust.keys.expiries(&chain);
         let mut grants = self.grants.lock();
         // The list may have grown during the handshake.
         if self.trust().deny_list.covers(&cert_identity) {
@@ -276,16 +285,20 @@ impl CertReloader {
     fn set_deny_list(&self, deny_list: DenyList) {
         let trust = self.trust();
         if deny_list != *trust.deny_list {
-            let lines = deny_list.entries().len();
+            let entries = deny_list.entries();
+            let has_changed = entries != trust.deny_list.entries();
+            let lines = entries.len();
             let trust = Trust::new(trust.keys.clone(), Arc::new(deny_list));
             let mut current = self.current.lock();
             current.0 = Arc::new(trust);
             current.1.deny_list = lines;
-            tracing::info!(
-                event = "DenyListChanged",
-                lines,
-                "the deny list has changed"
-            );
+            if has_changed {
+                tracing::info!(
+                    event = "DenyListChanged",
+                    lines,
+                    "the deny list has changed"
+                );
+            }
         }
     }
 
@@ -340,6 +353,10 @@ impl GrantEntry {
     /// must. The chain is verified again only when the keys have changed, or a part of it has expired.
     fn withdrawal_reason(&mut self, trust: &Trust) -> Option<&'static str> {
         let verified_by = mem::replace(&mut self.verified_by, trust.keys.clone());
+        let has_new_keys = !Arc::ptr_eq(&verified_by, &trust.keys);
+        if has_new_keys {
+            self.expiries = trust.keys.expiries(&self.chain);
+        }
         let now = SystemTime::now();
         // A certificate is valid through its last second.
         let has_aged = self
@@ -353,8 +370,7 @@ impl GrantEntry {
             || has_aged && trust.keys.verify(&self.chain).is_err()
         {
             Some("has expired")
-        } else if !Arc::ptr_eq(&verified_by, &trust.keys) && trust.keys.verify(&self.chain).is_err()
-        {
+        } else if has_new_keys && trust.keys.verify(&self.chain).is_err() {
             Some("is from a CA that is no longer trusted")
         } else {
             None
@@ -424,6 +440,7 @@ impl Reader {
 
     fn deny_list(&self, read: &Contents, list: &mut DenyList) -> Result<(), TlsError> {
         let Some((path, bytes)) = self.files.deny_list.as_ref().zip(read.first()) else {
+            list.update("").expect("an empty list is valid");
             return Ok(());
         };
         list.update(bytes).map_err(TlsError::about(path))

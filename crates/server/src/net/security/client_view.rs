@@ -2,7 +2,7 @@
 //! only as the certificate of a caller.
 
 use std::net::IpAddr;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -11,7 +11,7 @@ use rustls::{CertificateError, RootCertStore};
 use x509_parser::oid_registry::OID_SIG_ED25519;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
-use super::trust::{Keys, issuers, parse_all, provider};
+use super::trust::{Keys, expiry, issuers, parse_all, provider};
 
 /// A reason for which clients refuse a certificate that peers accept.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -125,16 +125,6 @@ fn is_valid_for(leaf: &CertificateDer, host: &str) -> bool {
         (Ok(leaf), Ok(name)) => verify_server_name(&leaf, &name).is_ok(),
         _ => false,
     }
-}
-
-fn expiry(certificate: &X509Certificate) -> SystemTime {
-    let seconds = certificate.validity().not_after.timestamp().max(0) as u64;
-    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
-}
-
-/// When each certificate of a chain expires.
-pub fn expiries(chain: &[CertificateDer]) -> Vec<SystemTime> {
-    parse_all(chain).iter().map(expiry).collect()
 }
 
 fn earliest_expiry(chain: &[CertificateDer], ca: &[CertificateDer]) -> SystemTime {

@@ -4,6 +4,9 @@
 //! this replica at once. From level 4 the replica also logs each line that names a client or a
 //! certificate. The lines `operator` and `replica-I` are never logged, since nobody might be left to
 //! undo such a denial.
+//!
+//! A replica that starts has read neither source yet. So the entries that were in force when it
+//! stopped are *remembered*, each until its source has been read.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,6 +16,7 @@ use std::sync::Arc;
 use mendlog_ledger::{Credentials, Denials, Holder, Subject};
 
 use super::identity::{CertIdentity, Identity};
+use crate::logged_denials::LoggedDenials;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Line {
@@ -26,6 +30,9 @@ enum Line {
 pub struct DenyList {
     lines: BTreeSet<Line>,
     logged: Arc<Denials>,
+    remembered: BTreeSet<Line>,
+    /// Whether the file has been usable at some time.
+    has_read_file: bool,
 }
 
 impl DenyList {
@@ -43,23 +50,41 @@ impl DenyList {
                 let why = format!("line {number}: it has a line break other than LF, CRLF or CR");
                 result = result.and(Err(why));
             }
-            let line = line.split('#').next().unwrap_or_default().trim();
+            let line = entry_in(line);
             match line.parse::<Line>() {
                 Ok(line) => drop(lines.insert(line)),
                 Err(_) if line.is_empty() => {}
                 Err(why) => result = result.and(Err(format!("line {number}: {why}"))),
             }
         }
+        if let Some(appended) = ascii_after_utf_16(file.as_ref()) {
+            lines.extend(appended);
+            result = result.and(Err("it mixes UTF-16 with ASCII; save it as UTF-8".into()));
+        }
         if result.is_ok() {
             self.lines.clear();
+            self.has_read_file = true;
+            self.remembered
+                .retain(|line| matches!(line, Line::Loggable(_)));
         }
         self.lines.extend(lines);
         result
     }
 
     /// Replaces the log's entries.
-    pub fn set_logged(&mut self, logged: Arc<Denials>) {
-        self.logged = logged;
+    pub fn set_logged(&mut self, logged: LoggedDenials) {
+        self.logged = logged.denials;
+        if logged.is_caught_up {
+            self.remembered
+                .retain(|line| matches!(line, Line::Local(_)));
+        }
+    }
+
+    /// Adds the [`entries`](Self::entries) of an earlier process. Call this before [`Self::set_logged`].
+    pub fn remember(&mut self, entries: &str) {
+        let lines = entries.lines().filter_map(|line| line.parse().ok());
+        let is_unread = |line: &Line| matches!(line, Line::Loggable(_)) || !self.has_read_file;
+        self.remembered = lines.filter(is_unread).collect();
     }
 
     /// The file's entries that belong in the log, and are not there.
@@ -72,12 +97,12 @@ impl DenyList {
 
     /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
+        let has_line = |line| self.lines.contains(&line) || self.remembered.contains(&line);
         let is_listed = |subject| {
-            self.lines.contains(&Line::Loggable(subject))
-                || self.logged.subjects().contains(&subject)
+            has_line(Line::Loggable(subject)) || self.logged.subjects().contains(&subject)
         };
         let certificate = Some(cert_identity.serial);
-        self.lines.contains(&Line::Local(cert_identity.identity))
+        has_line(Line::Local(cert_identity.identity))
             || match cert_identity.identity {
                 Identity::Replica(_) => is_listed(Subject::Certificate(cert_identity.serial)),
                 Identity::Client(holder) => Credentials {
@@ -91,10 +116,30 @@ impl DenyList {
 
     /// The entries of both sources, as the file would spell them.
     pub fn entries(&self) -> Vec<String> {
-        let mut all = self.lines.clone();
+        let mut all = &self.lines | &self.remembered;
         all.extend(self.logged.subjects().iter().copied().map(Line::Loggable));
         all.iter().map(Line::to_string).collect()
     }
+}
+
+/// A line without its comment and spaces, or the byte order mark of a second file that was appended.
+fn entry_in(line: &str) -> &str {
+    let line = line.trim_start_matches(['\u{feff}', char::REPLACEMENT_CHARACTER]);
+    line.split('#').next().unwrap_or_default().trim()
+}
+
+/// If ASCII has been appended to a UTF-16 file, as by `echo`, returns the entries in that. They decode
+/// as valid UTF-16, but unlike any entry in UTF-16, they have no NULs between their letters.
+fn ascii_after_utf_16(file: &[u8]) -> Option<Vec<Line>> {
+    let ([0xff, 0xfe, rest @ ..] | [0xfe, 0xff, rest @ ..]) = file else {
+        return None;
+    };
+    let text = String::from_utf8_lossy(rest);
+    let lines = text.split('\0').flat_map(mendlog_text::lines);
+    let entries = Vec::from_iter(lines.filter_map(|line| entry_in(line).parse().ok()));
+    let tail = text.rsplit('\0').next().unwrap_or_default();
+    let has_ascii_line = tail.len() > "bank-1".len() && tail.is_ascii() && tail.ends_with('\n');
+    (has_ascii_line || !entries.is_empty()).then_some(entries)
 }
 
 impl From<Identity> for Line {
@@ -168,6 +213,36 @@ mod tests {
             let mut list = DenyList::default();
             let result = list.update(format!("# Shut out{ending}bank-1{ending}"));
             assert_eq!(result.is_ok(), covers(&list, "bank-1", "05"), "{ending:?}");
+        }
+    }
+
+    #[test]
+    fn a_line_that_is_appended_in_another_encoding_is_in_force_or_reported() {
+        type Encode = fn(&str) -> Vec<u8>;
+        let encodings: [Encode; 3] = [
+            |text| text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            |text| text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            |text| text.into(),
+        ];
+        for encode in encodings {
+            let saved = encode("\u{feff}bank-1 # 上海 bank-3\r\n");
+            let appended = encode("\u{feff}bank-17\r\n");
+            let files = [
+                [&saved[..], b"bank-17\n"].concat(),
+                [&saved[..], b"bank-17\r\n"].concat(),
+                [&saved[..], &appended].concat(),
+                [b"bank-1\n", &appended[..]].concat(),
+            ];
+            DenyList::default().update(&saved).unwrap();
+            for file in files {
+                let mut list = DenyList::default();
+                list.update(&file).ok();
+                assert_eq!(list.entries(), ["bank-1", "bank-17"], "{file:?}");
+            }
+        }
+        for encode in &encodings[..2] {
+            let file = [&encode("\u{feff}# No line end")[..], b"bank-17\n"].concat();
+            assert!(DenyList::default().update(file).is_err());
         }
     }
 

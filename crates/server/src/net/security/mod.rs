@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{CertificateSerial, Denials, Holder, Subject};
+use mendlog_ledger::{CertificateSerial, Holder, Subject};
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, InvalidMessage, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
@@ -34,6 +34,7 @@ use trust::Trust;
 pub(super) use trust::provider;
 
 use crate::config::{BANK_READ_BUFFER, BANK_UNSENT_BYTES, REFUSAL_LINGER, TLS_READ_BUFFER};
+use crate::logged_denials::LoggedDenials;
 
 /// An established connection: a TLS stream, or a plain socket with `--insecure`.
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -107,11 +108,19 @@ impl Security {
     }
 
     /// The entries of the deny list that is in force, from the file and from the log.
-    pub(crate) fn denied(&self) -> Vec<String> {
+    pub fn denied(&self) -> Vec<String> {
         self.0
             .as_ref()
             .map(|it| it.trust().deny_list.entries())
             .unwrap_or_default()
+    }
+
+    /// Enforces what an earlier process had [`denied`](Self::denied), one entry to a line, until this
+    /// one has read the file and caught up with the log. Call it before the server starts.
+    pub fn remember_denied(&self, entries: &str) {
+        if let Some(cert_reloader) = &self.0 {
+            cert_reloader.remember(entries);
+        }
     }
 
     /// The entries of `--deny-list` that belong in the log, and are not there.
@@ -123,7 +132,7 @@ impl Security {
     }
 
     /// Has the log's denials applied to new and open connections. This does not block.
-    pub(crate) fn set_logged_denials(&self, denials: Arc<Denials>) {
+    pub(crate) fn set_logged_denials(&self, denials: LoggedDenials) {
         if let Some(cert_reloader) = &self.0 {
             cert_reloader.set_logged(denials);
         }
@@ -189,6 +198,24 @@ impl Security {
                 "it has {found}'s certificate; check the order of --peers"
             ))),
         }
+    }
+
+    /// The serial number of the certificate that member `of` now presents at `address`, even if it
+    /// is denied. A link cannot tell, since it keeps the certificate that it was made with.
+    pub(crate) async fn present_serial(
+        &self,
+        address: &str,
+        of: ReplicaId,
+    ) -> Option<CertificateSerial> {
+        let trust = Trust::new(self.0.as_ref()?.trust().keys.clone(), Arc::default());
+        let socket = TcpStream::connect(address).await.ok()?;
+        let host = ServerName::from(socket.peer_addr().ok()?.ip());
+        let connector = TlsConnector::from(trust.for_dialling);
+        let transport = connector.connect(host, socket).await.ok()?;
+        let found = trust
+            .keys
+            .cert_identity(transport.get_ref().1.peer_certificates()?)?;
+        (found.identity == Identity::Replica(of)).then_some(found.serial)
     }
 
     async fn accept(

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use mendlog_text::pem::{certificates, private_key};
 use rustls::client::Resumption;
@@ -34,6 +35,9 @@ pub enum CertRejection {
     /// The chain is not valid, or not from a trusted CA.
     #[error(transparent)]
     Chain(#[from] rustls::Error),
+    /// Only a CA whose own certificate has expired vouches for the chain.
+    #[error("the certificate of its CA has expired")]
+    ExpiredCa,
     /// The chain exceeds the limits on its size.
     #[error(
         "its chain has more than {MAX_CHAIN_CERTIFICATES} certificates or {MAX_CHAIN_BYTES} bytes"
@@ -56,6 +60,8 @@ pub struct Keys {
     cluster: String,
     ca: Vec<CertificateDer<'static>>,
     authority: Arc<dyn ClientCertVerifier>,
+    /// Each CA by itself, with its expiry. `authority` ignores the dates of its roots.
+    roots: Vec<(SystemTime, Arc<dyn ClientCertVerifier>)>,
     mine: Arc<CertifiedKey>,
 }
 
@@ -67,6 +73,8 @@ impl Keys {
         cluster: &str,
     ) -> Result<Self, TlsError> {
         let ca = certificates(ca).map_err(TlsError::about(&files.ca))?;
+        let roots = ca.iter().map(dated_authority).collect::<Result<_, _>>();
+        let roots = roots.map_err(TlsError::about(&files.ca))?;
         let authority = authority(&ca).map_err(TlsError::about(&files.ca))?;
         let chain = certificates(cert).map_err(TlsError::about(&files.cert))?;
         let key = private_key(key).map_err(TlsError::about(&files.key))?;
@@ -77,6 +85,7 @@ impl Keys {
             cluster: cluster.into(),
             ca,
             authority,
+            roots,
             mine: Arc::new(mine),
         })
     }
@@ -96,6 +105,16 @@ impl Keys {
         &self.ca
     }
 
+    /// The times at which `chain` may stop being valid: its certificates' expiries, and the CAs'.
+    pub fn expiries(&self, chain: &[CertificateDer]) -> Vec<SystemTime> {
+        let of_roots = self.roots.iter().map(|it| it.0);
+        parse_all(chain)
+            .iter()
+            .map(expiry)
+            .chain(of_roots)
+            .collect()
+    }
+
     /// Verifies `chain` against the trusted CAs, and returns the identity in its leaf certificate.
     pub fn verify(&self, chain: &[CertificateDer]) -> Result<CertIdentity, CertRejection> {
         let (leaf, rest) = chain
@@ -105,8 +124,15 @@ impl Keys {
         if chain.len() > MAX_CHAIN_CERTIFICATES || bytes > MAX_CHAIN_BYTES {
             return Err(CertRejection::LongChain);
         }
-        self.authority
-            .verify_client_cert(leaf, rest, UnixTime::now())?;
+        let now = UnixTime::now();
+        self.authority.verify_client_cert(leaf, rest, now)?;
+        let this_second = SystemTime::UNIX_EPOCH + Duration::from_secs(now.as_secs());
+        let mut unexpired = self.roots.iter().filter(|it| it.0 >= this_second);
+        if unexpired.clone().count() < self.roots.len()
+            && !unexpired.any(|(_, root)| root.verify_client_cert(leaf, rest, now).is_ok())
+        {
+            return Err(CertRejection::ExpiredCa);
+        }
         CertIdentity::read(leaf, &self.cluster).map_err(CertRejection::InvalidIdentity)
     }
 
@@ -124,6 +150,12 @@ pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
     let issuers = issuers(parse_all(&ca), &parse_all(&chain));
     let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
     keys.into_iter().flatten().copied().collect()
+}
+
+/// The last second in which a certificate is valid.
+pub(super) fn expiry(certificate: &X509Certificate) -> SystemTime {
+    let seconds = certificate.validity().not_after.timestamp().max(0) as u64;
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
 }
 
 /// Parses DER certificates, leaving out any that are malformed.
@@ -164,6 +196,13 @@ pub(super) fn issuers<'a>(
         issuers.retain(has_signed);
     }
     issuers
+}
+
+fn dated_authority(
+    root: &CertificateDer,
+) -> Result<(SystemTime, Arc<dyn ClientCertVerifier>), Box<dyn std::error::Error>> {
+    let (_, parsed) = X509Certificate::from_der(root)?;
+    Ok((expiry(&parsed), authority(std::slice::from_ref(root))?))
 }
 
 fn authority(
@@ -284,6 +323,7 @@ impl From<CertRejection> for rustls::Error {
     fn from(rejection: CertRejection) -> Self {
         match rejection {
             CertRejection::Chain(error) => error,
+            CertRejection::ExpiredCa => CertificateError::Expired.into(),
             ours => CertificateError::Other(rustls::OtherError(Arc::new(ours))).into(),
         }
     }

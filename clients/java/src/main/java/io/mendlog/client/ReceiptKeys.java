@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -17,7 +18,8 @@ import java.util.stream.Collectors;
  * Every method throws {@link MendlogException.NotVerified} for anything that it refuses.
  *
  * <p>The list may also have the keys of replaced replicas, for old receipts, but must be replaced
- * after a restore. Each replica counts once.
+ * after a restore. Each replica counts once. Its last key in the list is current, and one signer's
+ * key must be current.
  */
 public final class ReceiptKeys {
   private static final String PROOF_AND_NOTE =
@@ -72,7 +74,8 @@ public final class ReceiptKeys {
    * list with that member's key added. Add proofs in the order of the replacements.
    */
   public ReceiptKeys withMemberKey(String proof) {
-    VerifiedReceipt verified = verifyEntry(proof);
+    // A proof that was added long ago may be given again, when all its signers have retired.
+    VerifiedReceipt verified = verifyLeaf(proof);
     String origin = verified.checkpoint().origin();
     ReplicaKey known = keys.stream().filter(key -> key.origin().equals(origin)).findAny().orElseThrow();
     var added =
@@ -87,7 +90,11 @@ public final class ReceiptKeys {
             && added.getIncarnation() == incarnation,
         "the receipt is authentic, but its entry gives no member a key");
     String line = known.sibling(added.getReplica(), added.getKey().toByteArray()).line();
-    return keys.stream().anyMatch(key -> key.line().equals(line)) ? this : parse(text() + line);
+    if (keys.stream().anyMatch(key -> key.line().equals(line))) {
+      return this;
+    }
+    requireCurrentSigner(verified.checkpoint());
+    return parse(text() + line);
   }
 
   /**
@@ -107,6 +114,12 @@ public final class ReceiptKeys {
    * proof of payment: for that, call {@link #verifyReceipt}.
    */
   public VerifiedReceipt verifyEntry(String receipt) {
+    VerifiedReceipt verified = verifyLeaf(receipt);
+    requireCurrentSigner(verified.checkpoint());
+    return verified;
+  }
+
+  private VerifiedReceipt verifyLeaf(String receipt) {
     Matcher found = ProofText.match(RECEIPT, receipt, "the receipt");
     byte[] extra = ProofText.base64(found.group("extra"));
     int openingSize = extra[0];
@@ -151,6 +164,7 @@ public final class ReceiptKeys {
     List<byte[]> hashes = ProofText.hashes(found.group("proof"));
     SignedNote note = SignedNote.parse(found.group("note"));
     Checkpoint checkpoint = verifySignatures(note);
+    requireCurrentSigner(checkpoint);
     require(
         old == null
             ? oldSize == 0 && hashes.isEmpty()
@@ -159,6 +173,17 @@ public final class ReceiptKeys {
                 && note.tree().extendsTree(old.tree(), hashes),
         "the signed log does not extend the trusted checkpoint");
     return checkpoint;
+  }
+
+  private void requireCurrentSigner(Checkpoint checkpoint) {
+    SignedNote note = SignedNote.parse(checkpoint.text());
+    Map<Integer, ReplicaKey> current =
+        keys.stream()
+            .filter(key -> key.origin().equals(note.origin()))
+            .collect(Collectors.toMap(ReplicaKey::replica, key -> key, (earlier, later) -> later));
+    require(
+        current.values().stream().anyMatch(key -> key.hasSigned(note)),
+        "only retired keys have signed the checkpoint; ask for a new receipt of the same entry");
   }
 
   private Checkpoint verifySignatures(SignedNote note) {

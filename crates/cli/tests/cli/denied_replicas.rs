@@ -1,0 +1,105 @@
+//! Tests that no denial of the replicas' own certificates leaves the cluster unable to undo it.
+
+use std::fs;
+use std::process::Command;
+
+use futures::future::join_all;
+
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::members::{operate, pay};
+
+/// The serial number of the certificate in a replica's file, as `serial=HEX`.
+pub fn serial_of(cluster: &Cluster, replica: usize) -> String {
+    let mut openssl = Command::new("openssl");
+    openssl.args(["x509", "-noout", "-serial", "-in"]);
+    openssl.arg(cluster.root().join(format!("certs/replica-{replica}.pem")));
+    Ran::of(&mut openssl).assert_ok().trim().to_owned()
+}
+
+fn through(cluster: &Cluster, replica: usize, line: &str) -> Ran {
+    operate(
+        cluster,
+        &format!("{line} --addresses {}", cluster.address(replica)),
+    )
+}
+
+#[tokio::test]
+async fn a_denial_that_would_leave_no_quorum_is_refused_until_the_certificates_are_renewed() {
+    let mut cluster = Cluster::secure(3).await;
+    let [a, b, c] = [0, 1, 2].map(|replica| serial_of(&cluster, replica));
+    let deny = |serials: &str| through(&cluster, 0, &format!("access deny {serials}"));
+    deny(&format!("{b} {c}")).assert_fails(3, "nothing was denied");
+    deny(&c).assert_ok();
+    deny(&c).assert_ok();
+    deny(&b).assert_fails(3, "nothing was denied");
+    deny(&a).assert_fails(3, "nothing was denied");
+    pay(&cluster).await;
+
+    // The links keep the old certificates.
+    cluster.certs("--dir certs --issue replica-0,replica-1,replica-2");
+    for replica in cluster.all() {
+        eventually(async || {
+            let log = cluster.log(replica);
+            log.contains("CertificatesChanged").then_some(()).ok_or(log)
+        })
+        .await;
+    }
+    deny(&format!("{a} {b}")).assert_ok();
+    cluster.settle().await;
+    pay(&cluster).await;
+}
+
+#[tokio::test]
+async fn denials_that_are_sent_together_to_different_replicas_leave_a_quorum() {
+    let cluster = Cluster::secure(6).await;
+    let lines = [3, 4, 5].map(|it| format!("access deny {}", serial_of(&cluster, it)));
+    let [ca, cert, key] = cluster.files_of("certs/operator");
+    let runs = lines.iter().enumerate().map(|(replica, line)| {
+        let mut command = cluster.command();
+        command
+            .args(line.split(' '))
+            .args(["--addresses", &cluster.address(replica)]);
+        command
+            .arg("--tls-ca")
+            .arg(&ca)
+            .arg("--tls-cert")
+            .arg(&cert)
+            .arg("--tls-key")
+            .arg(&key);
+        tokio::task::spawn_blocking(move || Ran::of(&mut command).code)
+    });
+    let mut codes = Vec::from_iter(join_all(runs).await.into_iter().map(Result::unwrap));
+    codes.sort();
+    assert_eq!(codes, [Some(0), Some(0), Some(3)]);
+    pay(&cluster).await;
+}
+
+#[tokio::test]
+async fn one_replicas_deny_list_does_not_log_the_certificates_of_half_the_cluster() {
+    let mut cluster = Cluster::certified(6);
+    let flags = std::mem::replace(&mut cluster.flags, Box::new(|_| Vec::new()));
+    cluster.flags = Box::new(move |replica| {
+        let own = |flag: String| flag.replace("/deny-list", &format!("/deny-list-{replica}"));
+        flags(replica).into_iter().map(own).collect()
+    });
+    let list_of = |cluster: &Cluster, replica| cluster.root().join(format!("deny-list-{replica}"));
+    for replica in cluster.all() {
+        fs::write(list_of(&cluster, replica), "").unwrap();
+    }
+    let mut cluster = cluster.start_with_banks().await;
+    let primary = cluster.settle().await;
+    let lines = [2, 3, 4]
+        .map(|it| serial_of(&cluster, (primary + it) % 6))
+        .join("\n");
+    fs::write(list_of(&cluster, (primary + 1) % 6), lines + "\nbank-1\n").unwrap();
+
+    let log = eventually(async || {
+        let log = through(&cluster, primary, "log").assert_ok();
+        log.contains("bank-1 denied")
+            .then(|| log.clone())
+            .ok_or(log)
+    });
+    let log = log.await;
+    assert_eq!(log.matches(" denied").count(), 1, "{log}");
+    pay(&cluster).await;
+}
