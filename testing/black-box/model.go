@@ -129,7 +129,8 @@ type Model struct {
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
-	carried [2]uint64 // the horizon at the raise to level 5, and the position of that raise
+	lostTo  map[uint64]SentID // for each of the operator's duplicates of a bank's transfer, that bank's ID
+	carried [2]uint64         // the horizon at the raise to level 5, and the position of that raise
 
 	latePosts   int
 	keptAt      map[uint64]bool // the positions of transfers that own their IDs for good
@@ -141,7 +142,8 @@ func NewModel(entries uint64, level uint32) *Model {
 		level:    level,
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
-		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
+		lostTo: map[uint64]SentID{},
+		later:  map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
 		keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
 	}
 }
@@ -229,6 +231,7 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 		item.TransferOrNote().GetHoldId() == "" {
 		shared := SentID{bank, item.id.id}
 		if m.isInUse(shared, item.Position) || m.ownHolds[shared] != nil {
+			m.lostTo[item.Position] = shared
 			return duplicate
 		}
 		m.later[shared] = append(m.later[shared], item.Position)

@@ -160,3 +160,22 @@ func TestABankSharesAnIDThatOnlyTheOperatorHasSent(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOperatorsLookUpFindsTheBanksTransferThatItRepeated(t *testing.T) {
+	paid := &api.Entry_Transfer{Transfer: &api.Transfer{Id: newID(), DebitAccount: 1, CreditAccount: 2, Amount: 5}}
+	log := []*api.Entry{
+		{Position: 1, Operation: &api.Entry_Account{Account: &api.Account{Id: 1, Bank: 1, Currency: "XTS"}}},
+		{Position: 2, Operation: paid, SenderBank: 1},
+		{Position: 3, Operation: paid, CertificateSerial: "01"},
+	}
+	for level, want := range map[uint32]uint64{finalityLevel: 3, keptIDsLevel: 2} {
+		r := &Replay{model: NewModel(3, level), History: new(History)}
+		for i := range log {
+			r.model.Run(r.model.index.add(log[i : i+1]))
+		}
+		got, _ := r.lookUp(operator, &api.GetTransfersRequest{Ids: []string{paid.Transfer.Id}}, r.wasParty)
+		if !slices.Equal(got, []uint64{want}) {
+			t.Errorf("at level %d, it finds %v", level, got)
+		}
+	}
+}
