@@ -304,6 +304,14 @@ groups:
           summary: "{{ $labels.cluster }} can pay an old transfer again, post a hold late or serve a denied bank. Finish the upgrade with `mendlog level raise 4`."
           runbook: docs/operations.md#upgrading
 
+      - alert: MendlogLevelBelow5
+        expr: max by (cluster) (mendlog_level) < 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} can pay one ID for a bank and again for the operator, and its ID window can grow until writes are refused. Finish the upgrade with `mendlog level raise 5`."
+          runbook: docs/operations.md#upgrading
+
       - alert: MendlogPrimaryUnsteady
         expr: max by (cluster) (increase(mendlog_view_changes_total[15m])) > 10
         labels: {severity: ticket}

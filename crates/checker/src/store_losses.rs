@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_archive::Object;
+use mendlog_base::Head;
 use mendlog_store::LogBlock;
 
 use crate::kept::{Kept, Verdict};
@@ -258,13 +259,42 @@ impl Comparison<'_> {
                 Verdict::NotKept => LossKind::Unreadable,
                 Verdict::Unknown => LossKind::Uncompared,
             };
-            let blocks = last.min(self.kept.head.blocks)..head.blocks;
+            if self.is_inherited(head)? {
+                continue;
+            }
+            // A range that reached over the marker before would hide it only until the kept log grew
+            // past it, and it would then be a loss that no plan had recorded.
+            let ends = heads(self.prefix).map(|it| it.blocks);
+            let previous = ends.filter(|&it| it < head.blocks).max().unwrap_or(0);
+            let blocks = last.min(self.kept.head.blocks).max(previous)..head.blocks;
             losses.push(Loss::new(kind, store, blocks, head.hash));
         }
         Ok(())
     }
 
+    /// Whether an earlier incarnation in this store has the log that ends at `head`, so that its own
+    /// comparison lists that log. A cluster marks the epochs that it inherits, but does not copy them.
+    fn is_inherited(&self, head: Head) -> Result<bool, CheckError> {
+        let earlier = self.kept.prefixes().iter().filter(|it| {
+            it.store() == self.prefix.store() && it.incarnation < self.prefix.incarnation
+        });
+        let is_last =
+            |it: &Found| matches!(it, Found::Intact(it) if it.block().hash() == head.hash);
+        for prefix in earlier {
+            let last = head.blocks.saturating_sub(1)..head.blocks;
+            if heads(prefix).any(|it| it == head) || prefix.read_log(last)?.iter().any(is_last) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn is_kept(&self, object: &Object) -> Result<bool, CheckError> {
         self.kept.has(object.blocks.end, object.root)
     }
+}
+
+/// Where the epochs end whose markers under `prefix` can be read.
+fn heads(prefix: &Prefix) -> impl Iterator<Item = Head> {
+    (prefix.markers.iter()).filter_map(|it| Some(it.checkpoint?.head))
 }

@@ -61,13 +61,16 @@ impl Peers {
     }
 
     /// The replicas that are not known to offer `level`. An unreachable peer is one of them,
-    /// because it may have been rolled back since its last message.
+    /// because it may have been rolled back since its last message. A standby counts only while it is
+    /// in reach, since the cluster does not depend on it.
     pub fn not_offering(&self, cx: &Context, level: Level) -> ReplicaSet {
-        let reachable = self.detector.reachable(cx).iter();
+        let standbys = self.detector.reachable_standbys(cx);
+        let reachable = self.detector.reachable(cx).iter().chain(standbys.iter());
         let offering: ReplicaSet = reachable
             .filter(|peer| self.peers[peer.index()].offered >= level)
             .collect();
-        let lacking = cx.peers().minus(offering);
+        let asked: ReplicaSet = cx.peers().iter().chain(standbys.iter()).collect();
+        let lacking = asked.minus(offering);
         if cx.offered < level {
             lacking.with(cx.me)
         } else {

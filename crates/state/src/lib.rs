@@ -54,7 +54,7 @@ pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
 pub use payload::{
     MAX_BATCH_WEIGHT, MAX_EXPIRIES, operations, raised_level, seal, seal_control, seal_prefix,
-    seal_with_seed, weight,
+    seal_with_seed, unproposed_controls, weight,
 };
 pub use query::{
     Answer, BankLimits, ForgottenIds, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf,

@@ -8,7 +8,7 @@ use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp, View, varint};
 use mendlog_ledger::{
     Author, Caller, CertificateSerial, ClientId, Control, KeySeed, Operation, Request, RequestId,
-    Transfer,
+    Step, Transfer,
 };
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock, Piece};
 
@@ -172,6 +172,16 @@ pub fn raised_level(block: &LogBlock) -> Option<Level> {
 /// The operations in a log block, apart from any that this release cannot decode.
 pub fn operations(block: &LogBlock) -> impl Iterator<Item = Operation> {
     payloads(block).filter_map(|payload| Operation::decode(payload.operation))
+}
+
+/// The controls in a log block, each with its position, apart from those that were only proposed.
+pub fn unproposed_controls(block: &LogBlock) -> impl Iterator<Item = (Position, Control)> {
+    let is_proposed =
+        |it: &Payload| Author::decode(it.author).is_some_and(|it| it.step == Step::Proposes);
+    payloads(block).filter_map(move |payload| match Operation::decode(payload.operation)? {
+        Operation::Control(control) if !is_proposed(&payload) => Some((payload.position, control)),
+        _ => None,
+    })
 }
 
 /// Builds a shorter batch from the first requests of an existing batch, for a restore to a position

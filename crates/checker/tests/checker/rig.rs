@@ -140,6 +140,15 @@ impl Log {
         bucket
     }
 
+    /// Writes only the epochs' markers, as an incarnation that has inherited the log does.
+    pub fn mark(&self, bucket: &Arc<TestBucket>, incarnation: u64) {
+        let archive = Archive::new(bucket.clone(), LEDGER, incarnation, self.geometry);
+        let store = Store::new(Arc::new(MemoryDisk::default()), LEDGER, self.geometry, 0);
+        for marker in self.write_checkpoints(&store).1 {
+            archive.put_epoch_marker(marker).unwrap();
+        }
+    }
+
     pub fn upload(&self, bucket: &Arc<TestBucket>, incarnation: u64, blocks: Range<usize>) {
         let archive = Archive::new(bucket.clone(), LEDGER, incarnation, self.geometry);
         put(&archive, &self.blocks[blocks]);

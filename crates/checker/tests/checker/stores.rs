@@ -125,3 +125,30 @@ fn an_object_that_gives_an_error_is_listed_if_others_can_be_read() {
         [(Unreadable, 32..37)]
     );
 }
+
+#[test]
+fn markers_of_inherited_epochs_are_no_loss_of_their_own() {
+    let log = Log::of(65);
+    let store = log.store();
+    log.mark(&store, 1 << 48);
+    for length in 4..70 {
+        let kept = log.fork(4..length, 2);
+        let sources = sources(&[&kept.disk()], &[&store]);
+        assert_eq!(losses(&sources, &kept), [(Branch, 4..65)]);
+    }
+}
+
+#[test]
+fn markers_without_a_log_are_the_same_losses_however_far_the_kept_log_grows() {
+    let log = Log::of(65);
+    let store = log.store();
+    log.mark(&store, 1 << 48);
+    store.remove("/log/");
+    for length in 4..70 {
+        let kept = log.fork(4..length, 2);
+        let sources = sources(&[&kept.disk()], &[&store]);
+        let list = check(&sources, &kept);
+        let ids = Vec::from_iter(list.losses.iter().map(|it| it.id));
+        assert_eq!(ids, [20, 40, 60].map(|it| log.cut(it).head().hash));
+    }
+}

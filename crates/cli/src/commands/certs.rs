@@ -224,10 +224,13 @@ impl Args {
         let open = || -> Result<_> {
             let key = pem::private_key(&fs::read(self.dir.join("ca.key"))?).context("ca.key")?;
             let chain = pem::certificates(&fs::read(self.dir.join("ca.pem"))?).context("ca.pem")?;
-            Ok(Issuer::from_ca_cert_der(
-                &chain[0],
-                KeyPair::try_from(&key)?,
-            )?)
+            let key = KeyPair::try_from(&key)?;
+            // While the CA is being changed, the file has both CAs.
+            let public = key.public_key_raw();
+            let own = (chain.iter())
+                .find(|der| der.windows(public.len()).any(|it| it == public))
+                .ok_or_else(|| Error::new("no certificate in ca.pem is for ca.key"))?;
+            Ok(Issuer::from_ca_cert_der(own, key)?)
         };
         open()
             .context(format!(

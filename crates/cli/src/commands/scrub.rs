@@ -21,7 +21,8 @@ const LAG_WAIT: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 #[command(after_help = "\
 It waits for as long as the reading takes, and exits 1 if any damage is left, if a replica has yet to
-fetch part of the ledger, or if the replicas do not all hold the same ledger. Only the operator may scrub.
+fetch part of the ledger, if none is serving, or if the replicas do not all hold the same ledger. Only
+the operator may scrub.
 
 Examples:
   mendlog scrub
@@ -123,22 +124,35 @@ pub async fn run(args: Args) -> Result {
     if let Some(error) = last_failure {
         return Err(error.into());
     }
-    match reports.iter().find_map(|it| it.error.as_deref()) {
-        Some(why) => Err(
+    if let Some(why) = reports.iter().find_map(|it| it.error.as_deref()) {
+        return Err(
             Error::new(format!("a replica did not say how much it holds: {why}"))
                 .exit(Exit::NoAnswer),
-        ),
-        None => Ok(()),
+        );
     }
+    // Disks that were all rolled back agree with each other. Only a view shows where the log ends.
+    if !is_any_serving(&before) && !is_any_serving(&reports) {
+        return Err(Error::new(
+            "none of these replicas is serving, so their disks may lack part of the ledger",
+        )
+        .help("`mendlog status` says what they wait for; scrub again once they serve"));
+    }
+    Ok(())
 }
 
-/// The replicas' reports, once they all hold `position` or have had [`LAG_WAIT`] to get it.
+fn is_any_serving(reports: &[status::Report]) -> bool {
+    let mut statuses = reports.iter().flat_map(|it| &it.status);
+    statuses.any(|it| it.role == Role::ROLE_PRIMARY || it.role == Role::ROLE_BACKUP)
+}
+
+/// The replicas' reports, once one serves and all hold `position`, or after [`LAG_WAIT`].
 async fn reports_at(replicas: &[Replica], position: u64) -> Vec<status::Report> {
     let deadline = Instant::now() + LAG_WAIT;
     loop {
         let reports = status::ask(replicas).await;
         let mut statuses = reports.iter().flat_map(|it| &it.status);
-        if statuses.all(|it| it.durable_position >= position) || Instant::now() >= deadline {
+        let all_hold = statuses.all(|it| it.durable_position >= position);
+        if all_hold && is_any_serving(&reports) || Instant::now() >= deadline {
             return reports;
         }
         sleep(LAG_WAIT / 50).await;

@@ -307,7 +307,7 @@ fn level(reports: &[Report]) -> Option<String> {
     let replicas: BTreeSet<u32> = members.clone().map(|it| it.replica).collect();
     let have_all_answered = members
         .clone()
-        .all(|it| it.replicas as usize <= replicas.len());
+        .all(|it| (0..it.replicas).all(|seat| replicas.contains(&seat)));
     let raising = members.map(|it| it.required_level).max()?;
     let line = if raising > level {
         format!(
@@ -326,7 +326,7 @@ fn level(reports: &[Report]) -> Option<String> {
 /// A line for each level above `level`, which says what can go wrong until
 /// the ledger reaches it, and what to do around the raise.
 fn risks(level: u32) -> String {
-    const RISKS: [(u32, &str); 2] = [
+    const RISKS: [(u32, &str); 3] = [
         (
             3,
             "a bank can pass its net debit cap with a hold, and can open an account number that is \
@@ -337,6 +337,12 @@ fn risks(level: u32) -> String {
             4,
             "a transfer can be paid again after the ID window, a hold can be posted after its \
              deadline, and a denied bank can pay through a replica that has missed the deny list. \
+             Take the steps in CHANGELOG.md, and then raise the level",
+        ),
+        (
+            5,
+            "one transfer ID can be paid for a bank and again for the operator, a denied operator's \
+             last proposal can stay open, and the ID window can grow until writes are refused. \
              Take the steps in CHANGELOG.md, and then raise the level",
         ),
     ];

@@ -10,8 +10,8 @@ use mendlog_base::{Head, Position};
 use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{
-    Control, IncarnationFlags, Operation, RecordStore, Request, Restored, Restores, StoreName,
-    StoreRecord, StoreSet, StoreState,
+    Control, GaveUp, IncarnationFlags, Operation, RecordStore, Request, Restored, Restores,
+    StoreName, StoreRecord, StoreSet, StoreState,
 };
 use mendlog_state::operations;
 use mendlog_store::{Batch, FileName};
@@ -25,28 +25,41 @@ use super::{RestoreError, Sequential};
 /// Whether the ledger is known to be open at the end of `kept`. A closed ledger logs only controls,
 /// after the refusals that its plan has kept.
 pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
+    Ok(while_closed(pool, kept)?.is_none())
+}
+
+/// The `GaveUp` entries of every plan since the ledger was last open, as far as they can be read.
+/// Returns `None` if it is known to be open at the end of `kept`.
+pub(super) fn while_closed(pool: &Pool, kept: Head) -> Result<Option<Vec<GaveUp>>, RestoreError> {
+    let mut unopened: Option<Vec<GaveUp>> = None;
+    let mut passed = Vec::new();
     let mut opened = Vec::new();
     let mut next = pool.source.last_block(kept.blocks, kept.hash)?;
     while let Some(block) = next {
         if Founding::generation_of(block.stamp().view) == 0 {
-            return Ok(true);
+            return Ok(unopened);
         }
         for operation in Vec::from_iter(operations(&block)).into_iter().rev() {
             match operation {
                 Operation::Control(Control::Open { incarnation }) => opened.push(incarnation),
-                Operation::Control(Control::Restored(it)) => {
-                    return Ok(opened.contains(&it.incarnation));
+                Operation::Control(Control::GaveUp(it)) => passed.push(it),
+                Operation::Control(Control::Restored(it)) if opened.contains(&it.incarnation) => {
+                    return Ok(unopened);
+                }
+                Operation::Control(Control::Restored(_)) => {
+                    unopened.get_or_insert_default().append(&mut passed);
                 }
                 Operation::Control(_) => {}
                 Operation::Transfer(_) if is_planned(&block) => {}
-                Operation::Account(_) | Operation::Transfer(_) => return Ok(true),
+                Operation::Account(_) | Operation::Transfer(_) => return Ok(unopened),
             }
         }
         next = pool
             .source
             .last_block(block.index(), block.block().parent())?;
     }
-    Ok(kept.blocks == 0 || pool.next_generation()? == 1)
+    let was_never_closed = kept.blocks == 0 || pool.next_generation()? == 1;
+    Ok(unopened.or((!was_never_closed).then(Vec::new)))
 }
 
 /// The last position that comes before every fork, and that is vouched for by every earlier

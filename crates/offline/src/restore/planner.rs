@@ -261,9 +261,11 @@ impl Plan {
             cursors,
         })];
         let undone = report.cautions.iter().filter_map(|it| match it {
-            Caution::Undone(position, _) => Some(*position),
+            Caution::Undone(position, _) => Some([*position; 2]),
+            Caution::UndoneEarlier(first, last) => Some([*first, *last]),
             _ => None,
         });
+        let undone = undone.flatten();
         if let Some((first, last)) = undone.clone().min().zip(undone.max())
             && self.level >= Level::FINALITY
         {

@@ -99,6 +99,12 @@ pub enum Caution {
         "this plan undoes {1}, at position {0}; if that should stand, do it again before `mendlog open`"
     )]
     Undone(Position, String),
+    /// An earlier plan gave up restrictions from the first of these positions to the second, and
+    /// nobody has confirmed that by opening the ledger.
+    #[error(
+        "an earlier plan, whose ledger was never opened, undoes denials, freezes or the like at positions {0} to {1}; if those should stand, do them again before `mendlog open`"
+    )]
+    UndoneEarlier(Position, Position),
 }
 
 /// What a plan does to one disk.

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_checker::{Loss, LossKind};
-use mendlog_ledger::{BankStatus, Control, Operation};
-use mendlog_state::operations;
+use mendlog_ledger::{BankStatus, Control, GaveUp, SetLimit};
+use mendlog_state::unproposed_controls;
 use mendlog_store::LogBlock;
 
 use super::choice::Chosen;
@@ -24,9 +24,10 @@ pub(super) fn find(
     losses: &[Loss],
     host: &dyn Host,
 ) -> Result<Vec<Caution>, RestoreError> {
-    // Whoever opened the ledger was asked about what its own plan gave up.
-    let was_opened = entry::is_open(pool, plan.kept)?;
-    let is_settled = |loss: &Loss| was_opened && chosen.recorded.contains(loss);
+    // Whoever opened the chosen log was asked about what its own plan gave up. The cut may be before
+    // that plan's entry, where the ledger was open for another reason.
+    let unopened = entry::while_closed(pool, chosen.wanted)?;
+    let is_settled = |loss: &Loss| unopened.is_none() && chosen.recorded.contains(loss);
     // A deposed primary's last blocks took effect nowhere.
     let was_abandoned = |loss: &Loss| {
         let mut disks = pool.disks.iter().filter(|it| it.name == loss.source);
@@ -69,19 +70,24 @@ pub(super) fn find(
     for kept in plan.new_blocks().flat_map(restrictions) {
         found.remove(&kept);
     }
+    // The sources may no longer have what an earlier plan gave up, but its question is in the log.
+    let is_named = |position| found.iter().any(|it| it.0 == position);
+    let earlier = (unopened.iter().flatten())
+        .filter(|it| it.loss == GaveUp::RESTRICTIONS && !(is_named(it.first) && is_named(it.last)))
+        .map(|it| (it.first, it.last));
+    let earlier = BTreeSet::from_iter(earlier).into_iter();
+    let earlier = earlier.map(|it| Caution::UndoneEarlier(it.0, it.1));
     let cautions = found.into_iter().map(|it| Caution::Undone(it.0, it.1));
-    Ok(cautions.collect())
+    Ok(cautions.chain(earlier).collect())
 }
 
 /// The position and a description of each restriction in a block, whatever its outcome was.
 fn restrictions(block: &LogBlock) -> impl Iterator<Item = (Position, String)> {
-    let entries = operations(block).zip(block.stamp().first.0..);
-    entries.filter_map(|(operation, position)| match operation {
-        Operation::Control(control) => Some((Position(position), describe(control)?)),
-        _ => None,
-    })
+    unproposed_controls(block)
+        .filter_map(|(position, control)| Some((position, describe(control)?)))
 }
 
+/// A limit or cap counts whether it was lowered or raised, since its entry has only the new value.
 fn describe(control: Control) -> Option<String> {
     match control {
         Control::SetAccess {
@@ -99,6 +105,20 @@ fn describe(control: Control) -> Option<String> {
         }
         Control::RequireApproval { is_required: true } => Some("the two-person rule".into()),
         Control::CloseCycle { .. } => Some("the close of a settlement cycle".into()),
+        Control::SetLimit(SetLimit { bank, .. }) => Some(match bank {
+            Some(bank) => format!("a change to a limit of bank {}", bank.0),
+            None => "a change to a default limit".into(),
+        }),
+        Control::SetNetDebitCap {
+            bank, cap: Some(_), ..
+        } => Some(format!("a change to a net debit cap of bank {}", bank.0)),
+        Control::SetOverdraftLimit { account, .. } => Some(format!(
+            "a change to the overdraft limit of account {}",
+            account.0
+        )),
+        Control::SetAccountRange { bank, .. } => {
+            Some(format!("a change to the account range of bank {}", bank.0))
+        }
         _ => None,
     }
 }

@@ -2,12 +2,13 @@
 //! can be run again after any failure.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use mendlog_client::api::{ChangeMembersRequest, GetStatusResponse as Status, Replacement, Role};
 use mendlog_client::{Control, ReceiptQuery};
-use mendlog_receipt::KeyName;
+use mendlog_receipt::{KeyName, Origin, Receipt};
 use tokio::time::{Instant, sleep};
 
 use super::list;
@@ -299,8 +300,8 @@ async fn await_whole(session: &Session, standby: u32, wait: Duration) -> Result 
     }
 }
 
-/// Logs a successor's receipt key, and saves that entry's receipt. An existing file is kept, since
-/// the members that signed it may since have left.
+/// Logs a successor's receipt key, and saves that entry's receipt. A saved receipt of that entry is
+/// kept, since the members that signed it may since have left.
 async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result {
     let has_key =
         |it: &Status| it.member == member && it.replica < it.replicas && !it.receipt_key.is_empty();
@@ -333,7 +334,6 @@ async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result 
                 logged => logged?,
             }
         }
-        _ if path.exists() => return Ok(()),
         position => position,
     };
 
@@ -354,11 +354,22 @@ async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result 
         })
         .collect();
     let (client, deadline) = (session.client()?, Instant::now() + session.patience());
+    let saved = read_proof(&path)?;
     while Instant::now() < deadline {
         let proof = client
             .signed_receipt(&ReceiptQuery::position(position))
             .await?;
+        let fresh: Receipt = proof.parse().context("the receipt of its key")?;
+        if saved
+            .as_ref()
+            .is_some_and(|it| place_of(it) == place_of(&fresh))
+        {
+            return Ok(());
+        }
         if lines.iter().filter(|&it| proof.contains(it)).count() >= key.name.quorum() {
+            if let Some(other) = &saved {
+                set_aside(&path, other)?;
+            }
             eprintln!(
                 "The proof of member {member}'s receipt key is {}.",
                 path.display()
@@ -368,4 +379,34 @@ async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result 
         sleep(SIGNING_PAUSE).await;
     }
     Err(unfinished("too few of the earlier members have signed it"))
+}
+
+/// The receipt at `path`, if there is a file and it holds one.
+fn read_proof(path: &Path) -> Result<Option<Receipt>> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    let text = fs::read_to_string(path).context(format!("cannot read {}", path.display()))?;
+    Ok(text.parse().ok())
+}
+
+/// The log that a receipt is from, and its entry's place there.
+fn place_of(receipt: &Receipt) -> (Origin, u64) {
+    (receipt.signed.checkpoint.origin, receipt.index)
+}
+
+/// Renames the proof of an earlier member that had the same number. Old receipts need it, and it
+/// cannot be made again.
+fn set_aside(path: &Path, receipt: &Receipt) -> Result {
+    let (
+        Origin {
+            ledger,
+            incarnation,
+        },
+        index,
+    ) = place_of(receipt);
+    let aside = path.with_added_extension(format!("{ledger:016x}-{incarnation:x}-{index}"));
+    fs::rename(path, &aside).context(format!("cannot rename {}", path.display()))?;
+    eprintln!("An earlier proof of that name is now {}.", aside.display());
+    Ok(())
 }
