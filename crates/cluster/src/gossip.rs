@@ -4,7 +4,7 @@
 //! the gossip to decide which peer to ask for data, when to halt writes and when to resign. Safety
 //! never depends on gossip being fresh or true. The message is defined in `message/gossip.rs`.
 
-use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, Level, MemberId, ReplicaId, ReplicaSet};
 use mendlog_state::Epoch;
 use mendlog_store::PruneFloor;
 
@@ -37,6 +37,8 @@ pub struct Peers {
 struct Peer {
     gossip: Option<Gossip>,
     gossiped_at: Instant,
+    /// The member that had this place when that gossip came.
+    gossiped_by: Option<MemberId>,
     /// The level that the peer offered in its latest message.
     offered: Level,
     /// The roster that it named in that message, unless it is the founding one.
@@ -102,6 +104,7 @@ impl Peers {
         let peer = &mut self.peers[from.index()];
         peer.gossip = Some(gossip);
         peer.gossiped_at = cx.now;
+        peer.gossiped_by = cx.roster.holder(from);
     }
 
     /// Whether it is time to send gossip. A change in this replica's alarms makes gossip due at
@@ -182,7 +185,7 @@ impl Peers {
         floors
     }
 
-    /// The status of each peer that has sent gossip.
+    /// The status of each peer that has sent gossip from its present place.
     pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {
         let status = |replica: ReplicaId| {
             let Gossip {
@@ -206,6 +209,12 @@ impl Peers {
                 full: alarms.full,
             })
         };
-        cx.audience().iter().filter_map(status).collect()
+        let is_current =
+            |it: &ReplicaId| self.peers[it.index()].gossiped_by == cx.roster.holder(*it);
+        cx.audience()
+            .iter()
+            .filter(is_current)
+            .filter_map(status)
+            .collect()
     }
 }

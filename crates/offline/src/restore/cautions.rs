@@ -1,10 +1,11 @@
 //! What a person must know of a plan that no block shows, and so is not on the checker's list.
 
-use mendlog_base::Head;
+use mendlog_base::{Head, ReplicaSet};
+use mendlog_ledger::Control;
 
 use super::choice::Chosen;
 use super::pool::Pool;
-use super::{Caution, Host, RestoreError, Settings, Survey, Target, history};
+use super::{Caution, Host, RestoreError, Settings, Survey, Target, history, seating};
 
 /// The most history that a restore's plan reads: 4 GiB, or under a minute. No balance depends on
 /// history, and `mendlog archive verify` reads any amount.
@@ -85,7 +86,32 @@ pub(super) fn find(
     if let Some(position) = lacked.map(|it| it.head.position).max() {
         add(true, Caution::Watermark(position));
     }
+    if !settings.is_in_place && !settings.is_rehearsal {
+        let replaced = replaced_founders(pool, chosen, kept)?;
+        add(!replaced.is_empty(), Caution::ReplacedFounders(replaced));
+    }
     Ok(cautions)
+}
+
+/// The founders that have no seat in the last roster of the kept log.
+fn replaced_founders(pool: &Pool, chosen: &Chosen, kept: Head) -> Result<ReplicaSet, RestoreError> {
+    let mut roster = chosen.controls.iter().find_map(|it| match it.1 {
+        Control::Members(roster) if it.0 <= kept.position => Some(roster),
+        _ => None,
+    });
+    if let Some(base) = chosen.base.filter(|_| roster.is_none())
+        && let Some(manifest) = pool.source.manifest(base)?
+    {
+        let read = manifest.roster(pool.source.store());
+        roster = read.map_err(|it| pool.source.explain(it))?;
+    }
+    let Some(roster) = roster else {
+        return Ok(ReplicaSet::NONE);
+    };
+    let founders = ReplicaSet::all(roster.seats()).iter();
+    Ok(founders
+        .filter(|&it| seating::seat_in(&roster, it).is_none())
+        .collect())
 }
 
 /// How many blocks before the checkpoint are found to be lost. In place, only missing files are sought.

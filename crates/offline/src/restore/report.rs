@@ -105,6 +105,11 @@ pub enum Caution {
         "an earlier plan, whose ledger was never opened, undoes denials, freezes or the like at positions {0} to {1}; if those should stand, do them again before `mendlog open`"
     )]
     UndoneEarlier(Position, Position),
+    /// These founders had been replaced, and a restore gives them their seats again.
+    #[error(
+        "members {0:?} had been replaced, and are founders again in the new cluster; issue them new certificates before you start it, since the old ones may be denied, and no quorum could then form"
+    )]
+    ReplacedFounders(ReplicaSet),
 }
 
 /// What a plan does to one disk.
@@ -151,7 +156,8 @@ impl Report {
             && self.census.clusters.len() == 1
             && self.census.unread_stores.is_empty()
             && !self.census.unknowns.iter().any(is_ever_known);
-        !(has_majority && keeps_all && self.cautions.is_empty())
+        let loses_nothing = |it: &Caution| matches!(it, Caution::ReplacedFounders(_));
+        !(has_majority && keeps_all && self.cautions.iter().all(loses_nothing))
     }
 
     /// The quorums of the cluster whose log is kept.

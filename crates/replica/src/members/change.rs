@@ -72,9 +72,15 @@ impl Members {
             }
             staying = staying.without(seat);
         }
-        // Until a successor has caught up, a cold start would need this many of the others.
+        // Until a successor has caught up, a cold start would need this many of the others. If the
+        // leavers are gone for good, it lacks them already, and the change is the cure.
         if staying.len() < cx.quorums.cold_start() {
-            return Err(MemberRefusal::NoMajority(staying));
+            if staying != serving || staying.len() < cx.quorums.majority() {
+                return Err(MemberRefusal::NoMajority(staying));
+            }
+            if !is_forced {
+                return Err(MemberRefusal::NoColdStart(staying));
+            }
         }
         if staying != serving && staying.len() == cx.quorums.majority() && !is_forced {
             return Err(MemberRefusal::NoSpare(staying));

@@ -102,3 +102,15 @@ async fn a_scrub_fails_on_a_disk_that_is_known_to_be_old() {
 
     cluster.run("scrub").assert_fails(1, "may lack part");
 }
+
+#[tokio::test]
+async fn a_restore_says_that_replaced_founders_need_new_certificates() {
+    let mut cluster = founded(7).await;
+    add(&mut cluster, 6..7);
+    operate(&cluster, "member replace 4=6").assert_ok();
+
+    let restore = "restore --salvage 0 1 2 3 5 6";
+    let plan = cluster.kill(0..7).run(restore).assert_ok();
+
+    assert!(plan.contains("members {4} had been replaced"), "{plan}");
+}

@@ -330,6 +330,46 @@ fn an_unsafe_replacement_is_refused() {
 }
 
 #[test]
+fn five_seats_can_replace_two_dead_members_if_that_is_forced() {
+    let mut cluster = Cluster::with(Setup {
+        spares: 2,
+        ..Setup::of(5)
+    });
+    lead_from(cluster.add_standbys(5..7), 0);
+    let paid = cluster.commit(transfer(1, 2, 5));
+    cluster.crash([3, 4]).run_for(seconds(2));
+    let refusal = MemberRefusal::NoColdStart(replicas(0..3));
+    assert_eq!(cluster.propose(replacement([(3, 5)], false)), Err(refusal));
+
+    cluster.change_members(replacement([(3, 5)], true));
+
+    cluster.run_until("the successor counts", |it| it.votes(5));
+    cluster.run_for(seconds(1)).replace([(4, 6)]);
+    cluster.crash([0, 1]).start([3, 4]);
+    cluster
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_guarantees_hold();
+}
+
+#[test]
+fn a_new_standby_does_not_inherit_a_removed_members_status() {
+    let mut cluster = Cluster::with(Setup {
+        spares: 2,
+        ..Setup::of(6)
+    });
+    lead_from(cluster.add_standbys([6]), 0);
+    let place = cluster.status(6).place;
+
+    cluster.change_members(MemberChange::Remove(ReplicaId(6)));
+    cluster.change_members(MemberChange::Add(ReplicaId(7)));
+
+    let status = cluster.status(0);
+    assert_eq!(status.roster.holder(place), Some(ReplicaId(7)));
+    assert!(status.peers.iter().all(|it| it.replica != place));
+}
+
+#[test]
 fn members_change_among_random_faults() {
     let mut coverage = Coverage::default();
     for seed in 0..24 {
