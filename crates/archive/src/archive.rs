@@ -9,6 +9,7 @@ mod audit;
 mod epochs;
 mod inventory;
 mod lineage;
+mod loss_notes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

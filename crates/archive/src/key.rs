@@ -12,6 +12,7 @@
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/filled-R                                 the restore has made a directory for replica R
 //! L-I/gave-up-N                                where the log gives up entries after its `Open`
+//! L-I/lost/PART-N                              log blocks whose loss the operator has accepted
 //! L-I/twin-N                                   shows whether two URLs lead to one bucket, or listings lag
 //! L-I/compared-H                               the earlier incarnations here have been compared with it
 //! L-I/log/GROUP/PART/FIRST-END-HASH[.packed]   log blocks FIRST..END
@@ -99,6 +100,11 @@ impl Prefix {
     /// The key of one of the objects that say where the log gives up entries after its `Open`.
     pub fn late_record(self, number: usize) -> String {
         format!("{}/gave-up-{number}", self.name())
+    }
+
+    /// The key of one of the objects that name the accepted losses in a part of the log.
+    pub fn loss_note(self, part: u64, number: usize) -> String {
+        format!("{}/lost/{part}-{number}", self.name())
     }
 
     /// The key of the plan of the restore that made this incarnation.

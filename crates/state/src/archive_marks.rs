@@ -5,6 +5,7 @@
 //! so that a replica can tell which history it may delete without loading the ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{Control, Operation};
 
 /// What the `Archived` and `AcceptArchiveLoss` controls have recorded, as of some log position.
@@ -15,11 +16,34 @@ pub struct ArchiveMarks {
     /// the archive, together with the checkpoint at the end of the last of those epochs.
     pub archived_epochs: u32,
     /// How many epochs, counted from the start of the log, the operator has accepted losses in.
-    /// Entries of those epochs may be missing from the archive without stopping writes.
+    /// From level 5 that covers only the blocks that were missing when it was given.
     pub loss_accepted_epochs: u32,
 }
 
+/// An entry by which the operator gives up whatever some epochs lack at that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LossConsent {
+    /// The entry's position.
+    pub position: Position,
+    /// The entry's time.
+    pub time: Timestamp,
+    /// How many epochs it concerns, counted from the start of the log.
+    pub epochs: u32,
+}
+
 impl ArchiveMarks {
+    /// For how many epochs `control` gives consent, if it does. The raise to level 5 repeats the earlier
+    /// consents, which named no blocks.
+    pub(crate) fn consented_epochs(&self, control: Control, level: Level) -> Option<u32> {
+        match control {
+            Control::AcceptArchiveLoss { epochs } => Some(epochs.min(self.archived_epochs)),
+            Control::RaiseLevel(raised) if level < Level::EVIDENCE && raised >= Level::EVIDENCE => {
+                Some(self.loss_accepted_epochs)
+            }
+            _ => None,
+        }
+    }
+
     /// Updates the marks if `operation` is an `Archived` or `AcceptArchiveLoss` control.
     pub(crate) fn apply(&mut self, operation: &Operation) {
         match *operation {

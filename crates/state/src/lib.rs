@@ -45,7 +45,7 @@ mod statement;
 mod statement_index;
 mod work;
 
-pub use archive_marks::ArchiveMarks;
+pub use archive_marks::{ArchiveMarks, LossConsent};
 pub use checkpoint::Checkpoint;
 pub use cycles::CycleSpan;
 pub use entry::Entry;

@@ -151,6 +151,10 @@ pub const MAX_PASS_RETRY_WAIT: Duration = Duration::from_secs(2);
 /// in all, which gives a peer that still has the block time to upload it again.
 pub const CONCLUSIVE_TRIES: u32 = 6;
 
+/// A replica acts on the operator's consent to a loss only if it applies that entry within this time.
+/// Otherwise it could give up blocks that have been lost since.
+pub const LOSS_CONSENT_LIFE: Duration = Duration::from_secs(60);
+
 /// If an archive pass completes no step for this long, other replicas may take over its work.
 pub const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -25,6 +25,7 @@
 //! | `epoch_markers` | Tracks a bucket's epoch markers, and which replicas have read them back |
 //! | `passes` | Decides when this replica makes a pass |
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
+//! | `consent` | Ties the operator's consent to a loss to the blocks that were missing then |
 //! | `inventory` | Lists old epochs, to find history that a bucket has lost |
 //! | `recorded` | Keeps the log's set of stores up to date, and proves the others whole before one is dropped |
 //! | `moves` | Numbers this member's moves, so that only one machine can stand for it |
@@ -43,6 +44,7 @@
 mod backlog;
 mod base_finder;
 mod comparison;
+mod consent;
 mod epoch_markers;
 mod inventory;
 mod log_audit;
@@ -75,6 +77,7 @@ use mendlog_store::{Address, Damage, FileName, Store};
 use backlog::Backlog;
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
+use consent::{ConsentWatch, Excuses};
 pub(crate) use moves::Unsettled;
 use moves::{Moves, Visited};
 pub(crate) use prune::{Conditions, Pruner, removable};
@@ -110,6 +113,7 @@ pub(crate) struct Archiver {
     /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
     /// block is found or the operator accepts the loss, whatever becomes of the buckets and peers.
     lost_block: Option<u64>,
+    consent: ConsentWatch,
     lineage: Lineage,
     start_checks: Vec<StartCheck>,
     /// `None` if the replica has no addresses to record.
@@ -199,6 +203,14 @@ impl<'a> ReplicaContext<'a> {
         marks(self.checkpoints)
     }
 
+    /// The level of the applied log, or else of the newest checkpoint.
+    fn level(&self) -> Level {
+        let applied = self.checkpoints.state_machine().map(|it| it.stats().level);
+        applied
+            .or(self.checkpoints.manifest().map(|it| it.level))
+            .unwrap_or(Level::NEWEST)
+    }
+
     /// The stores that the applied log records, or else the newest checkpoint.
     fn stores(&self) -> Arc<StoreSet> {
         let applied = self.checkpoints.state_machine().map(|it| it.stores());
@@ -257,6 +269,7 @@ impl Archiver {
             removal: Removal::default(),
             recompute: Recompute::default(),
             lost_block: None,
+            consent: ConsentWatch::default(),
             lineage: Lineage::default(),
             moves: None,
             used: None,
@@ -516,6 +529,12 @@ impl Archiver {
         }
         let progress = replica.applied.zip(self.trusted_from);
         replica.is_up_to_date = progress.is_some_and(|(applied, from)| applied.blocks >= from);
+        if let Some(epochs) = self.consent.poll(replica) {
+            let shown = self.loss(replica.checkpoints).map(|it| it.epoch);
+            for target in self.connected.iter_mut().flat_map(|it| &mut it.targets) {
+                target.passes.accept_losses(epochs, shown);
+            }
+        }
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(founding, replica);
         if let Some(connected) = &self.connected {
@@ -614,10 +633,11 @@ impl Archiver {
         let is_new = self.lost_block.is_none();
         self.lost_block = found.or(self.lost_block);
         let mut loss = self.loss(replica.checkpoints);
-        if loss
-            .take_if(|it| it.epoch < replica.marks().loss_accepted_epochs)
-            .is_some()
-        {
+        let is_accepted = |epoch| {
+            let mut targets = self.targets().iter();
+            targets.all(|it| it.passes.excuses(replica, epoch) == Excuses::All)
+        };
+        if loss.take_if(|it| is_accepted(it.epoch)).is_some() {
             self.lost_block = None;
         }
         if let Some(loss) = loss.filter(|_| is_new) {
@@ -673,7 +693,7 @@ impl Archiver {
         };
         let part_blocks = mendlog_archive::part_blocks(cx.store.geometry());
         self.lost_block
-            .take_if(|&mut index| outcome.has_found(Address::Log(index), part_blocks));
+            .take_if(|&mut index| outcome.accounts_for(Address::Log(index), part_blocks));
         self.connected.as_mut()?.targets[target].on_finished(cx, outcome)
     }
 

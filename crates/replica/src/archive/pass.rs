@@ -48,6 +48,8 @@ pub(super) struct Obstacle {
     pub damage: Damage,
     /// The index of a missing log block, or `None` if only a table derived from the log is missing.
     pub log_block: Option<u64>,
+    /// Whether a loss note names all that the step lacks.
+    pub is_given_up: bool,
     tries: u32,
 }
 
@@ -234,7 +236,9 @@ impl Pass {
                 .min(MAX_PASS_RETRY_WAIT);
         let missing = match *failure {
             Failure::Damage(damage) if damage.flaw != Flaw::Unreachable => Some((damage, None)),
-            Failure::MissingEntries(damage, index) => Some((damage, Some(index))),
+            Failure::MissingEntries(damage, index) | Failure::GivenUp(damage, index) => {
+                Some((damage, Some(index)))
+            }
             _ => None,
         };
         self.obstacle = match task.epoch.zip(missing) {
@@ -245,6 +249,7 @@ impl Pass {
                     epoch,
                     damage,
                     log_block,
+                    is_given_up: matches!(failure, Failure::GivenUp(..)),
                     tries,
                 })
             }

@@ -1,6 +1,6 @@
 //! Decides which passes this replica makes over one bucket: to upload an epoch, to
 //! read an epoch back, to scrub, to recheck an epoch before deleting it, to mend one that the bucket
-//! has lost, and to prove one whole before another store is dropped.
+//! has lost, to prove one whole before another store is dropped, and to name its accepted losses.
 //!
 //! Each base checkpoint is uploaded by one replica and read back by two. A replica starts a pass
 //! when its turn comes, unless enough other replicas gossip that they are already making that pass.
@@ -8,10 +8,11 @@
 
 use std::ops::Range;
 
-use mendlog_base::{Instant, ReplicaSet};
+use mendlog_base::{Instant, Level, ReplicaSet};
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BlockRef, Damage, Flaw};
 
+use super::consent::Excuses;
 use super::epoch_markers::EpochMarkers;
 use super::pass::{Obstacle, Pass};
 use super::task::{EpochContents, Failure, Goal, Progress, Task, Work, list_log};
@@ -24,13 +25,14 @@ use crate::config::{
 };
 use crate::context::Context;
 
-const GOALS: [Goal; 6] = [
+const GOALS: [Goal; 7] = [
     Goal::Upload,
     Goal::ReadBack,
     Goal::Scrub,
     Goal::Recheck,
     Goal::Mend,
     Goal::Prove,
+    Goal::NameLosses,
 ];
 
 /// This replica's passes over one bucket.
@@ -61,6 +63,10 @@ pub(super) struct Passes {
     deferred: Deferred,
     /// The revision of the set of stores for which the proof's pass was begun.
     proof_revision: u32,
+    /// How many epochs, from the first, have yet to have their accepted losses named.
+    unnamed_epochs: u32,
+    /// Those of them that are downloaded even if their listings are complete.
+    known_to_lack: Vec<u32>,
 }
 
 /// The steps that need a block whose every other copy is unreadable or out of reach. They are set
@@ -137,6 +143,8 @@ impl Passes {
             lost_tables: Vec::new(),
             deferred: Deferred::default(),
             proof_revision: 0,
+            unnamed_epochs: 0,
+            known_to_lack: Vec::new(),
         }
     }
 
@@ -238,6 +246,48 @@ impl Passes {
         self.cover(cx, Goal::Prove, contents)
     }
 
+    /// Begins to name what the first `epochs` epochs lack. `shown` is the epoch that the status gave.
+    pub fn accept_losses(&mut self, epochs: u32, shown: Option<u32>) {
+        let slot = &mut self.slots[Goal::NameLosses as usize];
+        slot.pass = None;
+        slot.ended = None;
+        self.unnamed_epochs = self.unnamed_epochs.max(epochs);
+        let known = [epochs.checked_sub(1), shown, self.missing.map(|it| it.0)];
+        self.known_to_lack.extend(known.into_iter().flatten());
+    }
+
+    /// How far the operator's consent reaches in an epoch.
+    pub fn excuses(&self, replica: ReplicaContext, epoch: u32) -> Excuses {
+        if epoch >= replica.marks().loss_accepted_epochs {
+            Excuses::Nothing
+        } else if epoch < self.unnamed_epochs || replica.level() < Level::EVIDENCE {
+            Excuses::All
+        } else {
+            Excuses::Noted
+        }
+    }
+
+    /// Goes on to the next epoch whose accepted losses are to be named, newest first.
+    fn plan_naming(&mut self, cx: &Context, replica: ReplicaContext) {
+        let slot = &mut self.slots[Goal::NameLosses as usize];
+        if let Some((epochs, _)) = slot.ended.take() {
+            self.unnamed_epochs = epochs - 1;
+            self.known_to_lack.retain(|&it| it < epochs - 1);
+        }
+        if slot.pass.is_none()
+            && let Some(number) = self.unnamed_epochs.checked_sub(1)
+            && let Some(&epoch) = replica.epochs().get(number as usize)
+        {
+            let first = match self.known_to_lack.contains(&number) {
+                true => Work::ListEpoch(epoch),
+                false => Work::ListObjects { epoch, twin: None },
+            };
+            self.numbered += 1;
+            let steps = [first, Work::Identify];
+            slot.pass = Some(Pass::over_history(self.numbered, cx.now, epoch, steps));
+        }
+    }
+
     /// Keeps the pass for `goal` on this epoch, or on none, and returns how it ended.
     fn cover(
         &mut self,
@@ -288,7 +338,7 @@ impl Passes {
         let obstacles = passes.filter_map(Pass::obstacle);
         obstacles
             .filter(|it| is_lost(cx, replica, it))
-            .filter(|it| it.epoch.number >= replica.marks().loss_accepted_epochs)
+            .filter(|it| !it.is_given_up && self.excuses(replica, it.epoch.number) != Excuses::All)
             .filter_map(|it| it.log_block)
             .min()
     }
@@ -296,6 +346,7 @@ impl Passes {
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
     pub fn plan(&mut self, cx: &mut Context, replica: ReplicaContext, bucket_state: BucketState) {
         self.retire(cx, replica, bucket_state.epoch_markers);
+        self.plan_naming(cx, replica);
         // Start no pass if the list of epoch markers may be out of date, or if this replica lacks
         // some history, as it does during a state transfer. It would have to read the missing
         // blocks from the archive, and so would only compare the archive with itself.
@@ -316,6 +367,19 @@ impl Passes {
         self.plan_scrub(cx, replica, bucket_state);
     }
 
+    /// Whether the operator's consent lets the pass for `goal` go on without the block that it lacks.
+    fn is_obstacle_accepted(&self, replica: ReplicaContext, goal: Goal) -> bool {
+        let pass = self.slots[goal as usize].pass.as_ref();
+        pass.and_then(Pass::obstacle).is_some_and(|it| {
+            match self.excuses(replica, it.epoch.number) {
+                Excuses::Nothing => false,
+                // A drop asks for a consent of its own when its proof has given anything up.
+                Excuses::Noted => it.is_given_up || it.log_block.is_none() || goal == Goal::Prove,
+                Excuses::All => true,
+            }
+        })
+    }
+
     /// Ends each pass that has finished, has been completed by another replica, or cannot succeed.
     /// Makes a pass skip a missing block if the block's loss can be tolerated.
     pub fn retire(
@@ -325,16 +389,17 @@ impl Passes {
         epoch_markers: &EpochMarkers,
     ) {
         self.missing = None;
-        for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
+        for goal in GOALS {
+            let is_accepted = self.is_obstacle_accepted(replica, goal);
+            let slot = &mut self.slots[goal as usize];
             let Some(pass) = &mut slot.pass else { continue };
             let (reached, newest) = match goal {
                 Goal::Upload => (epoch_markers.uploaded(), replica.epochs().len() as u32),
                 Goal::ReadBack => (epoch_markers.verified(), epoch_markers.uploaded()),
                 Goal::Scrub if pass.is_for_log_tail => (epoch_markers.verified(), 0),
-                Goal::Scrub | Goal::Recheck | Goal::Mend | Goal::Prove => (0, 0),
+                Goal::Scrub | Goal::Recheck | Goal::Mend | Goal::Prove | Goal::NameLosses => (0, 0),
             };
             if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
-                let is_accepted = obstacle.epoch.number < replica.marks().loss_accepted_epochs;
                 if is_accepted || obstacle.log_block.is_none() && is_lost(cx, replica, &obstacle) {
                     if pass.skip(cx.now) {
                         let block = obstacle.damage.block;

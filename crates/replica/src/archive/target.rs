@@ -23,6 +23,7 @@ use recheck::Rechecks;
 use wholeness::Wholeness;
 
 use super::backlog::Backlog;
+use super::consent::Excuses;
 use super::epoch_markers::EpochMarkers;
 use super::inventory::Surveyed;
 use super::log_audit::{Audited, LogAudit, log_end};
@@ -193,9 +194,18 @@ pub(super) enum Outcome {
 }
 
 impl Outcome {
-    /// Whether this job has shown that the bucket has the block at `address`.
-    pub fn has_found(&self, address: Address, part_blocks: u64) -> bool {
-        matches!(self, Self::Stepped(it) if it.2.is_ok() && it.0.task.checks(address, part_blocks))
+    /// Whether this job has shown that the bucket has the block at `address`, or that it is given up.
+    pub fn accounts_for(&self, address: Address, part_blocks: u64) -> bool {
+        let Self::Stepped(stepped) = self else {
+            return false;
+        };
+        match stepped.2 {
+            Err(Failure::GivenUp(_, index)) if Address::Log(index) == address => true,
+            // Without its table, the step has not looked at the other blocks.
+            Err(Failure::GivenUp(it, _)) if matches!(it.block.address, Address::Table(..)) => false,
+            Ok(()) | Err(Failure::GivenUp(..)) => stepped.0.task.checks(address, part_blocks),
+            Err(_) => false,
+        }
     }
 }
 
@@ -533,6 +543,9 @@ impl Target {
             .next_step(cx, only, &mut self.pacer, replica.rate)
         {
             let mut tools = self.tools(sources, id);
+            if let Some(epoch) = step.task.epoch {
+                tools.excuses = self.passes.excuses(replica, epoch.number);
+            }
             if let (Goal::ReadBack, Work::Log(_, blocks)) = (step.goal, &step.task.work) {
                 // In a cluster of one, no other reader downloads them.
                 tools.has_read_back =
@@ -545,6 +558,7 @@ impl Target {
                 Goal::Recheck => "recheck epoch",
                 Goal::Mend => "mend epoch",
                 Goal::Prove => "prove epoch",
+                Goal::NameLosses => "name losses",
             };
             self.spawn(cx, name, move |_, _| {
                 let mut progress = Progress::default();
@@ -561,6 +575,7 @@ impl Target {
             archive: self.archive.clone(),
             id,
             has_read_back: false,
+            excuses: Excuses::Nothing,
         }
     }
 
@@ -648,7 +663,11 @@ impl Target {
                 None
             }
             Err(Failure::Outage(outage)) => self.on_outage(cx, outage),
-            Err(Failure::Damage(damage) | Failure::MissingEntries(damage, _)) => {
+            Err(
+                Failure::Damage(damage)
+                | Failure::MissingEntries(damage, _)
+                | Failure::GivenUp(damage, _),
+            ) => {
                 self.writes.fail(cx.now, None);
                 Some(Discovery::Damage(damage))
             }
@@ -701,7 +720,11 @@ impl Target {
                 None
             }
             Err(Failure::Outage(outage)) => self.on_outage(cx, outage),
-            Err(Failure::Damage(damage) | Failure::MissingEntries(damage, _)) => {
+            Err(
+                Failure::Damage(damage)
+                | Failure::MissingEntries(damage, _)
+                | Failure::GivenUp(damage, _),
+            ) => {
                 let flaw = if damage.flaw == Flaw::Unreachable {
                     Flaw::Unreadable
                 } else {

@@ -17,6 +17,7 @@ use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, Unparsed};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
 
 use super::ReplicaContext;
+use super::consent::{self, Excuses};
 
 /// How many blocks a [`Work::Chain`] step is charged for at most, which is the largest part.
 const CHAIN_STEP_BLOCKS: u64 = 1024;
@@ -37,6 +38,8 @@ pub(super) enum Goal {
     Mend,
     /// Verify an epoch because another store is to be dropped.
     Prove,
+    /// Find what an epoch lacks, because the operator has just accepted losses in it.
+    NameLosses,
 }
 
 /// One step of a pass.
@@ -62,9 +65,9 @@ pub(super) enum Work {
     Parse(Unparsed),
     /// Lists an epoch's tables and log.
     ListEpoch(Epoch),
-    /// Checks that the bucket has the twin object of a peer's download, and lists objects for all of
-    /// an epoch's tables and log. If not, [`Self::ListEpoch`] follows.
-    ListObjects { epoch: Epoch, twin: u64 },
+    /// Checks that the bucket has the twin object of a peer's download, if one is given, and lists
+    /// objects for all of an epoch's tables and log. If not, [`Self::ListEpoch`] follows.
+    ListObjects { epoch: Epoch, twin: Option<u64> },
     /// Checks some blocks of a table.
     Table(Table, Range<u64>),
     /// Checks some blocks of a segment's log.
@@ -137,6 +140,8 @@ pub(super) struct Progress {
     pub uploaded: u64,
     /// The address of the first block that the step uploaded.
     pub first_uploaded: Option<Address>,
+    /// The blocks that the bucket lacks, and that could not be read from anywhere else.
+    pub missing: Vec<BlockRef>,
 }
 
 /// Why a job could not be completed.
@@ -150,6 +155,8 @@ pub(super) enum Failure {
     /// A block could not be read, and log entries are lost with it. Unlike a table, entries cannot
     /// be recomputed. The second value is the index of a log block that is lost.
     MissingEntries(Damage, u64),
+    /// Like [`Self::MissingEntries`], but the operator has accepted the loss of all that the step lacks.
+    GivenUp(Damage, u64),
 }
 
 impl From<Outage> for Failure {
@@ -178,6 +185,8 @@ pub(super) struct Tools {
     /// Whether this replica has already read the step's log blocks back from this bucket, so that
     /// they need only be listed.
     pub has_read_back: bool,
+    /// Which of the step's log blocks may be missing.
+    pub excuses: Excuses,
 }
 
 impl Tools {
@@ -266,7 +275,12 @@ impl Task {
     pub fn run(&self, goal: Goal, tools: &Tools, progress: &mut Progress) -> Result<(), Failure> {
         match self.perform(goal, tools, progress) {
             Err(Failure::Damage(damage)) if damage.flaw != Flaw::Unreachable => {
-                Err(self.classify(damage, tools))
+                Err(match self.classify(damage, tools) {
+                    Failure::MissingEntries(damage, index) => {
+                        consent::judge(tools, damage, index, &progress.missing)
+                    }
+                    other => other,
+                })
             }
             // A checkpoint's own table is no history, and the buckets need not have the same
             // checkpoints. Waiting for it would leave the bucket incomplete for ever.
@@ -303,7 +317,8 @@ impl Task {
                     is_marked: false,
                     earlier: None,
                 };
-                if !archive.has_twin(twin).unwrap_or(false) || !contents.list(tools)?.is_complete {
+                let has_twin = twin.is_none_or(|it| archive.has_twin(it).unwrap_or(false));
+                if !has_twin || !contents.list(tools)?.is_complete {
                     progress.tasks.push(Task {
                         epoch: self.epoch,
                         work: Work::ListEpoch(epoch),
@@ -585,7 +600,10 @@ fn fill(
     for found in tools.store.read_each(&lacking) {
         match found {
             Ok(block) => blocks.push(block),
-            Err(other) => damage = damage.or(Some(other)),
+            Err(other) => {
+                progress.missing.push(other.block);
+                damage = damage.or(Some(other));
+            }
         }
     }
     for run in blocks.chunk_by(|a, b| a.address().index() + 1 == b.address().index()) {

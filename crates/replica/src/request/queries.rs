@@ -597,15 +597,15 @@ impl QueryScheduler {
                         continue;
                     }
                     // Answer with data loss only if the operator has already accepted that this
-                    // epoch has losses. Otherwise answer "unavailable" and have the archiver
-                    // investigate, since one answer from a bucket does not prove that a block is
-                    // lost.
+                    // epoch has losses. Otherwise answer "unavailable", since one answer from a bucket
+                    // does not prove that a block is lost. The archiver investigates in both cases,
+                    // as the loss may be a new one.
                     let is_missing = damage.flaw != Flaw::Unreachable;
+                    missing.extend(is_missing.then_some(damage.block));
                     let rejection =
                         if is_missing && checkpoints.is_loss_accepted(damage.block.address) {
                             Rejection::DataLoss
                         } else {
-                            missing.extend(is_missing.then_some(damage.block));
                             NO_ARCHIVE
                         };
                     waiting

@@ -1,5 +1,7 @@
 //! Uploading to the archive, reading it back, scrubbing it and repairing from it.
 
+mod consent;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -110,11 +110,11 @@ fn the_last_store_stays_once_an_epoch_is_archived_though_no_voter_has_pruned() {
 fn only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof() {
     let (mut cluster, _) = pruned(2);
     let accept = [Operation::Control(Control::AcceptArchiveLoss { epochs: 3 })];
-    cluster.commit_all(accept);
     cluster.world.buckets.pop();
     restart_in_turn(&mut cluster)
         .bucket(0)
         .remove("/log/0000000000/001/");
+    cluster.commit_all(accept);
 
     drop_store(&mut cluster, "sim://1");
 

@@ -294,6 +294,7 @@ impl Writer {
             ledger,
             archive,
             loss_accepted_in_drop,
+            loss_consent,
             stores,
             level,
             ..
@@ -380,6 +381,13 @@ impl Writer {
             if is_controls {
                 for &control in operations.iter().filter_map(control) {
                     archive.apply(&Operation::Control(control));
+                    if let Some(epochs) = archive.consented_epochs(control, *level) {
+                        *loss_consent = Some(crate::LossConsent {
+                            position: group.first,
+                            time,
+                            epochs,
+                        });
+                    }
                     if !stores.is_dropping() {
                         *loss_accepted_in_drop = 0;
                     } else if let Control::AcceptArchiveLoss { epochs } = control {

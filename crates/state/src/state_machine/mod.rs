@@ -73,7 +73,7 @@ use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
 use crate::statement_index::StatementIndex;
 use crate::work::{self, BoxedWork};
-use crate::{ArchiveMarks, MAX_EXPIRIES, SignedHead};
+use crate::{ArchiveMarks, LossConsent, MAX_EXPIRIES, SignedHead};
 
 /// The size of the first segment, in blocks. Each segment is twice as large as the previous one, up
 /// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and bugs in
@@ -135,6 +135,8 @@ pub(crate) struct State {
     pub archive: ArchiveMarks,
     /// See [`StateMachine::loss_accepted_in_drop`].
     pub loss_accepted_in_drop: u32,
+    /// See [`StateMachine::loss_consent`].
+    pub loss_consent: Option<LossConsent>,
     pub stores: Arc<StoreSet>,
     pub level: Level,
 }

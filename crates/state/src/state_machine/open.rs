@@ -197,6 +197,7 @@ impl Handles {
             last_due,
             archive,
             loss_accepted_in_drop: 0,
+            loss_consent: None,
             stores,
             level,
         };

@@ -9,7 +9,7 @@ use mendlog_base::{Addresses, Level, Position, Roster, Timestamp};
 use mendlog_ledger::{Denials, Ledger, Limits, Members, StoreSet, WindowState};
 
 use super::State;
-use crate::{ArchiveMarks, StateMachine, WindowUse};
+use crate::{ArchiveMarks, LossConsent, StateMachine, WindowUse};
 
 /// An immutable summary of the ledger at one position.
 pub struct Published {
@@ -20,6 +20,7 @@ pub struct Published {
     members: Arc<Members>,
     stores: Arc<StoreSet>,
     loss_accepted_in_drop: u32,
+    loss_consent: Option<LossConsent>,
     pub(super) window_use: Arc<WindowUse>,
 }
 
@@ -33,6 +34,7 @@ impl Published {
             members: state.ledger.members().clone(),
             stores: state.stores.clone(),
             loss_accepted_in_drop: state.loss_accepted_in_drop,
+            loss_consent: state.loss_consent,
             window_use,
         }
     }
@@ -63,6 +65,11 @@ impl StateMachine {
     /// No checkpoint keeps this, so after a restart the operator may be asked again.
     pub fn loss_accepted_in_drop(&self) -> u32 {
         self.published.loss_accepted_in_drop
+    }
+
+    /// The latest consent to a loss that this state machine has applied. No checkpoint keeps it.
+    pub fn loss_consent(&self) -> Option<LossConsent> {
+        self.published.loss_consent
     }
 
     /// Returns all that this handle's summary says about the cluster's members.

@@ -64,7 +64,13 @@ impl Rechecks {
             return Some([Work::ListEpoch(epoch), Work::Identify]);
         };
         if let Some(&(_, twin)) = self.finished.get(&number) {
-            return Some([Work::ListObjects { epoch, twin }, Work::Identify]);
+            return Some([
+                Work::ListObjects {
+                    epoch,
+                    twin: Some(twin),
+                },
+                Work::Identify,
+            ]);
         }
         let is_due = cx.now >= since + cx.tuning.gossip_period() * rank;
         (is_due && !self.under_way.contains_key(&number))
