@@ -12,4 +12,4 @@
 
 **Test.** `only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof`.
 
-**Cost.** Dropping a dead store after a real loss needs `accept-loss` again. Outside a drop, consent is still a count of epochs: blocks that every store loses later in those epochs are logged as given up, and do not stop writes.
+**Cost.** Dropping a dead store after a real loss needs `accept-loss` again. Outside a drop, [loss notes](../loss-notes.md) limit what a consent covers.

@@ -556,6 +556,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
 | [V4](V4.md) | A pruned proposal cannot be approved while the archive is down | open |
 | [V5](V5.md) | A restore to a position calls a store that it has read not read | fixed |
+| [V6](V6.md) | A second restore undoes a denial, and nothing asks | fixed |
+| [V7](V7.md) | Markers of inherited epochs are false losses, which change as the log grows | fixed |
+| [V9](V9.md) | `member replace` keeps another incarnation's proof | fixed |
+| [V10](V10.md) | `certs --issue` names one CA and signs with another | fixed |
+| [V11](V11.md) | `status` misreports the upgrade to level 5 | fixed |
+| [V12](V12.md) | `scrub` passes disks that are known to lack committed entries | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
 | [W2](W2.md) | The clients cannot list open holds while the archive is down | fixed |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
