@@ -45,11 +45,19 @@ impl ConsentWatch {
     }
 }
 
-/// Decides whether the entries that a step lacks have been given up. `index` is that of a lost log
-/// block, and `missing` has the other blocks that the step could not read, if it got that far.
-pub(super) fn judge(tools: &Tools, damage: Damage, index: u64, missing: &[BlockRef]) -> Failure {
-    if tools.excuses == Excuses::Nothing {
-        return Failure::MissingEntries(damage, index);
+/// Decides whether the entries that a step lacks have been given up. `missing` has the blocks that
+/// the step could not read, if it got that far.
+pub(super) fn judge(
+    tools: &Tools,
+    excuses: Excuses,
+    failure: Failure,
+    missing: &[BlockRef],
+) -> Failure {
+    let Failure::MissingEntries(damage, index) = failure else {
+        return failure;
+    };
+    if excuses == Excuses::Nothing {
+        return failure;
     }
     let lost = match damage.block.address {
         Address::Log(_) => {
@@ -70,7 +78,7 @@ pub(super) fn judge(tools: &Tools, damage: Damage, index: u64, missing: &[BlockR
         Ok(noted) => noted,
         Err(outage) => return outage.into(),
     };
-    if tools.excuses == Excuses::Noted {
+    if excuses == Excuses::Noted {
         let own = tools.archive.bucket().name();
         for other in (tools.reader.archives().iter()).filter(|it| it.bucket().name() != own) {
             let Ok(more) = other.noted_losses(part) else {
@@ -80,7 +88,7 @@ pub(super) fn judge(tools: &Tools, damage: Damage, index: u64, missing: &[BlockR
             noted.extend(more);
         }
         if !are_all_in(&noted) {
-            return Failure::MissingEntries(damage, index);
+            return failure;
         }
     }
     match tools.archive.put_loss_note(part, &Vec::from_iter(lost)) {

@@ -23,7 +23,7 @@ use recheck::Rechecks;
 use wholeness::Wholeness;
 
 use super::backlog::Backlog;
-use super::consent::Excuses;
+use super::consent::{self, Excuses};
 use super::epoch_markers::EpochMarkers;
 use super::inventory::Surveyed;
 use super::log_audit::{Audited, LogAudit, log_end};
@@ -543,9 +543,9 @@ impl Target {
             .next_step(cx, only, &mut self.pacer, replica.rate)
         {
             let mut tools = self.tools(sources, id);
-            if let Some(epoch) = step.task.epoch {
-                tools.excuses = self.passes.excuses(replica, epoch.number);
-            }
+            let excuses = (step.task.epoch).map_or(Excuses::Nothing, |it| {
+                self.passes.excuses(replica, it.number)
+            });
             if let (Goal::ReadBack, Work::Log(_, blocks)) = (step.goal, &step.task.work) {
                 // In a cluster of one, no other reader downloads them.
                 tools.has_read_back =
@@ -563,6 +563,8 @@ impl Target {
             self.spawn(cx, name, move |_, _| {
                 let mut progress = Progress::default();
                 let result = step.task.run(step.goal, &tools, &mut progress);
+                let result =
+                    result.map_err(|it| consent::judge(&tools, excuses, it, &progress.missing));
                 Outcome::Stepped(Box::new((step, progress, result)))
             });
         }
@@ -575,7 +577,6 @@ impl Target {
             archive: self.archive.clone(),
             id,
             has_read_back: false,
-            excuses: Excuses::Nothing,
         }
     }
 

@@ -17,7 +17,6 @@ use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, Unparsed};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
 
 use super::ReplicaContext;
-use super::consent::{self, Excuses};
 
 /// How many blocks a [`Work::Chain`] step is charged for at most, which is the largest part.
 const CHAIN_STEP_BLOCKS: u64 = 1024;
@@ -185,8 +184,6 @@ pub(super) struct Tools {
     /// Whether this replica has already read the step's log blocks back from this bucket, so that
     /// they need only be listed.
     pub has_read_back: bool,
-    /// Which of the step's log blocks may be missing.
-    pub excuses: Excuses,
 }
 
 impl Tools {
@@ -275,12 +272,7 @@ impl Task {
     pub fn run(&self, goal: Goal, tools: &Tools, progress: &mut Progress) -> Result<(), Failure> {
         match self.perform(goal, tools, progress) {
             Err(Failure::Damage(damage)) if damage.flaw != Flaw::Unreachable => {
-                Err(match self.classify(damage, tools) {
-                    Failure::MissingEntries(damage, index) => {
-                        consent::judge(tools, damage, index, &progress.missing)
-                    }
-                    other => other,
-                })
+                Err(self.classify(damage, tools))
             }
             // A checkpoint's own table is no history, and the buckets need not have the same
             // checkpoints. Waiting for it would leave the bucket incomplete for ever.
