@@ -119,6 +119,10 @@ pub const SERVER_EVENTS: &[(&str, &str)] = &[
         "DataDirectoryMoved",
         "`--data` now names an empty directory or none, and the replica goes on using the one that it opened",
     ),
+    (
+        "DataDirectoryUnreadable",
+        "`--data` cannot be listed at the start; the replica retries and changes nothing",
+    ),
     ("FeedCutOff", "A `ReadLog` call was ended with an error"),
     ("CertificatesChanged", "New TLS files were loaded"),
     (

@@ -309,7 +309,7 @@ async fn open_disk(path: &Path) -> Result<FileDisk, DirectoryError> {
         };
         if !std::mem::replace(&mut has_logged, true) {
             tracing::warn!(
-                event = "Unreadable",
+                event = "DataDirectoryUnreadable",
                 "cannot list {}: {error}; the replica retries, and changes nothing",
                 path.display()
             );
