@@ -25,6 +25,8 @@ pub struct Setup {
     pub replicas: u8,
     /// How many more machines there are, with blank disks, which may be added as standbys.
     pub spares: u8,
+    /// Whether each machine keeps a watermark, on a system disk that no fault touches.
+    pub keeps_watermarks: bool,
     /// The sizes of log files, segments and tables.
     pub geometry: Geometry,
     /// The ID window that the replicas are formatted with. `None` for the default.
@@ -70,6 +72,10 @@ pub fn with_commit_records(tests: &[fn()]) {
 }
 
 impl Setup {
+    /// Seeds from this one up may draw watermarks, and every feature at once. Lower seeds do not, so
+    /// that those which once failed keep their workloads.
+    pub const FIRST_FULL_SEED: u64 = 1_000_000_000_000_000;
+
     /// The server's default settings, on fast hardware. The block cache is off, so that a read of a
     /// damaged block always reaches the disk, and surveys of the archive begin at once.
     pub fn of(replicas: u8) -> Self {
@@ -78,6 +84,7 @@ impl Setup {
             id_window: None,
             replicas,
             spares: 0,
+            keeps_watermarks: false,
             geometry: Geometry::default(),
             tuning: Tuning {
                 cache_blocks: 0,
@@ -177,6 +184,8 @@ impl Setup {
             seed,
             replicas,
             spares: 0,
+            keeps_watermarks: seed >= Self::FIRST_FULL_SEED
+                && !Rng::new(seed.rotate_left(7)).one_in(4),
             geometry,
             id_window: None,
             tuning,

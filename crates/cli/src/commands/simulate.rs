@@ -80,9 +80,9 @@ struct Totals {
 
 /// Runs `mendlog simulate`.
 pub fn run(args: Args) -> Result {
-    let first = args
-        .seed
-        .unwrap_or_else(|| u64::from(rand::random::<u32>()) * 1_000_000);
+    let first = args.seed.unwrap_or_else(|| {
+        mendlog_sim::Setup::FIRST_FULL_SEED + u64::from(rand::random::<u32>()) * 1_000_000
+    });
     let began = Instant::now();
     let totals = run_all(&args, first);
     if args.json {

@@ -5,7 +5,7 @@ use mendlog_ledger::{Annex, MAX_ATTACHMENT, Operation, Reference, Request, Trans
 use crate::Rng;
 
 /// The generator of messages.
-pub(super) struct Messages(Rng);
+pub(super) struct Messages(pub Rng);
 
 impl Messages {
     /// The generator for a seed, if that is one of the quarter that send messages. Low seeds never

@@ -6,6 +6,7 @@ mod firm;
 mod late_traffic;
 mod limits;
 mod messages;
+mod operators;
 mod rare_refusals;
 mod scheme;
 mod workload;
@@ -22,6 +23,7 @@ use crate::{Clock, Fault, Response, Rng, World, micros, millis, seconds};
 use firm::FirmTraffic;
 pub(crate) use late_traffic::LateTraffic;
 use limits::LimitChanges;
+use operators::Operators;
 use rare_refusals::RareRefusals;
 use scheme::SchemeTraffic;
 use workload::Workload;
@@ -55,6 +57,8 @@ pub(crate) struct Clients {
     rare_refusals: Option<RareRefusals>,
     /// Two banks that pay each other with firm holds, in the runs that have them.
     firm: Option<FirmTraffic>,
+    /// The operators who use the two-person rule, in the runs that have them.
+    operators: Option<Operators>,
 }
 
 /// A call, and what to do once it is answered.
@@ -71,6 +75,8 @@ enum ClientTask {
     RareRefusal(Call),
     /// A call drawn by [`FirmTraffic`]. If it is a write, it is retried until it is answered.
     Firm(Call),
+    /// A call drawn by [`Operators`]. If it is a write, it is retried until it is answered.
+    Operators(Call),
     /// A call that is made once, and not retried.
     Once(Call),
     /// A call by a client that follows the log, and has read it up to the given position. The call
@@ -93,6 +99,7 @@ impl Clients {
             messages: None,
             rare_refusals: None,
             firm: None,
+            operators: None,
             rng,
         };
         if clients.rng.one_in(2) {
@@ -124,6 +131,19 @@ impl Clients {
     pub(crate) fn make_firm_payments(&mut self, rng: Rng) {
         self.firm = Some(FirmTraffic::new(rng));
         self.plan_next_of_firm(Duration::ZERO);
+    }
+
+    /// Adds every kind of traffic at once, and operators who use the two-person rule.
+    pub(crate) fn use_every_feature(&mut self, mut rng: Rng) {
+        self.change_limits(rng.fork());
+        self.run_scheme(rng.fork());
+        self.provoke_rare_refusals(rng.fork());
+        self.make_firm_payments(rng.fork());
+        self.send_late_traffic(rng.fork());
+        self.messages = Some(messages::Messages(rng.fork()));
+        self.operators = Some(Operators::new(rng));
+        // The rule would keep the other clients from opening their first accounts.
+        self.plan_next_of_operators(millis(500));
     }
 
     /// Adds attachments, long references and notes, if `seed` is one of those that have them.
@@ -231,6 +251,7 @@ impl Clients {
                 | ClientTask::Scheme(call)
                 | ClientTask::RareRefusal(call)
                 | ClientTask::Firm(call)
+                | ClientTask::Operators(call)
                 | ClientTask::Feed(call, _) => call.clone(),
             };
             let replica = frontend.unwrap_or(world.any_member(&mut self.rng));
@@ -317,6 +338,13 @@ impl Clients {
         }
     }
 
+    fn plan_next_of_operators(&mut self, now: Duration) {
+        if let Some(operators) = self.operators.as_mut().filter(|_| self.next.is_some()) {
+            let task = ClientTask::Operators(operators.next_call());
+            self.plan(now + 2 * self.gap, task);
+        }
+    }
+
     fn plan_next_rare_refusal(&mut self, now: Duration) {
         let bank = self.rare_refusals.as_mut().filter(|_| self.next.is_some());
         if let Some(call) = bank.and_then(RareRefusals::next_call) {
@@ -377,9 +405,10 @@ impl Clients {
                 }
                 self.plan_next_of_scheme(now);
             }
-            (task @ ClientTask::Firm(Call::Write(_)), Err(rejection))
-                if !matches!(rejection, Rejection::NumberUsed | Rejection::LevelTooLow(_)) =>
-            {
+            (
+                task @ (ClientTask::Firm(Call::Write(_)) | ClientTask::Operators(Call::Write(_))),
+                Err(rejection),
+            ) if !matches!(rejection, Rejection::NumberUsed | Rejection::LevelTooLow(_)) => {
                 self.plan(later, task)
             }
             (ClientTask::Firm(_), response) => {
@@ -387,6 +416,12 @@ impl Clients {
                     firm.observe(reply);
                 }
                 self.plan_next_of_firm(now);
+            }
+            (ClientTask::Operators(_), response) => {
+                if let (Some(operators), Ok(reply)) = (&mut self.operators, &response) {
+                    operators.observe(reply);
+                }
+                self.plan_next_of_operators(now);
             }
             (ClientTask::RareRefusal(_), Ok(reply)) => {
                 if let Some(bank) = &mut self.rare_refusals {

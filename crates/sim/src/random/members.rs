@@ -1,4 +1,5 @@
 //! Random runs in which an operator adds, seats and removes standbys among all the other faults.
+//! Some also use every other feature, since features that each work alone may not work together.
 
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use mendlog_replica::WaitKind;
 use super::archive::BucketFaults;
 use super::member_changes::MemberChanges;
 use super::nemesis::Nemesis;
-use crate::clients::Clients;
+use crate::clients::{Clients, LateTraffic};
 use crate::{Cluster, Coverage, Rng, Setup, Trace, millis, seconds};
 
 /// Runs a cluster whose members change.
@@ -24,9 +25,50 @@ pub fn simulate_members(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     };
     let mut bucket_faults = BucketFaults::new(seed);
     bucket_faults.configure(&mut setup);
+    let clients = Clients::draw(rng.fork());
+    let (mut cluster, mut nemesis) = run_faults(setup, bucket_faults, clients, &mut rng);
+    nemesis.finish(&mut cluster);
+    cluster.world.coverage.clone()
+}
+
+/// Runs a cluster that uses every feature at once, and then restarts all of it from its checkpoints.
+///
+/// # Panics
+///
+/// If a guarantee is violated, or a replica panics.
+pub fn simulate_every_feature(seed: u64, replicas: u8, trace: Trace) -> Coverage {
+    let mut rng = Rng::new(seed.rotate_left(19) ^ u64::from(replicas));
+    let mut setup = Setup {
+        trace,
+        spares: rng.of(&[1, 2, 3]),
+        buckets: rng.of(&[0, 1, 2]),
+        keep: rng.of(&[Duration::ZERO, seconds(2), Duration::MAX]),
+        ..Setup::draw(seed, replicas, &mut rng)
+    };
+    setup.geometry.segment_blocks = rng.of(&[8, 16, 40]);
+    setup.tuning.statement_index_bytes = rng.of(&[0, 1 << 20, 1 << 30]);
+    setup.id_window = LateTraffic::draw_window(&setup);
+    let mut clients = Clients::draw(rng.fork());
+    clients.use_every_feature(rng.fork());
+    let (mut cluster, mut nemesis) = run_faults(setup, BucketFaults::new(seed), clients, &mut rng);
+    cluster
+        .world
+        .trace(format_args!("== every replica restarts"));
+    nemesis.stop_all(&mut cluster);
+    nemesis.finish(&mut cluster);
+    cluster.world.coverage.clone()
+}
+
+/// Starts a cluster, and changes its members through several phases of faults.
+fn run_faults(
+    setup: Setup,
+    mut bucket_faults: BucketFaults,
+    clients: Clients,
+    rng: &mut Rng,
+) -> (Cluster, Nemesis) {
     let mut cluster = Cluster::formatted(setup);
     bucket_faults.prepare(&mut cluster.world);
-    cluster.clients = Some(Clients::draw(rng.fork()));
+    cluster.clients = Some(clients);
     for kind in [WaitKind::Log, WaitKind::Store, WaitKind::Time] {
         cluster.always_end_waits(kind);
     }
@@ -53,6 +95,5 @@ pub fn simulate_members(seed: u64, replicas: u8, trace: Trace) -> Coverage {
             cluster.run_for(seconds(1));
         }
     }
-    nemesis.finish(&mut cluster);
-    cluster.world.coverage.clone()
+    (cluster, nemesis)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use mendlog_base::{Instant, Level, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
     ArchiveConfig, CallToken, Config, EpochReplay, Job, Lane, Now, OpenError, Rejection,
-    ReplayFailure, ReplayRoom, Replica, Status, Unavailability, Uptime,
+    ReplayFailure, ReplayRoom, Replica, Status, Unavailability, Uptime, WatermarkFile,
 };
 use parking_lot::MutexGuard;
 
@@ -42,7 +42,7 @@ pub struct Machine {
     /// That can make a start wait, but the disk does not count toward the limit on old ones.
     pub has_old_lineage: bool,
     /// The watermark on the machine's system disk. By default none is kept.
-    pub watermark: mendlog_replica::WatermarkFile,
+    pub watermark: WatermarkFile,
     /// A digest of the addresses with which the replica runs from its next start.
     pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
@@ -350,7 +350,10 @@ impl World {
             cluster: self.setup.cluster(),
             me,
             expected_founding: None,
-            watermark: self.machine(me).watermark,
+            watermark: match self.machines[me.index()].watermark {
+                WatermarkFile::NotKept if self.setup.keeps_watermarks => WatermarkFile::Kept(None),
+                file => file,
+            },
             environment: self.machine(me).environment,
             tuning: self.setup.tuning.clone(),
             archive,

@@ -3,7 +3,9 @@
 
 use std::ops::Range;
 
-use mendlog_sim::{Coverage, Mark, Run, Trace, simulate, simulate_wrong_disks};
+use mendlog_sim::{
+    Coverage, Mark, Run, Setup, Trace, simulate, simulate_every_feature, simulate_wrong_disks,
+};
 use rayon::prelude::*;
 
 fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
@@ -103,6 +105,19 @@ fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_rai
         Mark::NewerMessageWithheld,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
+    }
+}
+
+/// Bug L1 needed a standby, a proposal and a restart.
+#[test]
+fn clusters_that_use_every_feature_at_once_start_again() {
+    let mut coverage = Coverage::default();
+    for seed in (Setup::FIRST_FULL_SEED..).take(6) {
+        coverage.add(&simulate_every_feature(seed, 3, Trace::Off));
+    }
+    for (outcome, count) in coverage.outcomes() {
+        let is_wanted = crate::approvals::OUTCOMES.contains(&outcome);
+        assert!(count > 0 || !is_wanted, "never came up: {outcome:?}");
     }
 }
 
