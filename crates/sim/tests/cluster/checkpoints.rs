@@ -274,6 +274,11 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
 /// Changes an account's currency in the checkpoint from GBP to USD, as a memory error might have,
 /// and recomputes every hash to match.
 pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
+    replace_in_checkpoint(cluster, replica, b"GBP", b"USD");
+}
+
+/// Replaces some bytes of a stopped replica's snapshot, and recomputes every hash to match.
+pub fn replace_in_checkpoint(cluster: &mut Cluster, replica: u8, old: &[u8], new: &[u8]) {
     let files =
         [TableKind::Snapshot, TableKind::Manifest].map(|kind| newest(cluster, replica, kind));
     let ledger = cluster.verify(replica).founding.unwrap().ledger;
@@ -282,8 +287,8 @@ pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
     let store = Store::new(Arc::clone(&machine.disk) as _, ledger, setup.geometry, 0);
     machine.forged = true;
 
-    let mut old = b"GBP".to_vec();
-    let mut new = b"USD".to_vec();
+    let mut old = old.to_vec();
+    let mut new = new.to_vec();
     for file in files {
         let FileName::Table(name) = file else {
             unreachable!()

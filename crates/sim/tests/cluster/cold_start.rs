@@ -8,7 +8,9 @@ use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::restore::{History, Plan, Sequential, Settings};
-use mendlog_replica::{Call, Decision, Rejection, Reply, StopReason, Unavailability, WaitKind};
+use mendlog_replica::{
+    Call, Decision, Lane, Rejection, Reply, StopReason, Unavailability, WaitKind,
+};
 use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
@@ -1003,5 +1005,14 @@ fn a_log_that_ends_with_its_plan_halts_only_disks_that_lack_what_it_kept() {
 
         assert_eq!(cluster.status(A).wait.map(|it| it.decision.kind), wait);
         assert_eq!(served.is_some(), wait.is_none());
+    }
+}
+
+#[test]
+fn a_replica_that_cannot_apply_the_log_holds_up_no_cold_start_beside_a_new_store() {
+    for lane in [Lane::Apply, Lane::Superblock] {
+        let mut cluster = stopped();
+        cluster.add_bucket().start(ALL).stall([F], lane);
+        cluster.assert_served_by([A, B, C, D, E]);
     }
 }

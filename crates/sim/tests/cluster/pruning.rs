@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Position, ReplicaId};
+use mendlog_base::{Level, Position, ReplicaId, varint};
+use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
 use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
 use mendlog_sim::{
     BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
@@ -14,6 +15,7 @@ use mendlog_sim::{
 use mendlog_state::SegmentIndex;
 use mendlog_store::{BLOCK_SIZE, FileName, NoteKind, TableKind, TableName};
 
+use crate::checkpoints::replace_in_checkpoint;
 use crate::fixtures::*;
 use crate::rules::divergence::forget;
 
@@ -978,4 +980,46 @@ fn a_backup_that_restarts_with_no_room_at_all_makes_room_when_the_archive_return
     cut_off_from_archive(&mut cluster, []).run_for(seconds(30));
     assert!(cluster.status(F).pruned > Position(0), "nothing was pruned");
     cluster.assert_converges();
+}
+
+/// A lone replica whose state has been made to say that a bank wrote in epoch `forged`. That loads.
+/// But the bank then writes again, and the reader refuses a snapshot whose epochs are out of order.
+fn after_forging_a_banks_epoch(level: Level, forged: u8) -> Cluster {
+    const BANK: BankId = BankId(0xab_cdef);
+    let request = |number| {
+        let id = RequestId {
+            caller: Caller::Bank(BANK),
+            client: ClientId(2),
+            number,
+        };
+        Request::new(id, &[Operation::Account(mendlog_sim::account(9))]).unwrap()
+    };
+    let mut cluster = Cluster::formatted(archived(1, Duration::ZERO));
+    cluster.install([A], level).start([A]);
+    cluster.commit_all((1..=4).map(|id| Operation::Account(mendlog_sim::account(id))));
+    let written = cluster.write(&request(1)).first;
+    while cluster.status(A).checkpoint < written {
+        cluster.commit_blocks(1).run_for(millis(100));
+    }
+    let mut bank = Vec::new();
+    varint::put(&mut bank, BANK.0.into());
+    let share = |epoch| [&bank[..], &[epoch, 1]].concat();
+    replace_in_checkpoint(cluster.crash([A]), A, &share(0), &share(forged));
+    cluster.start([A]).write(&request(2));
+    pass_epochs(&mut cluster, 12);
+    assert_eq!(cluster.status(A).level, level);
+    cluster
+}
+
+#[test]
+fn no_history_is_pruned_behind_a_checkpoint_that_cannot_be_parsed() {
+    for level in [Level::NEWEST, Level::FINALITY, Level::SAFEGUARDS] {
+        let sound = after_forging_a_banks_epoch(level, 0).status(A);
+        assert!(sound.pruned > Position(0), "level {level}");
+
+        let status = after_forging_a_banks_epoch(level, 100).status(A);
+        assert_eq!(status.pruned, Position(0), "level {level}");
+        let warnings = status.warnings.concat();
+        assert!(warnings.contains("cannot be parsed"), "{warnings}");
+    }
 }

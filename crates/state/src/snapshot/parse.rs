@@ -1,21 +1,39 @@
 //! Parses a snapshot one piece at a time, without building its ledger. Hashes show only that the
 //! bytes are those that were written, and not that anyone can read them.
 
+use std::fmt;
 use std::sync::Arc;
 
 use mendlog_base::{Level, Roster};
 use mendlog_ledger::parts::parse;
 use mendlog_ledger::{ClientLimits, ClientsLoader};
-use mendlog_store::{BODY_SIZE, Damage, Store, Table};
+use mendlog_store::{BODY_SIZE, Damage, Fault, Store, Table};
+use parking_lot::Mutex;
 
 use super::load::read_leaves;
 use super::{Extent, Snapshot};
 use crate::Manifest;
-use crate::work::{STEP_BLOCKS, unparsable};
+use crate::work::{BoxedWork, STEP_BLOCKS, unparsable};
 
-/// The pieces of a checkpoint that have yet to be parsed.
-#[derive(Clone, Debug)]
-pub struct Unparsed {
+/// What has yet to be parsed of a checkpoint.
+#[derive(Clone)]
+pub struct Unparsed(Left);
+
+#[derive(Clone)]
+enum Left {
+    Pieces(Pieces),
+    /// Below level 4 a snapshot is one stream. Clones share its reader, until that has finished.
+    Whole(Arc<Mutex<Option<BoxedWork<()>>>>),
+}
+
+impl fmt::Debug for Unparsed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Unparsed")
+    }
+}
+
+#[derive(Clone)]
+struct Pieces {
     snapshot: Arc<Snapshot>,
     limits: ClientLimits,
     pieces: Vec<Piece>,
@@ -48,15 +66,38 @@ impl Unparsed {
         pieces.extend((0..snapshot.directory.balances.len()).map(Piece::Balances));
         pieces.extend((0..snapshot.directory.holds.len()).map(Piece::Holds));
         pieces.extend([Piece::NewAccounts, Piece::Clients, Piece::Rest]);
-        Ok(Self {
+        Ok(Self(Left::Pieces(Pieces {
             snapshot: Arc::new(snapshot),
             limits,
             pieces,
-        })
+        })))
     }
 
-    /// Parses a step's worth of pieces, and returns those that are left, if any.
+    /// All of a checkpoint from below level 4, which `reader` parses.
+    pub(crate) fn of_whole(reader: BoxedWork<()>) -> Self {
+        Self(Left::Whole(Arc::new(Mutex::new(Some(reader)))))
+    }
+
+    /// Parses a step's worth, and returns what is left, if anything.
     pub fn step(&self, store: &Store) -> Result<Option<Self>, Damage> {
+        let mut reader = match &self.0 {
+            Left::Pieces(pieces) => return Ok(pieces.step(store)?.map(Left::Pieces).map(Self)),
+            Left::Whole(reader) => reader.lock(),
+        };
+        match reader.as_mut().map(|it| it.step()) {
+            Some(Ok(None)) => Ok(Some(self.clone())),
+            Some(Ok(Some(()))) | None => {
+                *reader = None;
+                Ok(None)
+            }
+            Some(Err(Fault::Damage(damage))) => Err(damage),
+            Some(Err(Fault::Write(_))) => unreachable!("parsing writes nothing"),
+        }
+    }
+}
+
+impl Pieces {
+    fn step(&self, store: &Store) -> Result<Option<Self>, Damage> {
         let mut left = self.clone();
         let mut bytes = 0;
         while bytes < STEP_BLOCKS * BODY_SIZE

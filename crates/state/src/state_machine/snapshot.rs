@@ -21,13 +21,13 @@ use mendlog_ledger::{
     BadSnapshot, ClientLimits, Clients, ClientsLoader, ClientsScan, Ledger, ScanId, SnapshotLoader,
 };
 use mendlog_store::{
-    BLOCK_SIZE, BODY_SIZE, Block, Damage, Fault, Geometry, Store, Table, TableKind, TableName,
+    BLOCK_SIZE, BODY_SIZE, Block, Damage, Geometry, Store, Table, TableKind, TableName,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::{Shared, State};
 use crate::Manifest;
-use crate::snapshot::{self, Loaded, Snapshot};
+use crate::snapshot::{self, Loaded, Snapshot, Unparsed};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, unparsable};
 
 /// The values of a snapshot leaf's first byte, which says whether the leaf holds part of the ledger
@@ -239,45 +239,69 @@ pub(crate) fn load(
 }
 
 impl Manifest {
-    /// Begins to parse the checkpoint's state, without the account tables that `is_parsed`. Returns
-    /// `None` below level 4, where a snapshot has no pieces and can only be loaded whole.
+    /// Takes the first step of parsing the checkpoint's state, and returns what is left, if anything.
+    /// From level 4, the account tables that `is_parsed` are left out.
     pub fn pieces(
         &self,
         store: &Store,
         is_parsed: impl Fn(&Table) -> bool,
-    ) -> Result<Option<snapshot::Unparsed>, Damage> {
-        let begin = || snapshot::Unparsed::of_parts(store, self, client_limits(store), is_parsed);
-        (self.level >= Level::FINALITY).then(begin).transpose()
+    ) -> Result<Option<Unparsed>, Damage> {
+        let all = if self.level >= Level::FINALITY {
+            Unparsed::of_parts(store, self, client_limits(store), is_parsed)?
+        } else {
+            // Callers choose their client IDs, so they must not know how those are hashed.
+            let seed = u64::from_le_bytes(
+                *self
+                    .snapshot
+                    .root
+                    .0
+                    .first_chunk()
+                    .expect("a hash is longer"),
+            );
+            let read = read_whole(store, self, SnapshotLoader::parsing_only(), seed, |_| true);
+            Unparsed::of_whole(work::map(read, drop))
+        };
+        all.step(store)
     }
 
     /// Checks that all of the checkpoint's state can be parsed. Below level 4 that loads the ledger.
     pub fn parse_state(&self, store: &Store) -> Result<(), Damage> {
-        let Some(mut pieces) = self.pieces(store, |_| false)? else {
-            return match load_whole(store, self, 0).finish() {
-                Ok(_) => Ok(()),
-                Err(Fault::Damage(damage)) => Err(damage),
-                Err(Fault::Write(_)) => unreachable!("loading writes nothing"),
-            };
+        let mut left = if self.level >= Level::FINALITY {
+            self.pieces(store, |_| false)?
+        } else {
+            Some(Unparsed::of_whole(work::map(
+                load_whole(store, self, 0),
+                drop,
+            )))
         };
-        while let Some(left) = pieces.step(store)? {
-            pieces = left;
+        while let Some(pieces) = left {
+            left = pieces.step(store)?;
         }
         Ok(())
     }
 }
 
-/// Below level 4, reads a checkpoint's account tables, and then its snapshot.
+/// Loads a checkpoint from below level 4.
 fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded> {
+    let geometry = store.geometry();
+    let listed = manifest.clone();
+    let fits = move |loaded: &Loaded| loaded.fits(&listed, geometry);
+    read_whole(store, manifest, SnapshotLoader::new(seed), seed, fits)
+}
+
+/// Below level 4, reads a checkpoint's account tables, and then its snapshot.
+fn read_whole(
+    store: &Store,
+    manifest: &Manifest,
+    ledger: SnapshotLoader,
+    seed: u64,
+    fits: impl Fn(&Loaded) -> bool + Send + 'static,
+) -> BoxedWork<Loaded> {
     let account_tables = manifest.account_tables.clone();
     let snapshot = manifest.snapshot;
-    let manifest = manifest.clone();
-    let geometry = store.geometry();
     // `loader` becomes `None` permanently if the bytes are malformed, so every later step fails
     // too. The bytes matched their hash, so reading them again would not help.
-    let mut loader = Some((
-        SnapshotLoader::new(seed),
-        ClientsLoader::new(seed, client_limits(store)),
-    ));
+    let mut loader = Some((ledger, ClientsLoader::new(seed, client_limits(store))));
     let store = store.clone();
     let mut done = 0;
     let mut next = 0;
@@ -307,8 +331,9 @@ fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded
             clients: streams.1.finish().map_err(|_| unparsable(table))?,
             snapshot: Snapshot::default(),
         };
-        let fits = loaded.fits(&manifest, geometry);
-        Ok(Some(fits.then_some(loaded).ok_or(unparsable(table))?))
+        Ok(Some(
+            fits(&loaded).then_some(loaded).ok_or(unparsable(table))?,
+        ))
     })
 }
 

@@ -39,6 +39,14 @@ impl SnapshotLoader {
         Self::with(Ledger::new(seed), Tally::default(), None)
     }
 
+    /// Starts parsing. Each account and hold is read and dropped, so the result shows only whether
+    /// the bytes can be read.
+    pub fn parsing_only() -> Self {
+        let mut loader = Self::new(0);
+        loader.reader.keeps_records = false;
+        loader
+    }
+
     /// Goes on with a ledger that has its accounts and holds.
     pub(super) fn after_holds(ledger: Ledger, tally: Tally) -> Self {
         let none = Counts {
@@ -61,6 +69,7 @@ impl SnapshotLoader {
         let reader = Reader {
             ledger,
             left,
+            keeps_records: true,
             next_account: 0,
             last_newest: PackedLink::default(),
             waiting: Vec::new(),
@@ -108,6 +117,8 @@ struct Reader {
     ledger: Ledger,
     /// How many records of each kind are still to be read. `None` until the header has been read.
     left: Option<Counts>,
+    /// Whether accounts and holds are added to `ledger`.
+    keeps_records: bool,
     next_account: Slot,
     last_newest: PackedLink,
     waiting: Vec<(Account, Balances)>,
@@ -128,7 +139,8 @@ impl Reader {
             None => {
                 let counts = Counts::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
                 self.left = Some(counts);
-                let fits = counts.tabled_accounts == self.ledger.accounts.records.len()
+                let fits = counts.tabled_accounts
+                    == self.ledger.accounts.records.len() + self.scheme.unloaded_accounts
                     && counts.tabled_accounts <= counts.accounts;
                 require(fits, "it does not begin where the account tables end")
             }
@@ -222,6 +234,10 @@ impl Reader {
 
     #[inline]
     fn read_tabled_account(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        if !self.keeps_records {
+            let balances = take_balances(bytes, &mut self.last_newest);
+            return balances.map(drop).ok_or(BadSnapshot::UNREADABLE);
+        }
         let slot = self.next_account;
         let balances = self.read_balances(bytes, self.ledger.accounts.records[slot].account)?;
         self.ledger.accounts.records[slot].balances = balances;
@@ -236,8 +252,10 @@ impl Reader {
     ) -> Result<Balances, BadSnapshot> {
         let balances =
             take_balances(bytes, &mut self.last_newest).ok_or(BadSnapshot::UNREADABLE)?;
-        self.tally
-            .add_account(self.next_account, &account, &balances)?;
+        if self.keeps_records {
+            self.tally
+                .add_account(self.next_account, &account, &balances)?;
+        }
         self.next_account += 1;
         Ok(balances)
     }
@@ -247,6 +265,10 @@ impl Reader {
     /// snapshot's list of accounts.
     #[inline]
     fn add(&mut self, account: Account, balances: Balances, last: bool) -> Result<(), BadSnapshot> {
+        if !self.keeps_records {
+            self.scheme.unloaded_accounts += 1;
+            return Ok(());
+        }
         self.waiting.push((account, balances));
         if last || self.waiting.len() == PREFETCH_COUNT {
             self.add_waiting()
@@ -274,6 +296,9 @@ impl Reader {
             false => BankId(0),
         };
         let hold = take_hold(bytes, self.last_hold, bank_of).ok_or(BadSnapshot::UNREADABLE)?;
+        if !self.keeps_records {
+            return Ok(());
+        }
         let key = add_hold(&mut self.ledger, &mut self.tally, hold)?;
         let last = std::mem::replace(&mut self.last_hold, key);
         require(key > last, "the holds are out of order")
