@@ -116,9 +116,6 @@ impl Fencing {
                 self.start
                     .on_clearance(cx, from, message.boot, *changes, (**account).clone())
             }
-            Body::Gossip(gossip) if message.levels.offered.min(cx.offered) < Level::FINALITY => {
-                self.start.on_earlier_gossip(cx, from, gossip)
-            }
             _ => {}
         }
     }

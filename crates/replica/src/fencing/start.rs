@@ -28,9 +28,9 @@ use crate::cluster::failure_detector::is_recent;
 use crate::cluster::gossip::Peers;
 use crate::config::START_CHECK_PATIENCE;
 use crate::context::Context;
-use crate::message::{Body, Clearance, ElectionId, Gossip, Verdict};
+use crate::message::{Body, Clearance, ElectionId, Verdict};
 use crate::permits::Permit;
-use crate::{Blocked, Decision, Event, Role, Wait, WaitKind};
+use crate::{Blocked, Decision, Event, Wait, WaitKind};
 
 /// What the rest of the replica knows that bears on a view that is not cleared.
 pub(crate) struct StartFacts {
@@ -92,8 +92,6 @@ struct Peer {
     changes: u64,
     heard_at: Instant,
     said: Clearance,
-    /// Whether it runs the previous release, so that `said` has been inferred from its gossip.
-    is_earlier: bool,
 }
 
 impl Start {
@@ -287,39 +285,8 @@ impl Start {
                 changes,
                 heard_at: cx.now,
                 said,
-                is_earlier: false,
             });
         }
-    }
-
-    /// Infers the account of a peer that runs the previous release, during an upgrade. That release
-    /// serves without being cleared. So it counts as having served only if it was serving before
-    /// this process first heard it, or while this replica was cleared.
-    pub fn on_earlier_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: &Gossip) {
-        let known = self.peers[from.index()]
-            .as_ref()
-            .filter(|it| it.boot == gossip.boot);
-        if known.is_some_and(|it| !it.is_earlier) {
-            return;
-        }
-        let is_serving = gossip.role != Role::Recovering && !gossip.alarms.archive_lost;
-        let has_served = known.is_some_and(|it| it.said.has_served)
-            || is_serving && (known.is_none() || self.is_cleared());
-        self.peers[from.index()] = Some(Peer {
-            boot: gossip.boot,
-            changes: 0,
-            heard_at: cx.now,
-            said: Clearance {
-                election: Some(ElectionId {
-                    view: gossip.rank.0,
-                    voters: 0,
-                }),
-                has_served,
-                revocations: known.map_or(self.revocations, |it| it.said.revocations),
-                ..Clearance::default()
-            },
-            is_earlier: true,
-        });
     }
 
     /// Takes the operator's decision. Returns false if this replica is not waiting for it.
@@ -528,14 +495,7 @@ impl Start {
         if facts.has_other_wait || facts.recorded.is_none() || !has_majority {
             return false;
         }
-        let primary = cx.members.primary_of(election.id.view);
-        if primary != cx.me {
-            // A primary of the previous release clears nothing, so its backups decide.
-            return self.peers[primary.index()]
-                .as_ref()
-                .is_some_and(|it| it.is_earlier);
-        }
-        true
+        cx.members.primary_of(election.id.view) == cx.me
     }
 
     /// Takes up the contradictions that any replica has found, and the decisions that the operator
@@ -562,11 +522,9 @@ impl Start {
 }
 
 impl Peer {
-    /// Whether the peer has said that it is in this view. The previous release gives only a number.
+    /// Whether the peer has said that it is in this view.
     fn is_in(&self, election: &Election) -> bool {
-        let is_same =
-            |id: ElectionId| id == election.id || self.is_earlier && id.view == election.id.view;
-        self.said.election.is_some_and(is_same)
+        self.said.election == Some(election.id)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Level, Position};
+use mendlog_base::{Head, Position};
 use mendlog_state::Manifest;
 use mendlog_store::BLOCK_SIZE;
 
@@ -149,7 +149,7 @@ impl Replica {
         let gossip = Gossip {
             boot: self.cx.boot,
             view: self.replication.node().hard_state().view,
-            role: self.gossiped_role(),
+            role: self.role(),
             trust_level: self.replication.node().trust_level(),
             alarms: self.support.cluster.alarms(),
             hears: self.support.cluster.peers().detector.reachable(&self.cx),
@@ -221,16 +221,6 @@ impl Replica {
     /// so that nobody takes it for one that can stand in for another.
     fn shown_role(&self) -> Role {
         if self.support.fencing.has_served() || self.support.permits.wait().is_some() {
-            self.role()
-        } else {
-            Role::Recovering
-        }
-    }
-
-    /// The role to gossip. Peers take a process that offers an earlier level for one of the previous
-    /// release, and infer from its role whether it has served.
-    fn gossiped_role(&self) -> Role {
-        if self.support.fencing.has_served() || self.cx.offered >= Level::FINALITY {
             self.role()
         } else {
             Role::Recovering

@@ -8,7 +8,7 @@ use std::time::Instant;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Message, WireVersion};
+use mendlog_replica::WireVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::hello::{self, HelloError};
 use super::outbox::Outbox;
 use super::socket::{Bbr, enable_keepalive};
-use super::{Class, DENY_LIST, Peer, PeerLinks, Target, frame};
+use super::{Class, Peer, PeerLinks, Target};
 use crate::config::{
     PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
     PEER_WRITE_BUFFER,
@@ -85,8 +85,7 @@ async fn maintain(peer_links: &PeerLinks, to: &Peer, address: &str, class: Class
     loop {
         if class == Class::Control {
             let mut live = to.link(Class::Live).wire.subscribe();
-            let has_control_link = live.wait_for(|&wire| wire >= Some(WireVersion::FINALITY));
-            has_control_link.await.ok();
+            live.wait_for(Option::is_some).await.ok();
         }
         match dial(peer_links, link, address, peer, class).await {
             Ok((transport, grant, wire, bbr)) => {
@@ -137,15 +136,6 @@ async fn dial(
     let greet = async {
         let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
         let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
-        // A peer of the level 3 release starts without a usable deny list, and relies on getting
-        // its peers' lists before any message.
-        if wire < WireVersion::FINALITY
-            && let list = peer_links.security.denied().join("\n")
-            && (1..=Message::MAX_SIZE).contains(&list.len())
-        {
-            let frame = frame(&mut Vec::new(), DENY_LIST, |it| it.extend(list.as_bytes()));
-            transport.write_all(&frame).await?;
-        }
         Ok((transport, grant, wire, bbr))
     };
     timeout(PEER_TIMEOUT, greet)

@@ -18,7 +18,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, HelloError};
 use super::socket::enable_keepalive;
-use super::{CONSOLE_SAMPLE, Class, LATE_MESSAGE, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes};
+use super::{CONSOLE_SAMPLE, Class, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes};
 use crate::config::{
     CONNECTIONS_PER_LINK, PEER_HANDSHAKE_QUEUE, PEER_INBOX_BYTES, PEER_READ_BUFFER,
 };
@@ -166,7 +166,7 @@ impl Listener {
                 self.runtimes.receiving.count(frame.len());
             }
             let bytes = match frame.split_first() {
-                Some((&(MESSAGE | LATE_MESSAGE), bytes)) => bytes,
+                Some((&MESSAGE, bytes)) => bytes,
                 Some((&CONSOLE_SAMPLE, bytes)) if !self.peer_links.is_removed(from) => {
                     (self.peer_links.on_sample)(from, bytes);
                     continue;

@@ -3,12 +3,11 @@
 //! Each replica dials the members that its core names, and sends only on the connections that it dialed. An address is
 //! only a way to reach a peer: the [`hello`] establishes identity. There is one connection to
 //! each peer for each [`Class`], so that an ack never waits behind a batch, nor a batch behind a
-//! state transfer. A peer of wire version 11 has no control link, and gets those messages on the live one.
+//! state transfer. Until the control link is connected, the live one carries its messages.
 //!
 //! The protocol retransmits whatever matters, so a link simply drops messages when its queue is
 //! full or its peer is down. After the hello, a connection carries frames: a four-byte big-endian
-//! length, a one-byte kind, and then a protocol message, a status sample for the web console, or
-//! the sender's deny list, for a peer of wire version 11.
+//! length, a one-byte kind, and then a protocol message or a status sample for the web console.
 
 mod address_book;
 mod dial;
@@ -44,9 +43,6 @@ const LENGTH_SIZE: usize = 4;
 /// The kinds of frame. A frame of an unknown kind is skipped.
 const MESSAGE: u8 = 0;
 const CONSOLE_SAMPLE: u8 = 1;
-const DENY_LIST: u8 = 2;
-/// Wire version 11 sends some kinds of message in this frame. It means the same as [`MESSAGE`].
-const LATE_MESSAGE: u8 = 3;
 
 /// Receives the console samples that peers send.
 pub type SampleHandler = Box<dyn Fn(MemberId, &[u8]) + Send + Sync>;
