@@ -93,7 +93,8 @@ async fn each_holder_may_make_exactly_its_own_calls() {
 
 #[tokio::test]
 async fn readers_see_what_their_bank_or_the_operator_sees_and_cannot_pay() {
-    let cluster = with_holders(1).await;
+    // After an attempt that timed out, a denial rightly leaves the outcome unknown.
+    let cluster = with_holders(1).await.without_resends();
     for (holder, sees_others) in [("auditor", true), ("bank-1-readonly", false)] {
         let client = cluster.client_as(&format!("certs/{holder}"));
         let paid = client
