@@ -304,8 +304,17 @@ impl World {
         let Some(first) = lost.first() else { return };
         let report = plan.report();
         let position = first.stamp().first;
+        // A store may hold only the start of a batch. That cannot be kept, and must be listed.
+        let known = report.committed.blocks;
+        let is_listed_start_of_a_batch = lost
+            .iter()
+            .all(|it| it.index() >= known || !it.ends_batch())
+            && report
+                .losses
+                .iter()
+                .any(|it| it.blocks == (first.index()..known));
         ensure!(
-            position > report.committed.position,
+            position > report.committed.position || is_listed_start_of_a_batch,
             Guarantee::Durable,
             "recovery loses entry {position}, and promised all through {}",
             report.committed.position
