@@ -16,5 +16,12 @@ We first thought that parsing was counted as a download. Counting by pass showed
 pruned an epoch, a replica still believed that it "would prune", began to recheck the next epoch, and threw that work away: up to 144 blocks for an epoch of 72.
 The pruner now remembers which epoch it wanted. The test is unchanged.
 
-**Its gaps.** Rules between pieces, such as an account's held amount against its holds, are not checked. Below level 4 a snapshot has no pieces, so only the
-offline tools parse it.
+**Below level 4** a snapshot has no pieces, and at first only the offline tools parsed it. Pruning could have waited for the raise, but disks would then fill. Instead the
+loader has a mode that reads each account and hold, and drops it. That costs one more paced read of the snapshot and the account tables in each read-back.
+
+**The test** needed a writer whose output the reader refuses, with no hook in the product. `no_history_is_pruned_behind_a_checkpoint_that_cannot_be_parsed` forges a checkpoint
+that loads, in which a bank has written in a future epoch. The bank's next request puts its epochs out of order in every later snapshot.
+The test found a second fault. Pruning stopped, but the status gave no warning: the base checkpoint had been replaced before its read-back, and damage to a table that is no longer in use was dropped.
+An unparsable table is now always reported.
+
+**Its gaps.** Rules between pieces, such as an account's held amount against its holds, are not checked.

@@ -366,9 +366,12 @@ impl CheckpointSet {
     }
 
     /// Starts an urgent repair of a bad block that has stopped a read or a job. Does nothing if the
-    /// block is pruned or no longer in use.
+    /// block is pruned or no longer in use, unless it cannot be parsed: a base checkpoint is often
+    /// replaced before its read-back, and the next is likely to have the same fault.
     pub fn report(&self, cx: &mut Context, repairer: &mut Repairer, damage: Damage) {
-        if let Some(cause) = self.cause(damage.block.address, true) {
+        if damage.flaw == mendlog_store::Flaw::Unparsable {
+            repairer.report_unparsable(cx, damage);
+        } else if let Some(cause) = self.cause(damage.block.address, true) {
             repairer.repair(cx, damage, cause, 0);
         }
     }

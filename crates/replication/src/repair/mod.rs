@@ -123,15 +123,19 @@ pub enum Collected {
 }
 
 impl Repairer {
+    /// Reports a table that is intact and cannot be parsed. It is not repaired, since a peer would
+    /// send the same bytes.
+    pub fn report_unparsable(&mut self, cx: &mut Context, damage: Damage) {
+        if self.summary.unparsable.replace(damage) != Some(damage) {
+            cx.event(Event::Damaged(damage));
+        }
+    }
+
     /// Starts looking for a block, unless a search is already under way. For a log block,
     /// `ancestors` is how many of the preceding blocks to request with it.
     pub fn repair(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
-        // A peer would send the same bytes.
         if damage.flaw == Flaw::Unparsable {
-            if self.summary.unparsable.replace(damage) != Some(damage) {
-                cx.event(Event::Damaged(damage));
-            }
-            return;
+            return self.report_unparsable(cx, damage);
         }
         // Update an existing search for the block, unless that search is only on behalf of a peer.
         // Such a search is replaced below, since it would not write the block to this disk.

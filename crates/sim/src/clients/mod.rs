@@ -339,9 +339,12 @@ impl Clients {
     }
 
     fn plan_next_of_operators(&mut self, now: Duration) {
-        if let Some(operators) = self.operators.as_mut().filter(|_| self.next.is_some()) {
-            let task = ClientTask::Operators(operators.next_call());
-            self.plan(now + 2 * self.gap, task);
+        let call = self.operators.as_mut().and_then(|it| match self.next {
+            Some(_) => Some(it.next_call()),
+            None => it.closing_call(),
+        });
+        if let Some(call) = call {
+            self.plan(now + 2 * self.gap, ClientTask::Operators(call));
         }
     }
 

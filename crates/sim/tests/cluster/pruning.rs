@@ -1020,6 +1020,9 @@ fn no_history_is_pruned_behind_a_checkpoint_that_cannot_be_parsed() {
         let status = after_forging_a_banks_epoch(level, 100).status(A);
         assert_eq!(status.pruned, Position(0), "level {level}");
         let warnings = status.warnings.concat();
-        assert!(warnings.contains("cannot be parsed"), "{warnings}");
+        assert!(
+            warnings.contains("cannot be parsed"),
+            "level {level}: {warnings}"
+        );
     }
 }

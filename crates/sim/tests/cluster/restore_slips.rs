@@ -286,6 +286,61 @@ fn a_log_that_was_given_up_is_asked_about_again_once_it_loses_its_end() {
     assert_eq!(plan(&cluster, &named, &[]).unwrap().kept, first.head());
 }
 
+#[test]
+fn a_hole_in_a_log_that_was_given_up_makes_the_next_restore_ask_about_the_piece_before_it() {
+    let mut cluster = with_buckets(1);
+    let kept = cluster.world.truth.commit_position();
+    let objects = [(); 3].map(|()| {
+        cluster.commit(transfer(1, 2, 100));
+        cluster.run_for(seconds(3)).assert_archived();
+        cluster.bucket(0).keys("/log/").pop().unwrap()
+    });
+    let cut = Settings {
+        target: Target::Position(kept),
+        ..Settings::default()
+    };
+    cluster.destroy_all_disks();
+    let first = cluster.restore(&cut, &[]);
+    cluster.bucket(0).remove(&objects[1]);
+
+    let Err(RestoreError::TwoLogs(branches)) = plan(&cluster, &Settings::default(), &[]) else {
+        panic!("no record names the block before the hole");
+    };
+
+    let named = Settings {
+        branch: Some(branches[0].hash),
+        ..Settings::default()
+    };
+    assert_eq!(plan(&cluster, &named, &[]).unwrap().kept, first.head());
+}
+
+#[test]
+fn a_plan_from_another_ledgers_store_names_that_ledger() {
+    let [mut own, mut other] = [1, 2].map(|seed| {
+        Cluster::with(Setup {
+            seed,
+            buckets: 1,
+            ..Setup::of(3)
+        })
+    });
+    let [ours, theirs] = [&own, &other].map(|it| it.status(A).founding.unwrap().ledger);
+    let objects = other
+        .assert_archived()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
+    own.destroy_all_disks();
+    own.bucket(0).objects.with_objects(|it| *it = objects);
+
+    let planned = plan(&own, &Settings::default(), &[])
+        .unwrap()
+        .founding
+        .ledger;
+
+    assert_eq!(planned, theirs);
+    assert_ne!(planned, ours);
+}
+
 /// Starts the stopped cluster while every store is down, makes two payments, and stops it. Returns
 /// the first one's position.
 fn pay_without_stores(cluster: &mut Cluster) -> mendlog_base::Position {
