@@ -194,6 +194,8 @@ async fn send(transport: impl Transport, outbox: &Outbox, wire: WireVersion) -> 
 mod tests {
     use std::cell::Cell;
 
+    use mendlog_replica::Message;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
