@@ -8,7 +8,8 @@
 
 **Cause.** A replica claimed a home only once every store had agreed with the log for that replica itself.
 
-**Fix.** It passes over a store that it cannot reach, if that has agreed for another member of the view.
+**Fix.** It passes over a store that it cannot reach, once every store that the log records has agreed for some member of the view. That needs level 4.
+The first fix matched stores by URL, and failed the tester's script, in which that replica has its own URL for B.
 
 **Test.** `a_replica_that_has_moved_counts_although_only_its_peers_reach_one_store`
 

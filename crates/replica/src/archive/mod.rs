@@ -184,7 +184,7 @@ pub(crate) struct ReplicaContext<'a> {
     /// The stores that the operator has waived for it.
     pub waived: &'a [String],
     /// The stores that have agreed with it for another member.
-    pub agreed_elsewhere: &'a [String],
+    pub agreed_elsewhere: &'a [mendlog_archive::BucketId],
     /// Whether the prune floor would rise, if the next epoch had been rechecked.
     pub would_prune: bool,
     /// Whether the cluster would serve as it should with this replica's state machine closed.

@@ -12,7 +12,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::{BucketId, Home, Place};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_ledger::StoreName;
+use mendlog_ledger::{StoreName, StoreState};
 use mendlog_store::NoteKind;
 
 use appeal::Appeal;
@@ -205,6 +205,19 @@ impl Moves {
         // A claim displaces other machines, so none is made for a log that may yet prove to be old.
         let mut may_claim =
             !replica.is_halted && matches!(self.unsettled(cx.now), None | Some(Unsettled::Moving));
+        // A peer may know a store by another URL, so only the log says which ones must have agreed.
+        let has_agreed = |id| {
+            replica.agreed_elsewhere.contains(&id)
+                || (0..targets.len()).any(|nth| compared(nth) == Verdict::Agrees(id))
+        };
+        let stores = replica.stores();
+        let mut required = stores
+            .records()
+            .iter()
+            .filter(|it| it.state != StoreState::Dropped)
+            .peekable();
+        let have_all_agreed =
+            required.peek().is_some() && required.all(|it| has_agreed(BucketId(it.id)));
         let mut unclaimed = Vec::new();
         for nth in 0..self.buckets.len() {
             let name = self.buckets[nth].name;
@@ -217,11 +230,7 @@ impl Moves {
                 }
                 (Verdict::Agrees(_), Some(_)) => {}
                 (Verdict::Empty, _) if replica.stores().named(name.as_str()).is_none() => {}
-                (Verdict::Failing | Verdict::Empty, _)
-                    if replica
-                        .agreed_elsewhere
-                        .iter()
-                        .any(|it| it == name.as_str()) => {}
+                (Verdict::Failing | Verdict::Empty, _) if have_all_agreed => {}
                 _ => may_claim = false,
             }
         }

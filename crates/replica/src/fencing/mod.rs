@@ -171,7 +171,7 @@ impl Fencing {
     }
 
     /// The stores that have agreed with this cold start's log for another member.
-    pub fn stores_agreed_elsewhere(&self) -> Vec<String> {
+    pub fn stores_agreed_elsewhere(&self) -> Vec<mendlog_archive::BucketId> {
         self.start.agreed_elsewhere()
     }
 

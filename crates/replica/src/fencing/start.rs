@@ -158,14 +158,14 @@ impl Start {
     }
 
     /// The stores that have agreed with the log for another member of a view that is not cleared.
-    pub fn agreed_elsewhere(&self) -> Vec<String> {
+    pub fn agreed_elsewhere(&self) -> Vec<BucketId> {
         let Some(election) = self.election.as_ref().filter(|it| !it.is_cleared) else {
             return Vec::new();
         };
         let members = self.peers.iter().flatten().filter(|it| it.is_in(election));
         let answers = members.flat_map(|it| &it.said.stores);
         let agreed = answers.filter(|it| matches!(it.1, Verdict::Agrees(_)));
-        agreed.map(|it| it.0.clone()).collect()
+        agreed.filter_map(|it| it.1.id()).collect()
     }
 
     /// Whether the latest view has lost its clearance, so that its primary must resign.

@@ -55,7 +55,7 @@ pub(super) struct Standing {
     /// The stores that the operator has waived for it.
     pub waived: Vec<String>,
     /// The stores that have agreed with it for another member.
-    pub agreed_elsewhere: Vec<String>,
+    pub agreed_elsewhere: Vec<mendlog_archive::BucketId>,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
     /// The time on this replica's own clock.
