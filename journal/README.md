@@ -154,3 +154,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |
 | [denying-replicas.md](denying-replicas.md) | Denying the replicas' own certificates |
 | [retired-keys.md](retired-keys.md) | Retired receipt keys |
+| [loss-notes.md](loss-notes.md) | Consent to a loss names its blocks |

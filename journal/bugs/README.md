@@ -548,9 +548,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U7](U7.md) | The commands deny transfers that exist | fixed |
 | [U8](U8.md) | JSON takes points and exponents in some integers | fixed |
 | [U9](U9.md) | A gateway runs on after a restore gave up payments that it reported as settled | fixed |
+| [U10](U10.md) | After the window, the operator's own look-up misses a bank's payment | open |
+| [U11](U11.md) | A bank's repeat of the operator's refused payment gets another answer | open |
 | [U12](U12.md) | The gateways' step after a restore skips payments that still stand | fixed |
 | [U14](U14.md) | The payee's gateway cannot return a weekend's payment after the ID window | fixed |
 | [U15](U15.md) | After a restore, a gateway gives a new credit the name of one that was given up | fixed |
+| [U16](U16.md) | Level 5 forgets the ID of an old hold that was open at the raise | open |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -558,6 +561,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V5](V5.md) | A restore to a position calls a store that it has read not read | fixed |
 | [V6](V6.md) | A second restore undoes a denial, and nothing asks | fixed |
 | [V7](V7.md) | Markers of inherited epochs are false losses, which change as the log grows | fixed |
+| [V8](V8.md) | Five seats with two down cannot replace either | fixed |
 | [V9](V9.md) | `member replace` keeps another incarnation's proof | fixed |
 | [V10](V10.md) | `certs --issue` names one CA and signs with another | fixed |
 | [V11](V11.md) | `status` misreports the upgrade to level 5 | fixed |
@@ -593,6 +597,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W63](W63.md) | A machine that was replaced during one store's outage holds up a start of four | fixed |
 | [W64](W64.md) | Machines that joined while no store recorded them are left behind in a cold start | open |
 | [W65](W65.md) | Two sites with one plan both start if their only store is new | open |
+| [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | open |
+| [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
+| [W74](W74.md) | Fast clocks are believed at a restart before the first time note | open |
+| [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

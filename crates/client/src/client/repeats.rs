@@ -56,15 +56,14 @@ impl Client {
         let mut uses = self
             .find(Some(Sender::Own), Period::default(), wanted)
             .await?;
-        if self.has_tls && uses.in_use.found.window_start > 0 {
+        if self.has_tls {
             let own = Owners::new([&uses.in_use.found.entries[..], &uses.archived].concat());
             // A date that the caller vouches for makes the ledger refuse a late repeat by itself.
             let unpaid = transfers.iter().zip(wanted).filter(|&(it, &(id, date))| {
                 date.is_none() && it.kind.hold_id().is_none() && !own.was_accepted(id)
             });
             let unpaid = Vec::from_iter(unpaid.map(|(it, _)| it));
-            uses.archived
-                .extend(self.forgotten_uses_by_others(&unpaid).await?);
+            uses.archived.extend(self.uses_by_others(&unpaid).await?);
             uses.archived.sort_by_key(|it| it.position);
         }
         let keeps_undated = uses.in_use.keeps_undated;
@@ -99,9 +98,10 @@ impl Client {
         Ok(limits.iter().all(|it| it.bank.is_some()))
     }
 
-    /// An account can be debited by its bank and by the operator. Finds the entries that only the
-    /// archive has, in which the one that is not the caller used a transfer's ID and debit account.
-    async fn forgotten_uses_by_others(&self, transfers: &[&Transfer]) -> Result<Vec<Entry>> {
+    /// An account can be debited by its bank and by the operator. Finds the entries in which the one that
+    /// is not the caller used a transfer's ID and debit account. Those that the ledger remembers count
+    /// too, since it may forget them before the write arrives.
+    async fn uses_by_others(&self, transfers: &[&Transfer]) -> Result<Vec<Entry>> {
         if transfers.is_empty() {
             return Ok(Vec::new());
         }
@@ -125,7 +125,7 @@ impl Client {
                 false => Sender::Bank(bank),
             };
             let uses = self.find(Some(other), Period::default(), &wanted).await?;
-            entries.extend(uses.archived);
+            entries.extend(uses.whole().entries);
         }
         // A payment that is passed on keeps its UETR, but debits another account.
         let debits: HashSet<_> = transfers.iter().map(|it| (it.id, it.debit)).collect();

@@ -12,6 +12,7 @@ use mendlog_ledger::{Author, ClientId, Operation, Request, RequestId, Step, Tran
 use mendlog_state::Entry;
 use mendlog_store::{BLOCK_SIZE, Batch, MemoryDisk};
 
+use super::chain::{Chain, Target};
 use super::choice::Chosen;
 use super::extent::Extent;
 use super::replayer::Replayer;
@@ -35,7 +36,10 @@ pub(super) fn cut_off(
     host: &dyn Host,
 ) -> Result<Vec<Entry>, RestoreError> {
     let mut refused = Vec::new();
-    if plan.level < Level::EVIDENCE || plan.kept.position >= chosen.chain.end().position {
+    if plan.level < Level::EVIDENCE
+        || plan.target == Target::End
+        || plan.kept.position >= chosen.tip.position
+    {
         return Ok(refused);
     }
     let manifest = chosen
@@ -60,9 +64,11 @@ pub(super) fn cut_off(
         0,
         host,
     )?;
+    // The chosen chain may stop at the end of the target's epoch.
+    let whole = Chain::between(source, host, chosen.chain.start(), chosen.tip)?;
     let mut read = plan.kept.position;
     let mut bytes = 0;
-    for run in chosen.chain.runs(0) {
+    for run in whole.as_ref().unwrap_or(&chosen.chain).runs(0) {
         replayer.apply(run.read(source)?)?;
         while read < replayer.applied.position {
             for entry in replayer.entries_after(read)? {

@@ -540,6 +540,20 @@ fn clocks_that_have_outrun_the_uptime_expire_no_hold_however_often_the_replicas_
 }
 
 #[test]
+#[should_panic(expected = "the fast clocks were believed")]
+fn known_bug_w74_fast_clocks_are_doubted_before_the_first_time_note() {
+    let mut cluster = six();
+    let before = cluster.run_for(seconds(10)).read_log().pop().unwrap().time;
+    cluster.stop(ALL).jump_clock(ALL, 23 * 3600).start(ALL);
+    cluster.run_for(seconds(8)).commit(transfer(1, 2, 1));
+    let after = cluster.read_log().pop().unwrap().time;
+    assert!(
+        after - before < seconds(3600),
+        "the fast clocks were believed"
+    );
+}
+
+#[test]
 fn a_lone_replica_whose_clock_has_outrun_the_uptime_expires_no_hold() {
     let mut cluster = Cluster::of(1);
     cluster.commit(hold(1, 2, 100, 12 * 3600));

@@ -2159,6 +2159,21 @@ fn a_refusal_that_a_restore_gave_up_still_holds_its_id() {
 }
 
 #[test]
+fn a_restore_keeps_a_refusal_from_epochs_after_its_target() {
+    let setup = mendlog_sim::Setup::of(6).tiny();
+    let mut cluster = mendlog_sim::Cluster::with(mendlog_sim::Setup {
+        buckets: 1,
+        ..setup
+    });
+    let kept = cluster.commit(transfer(1, 2, 1));
+    let request = cluster.commit_blocks(300).request(transfer(1, 9, 5));
+    cluster.write(&request);
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&to(Target::Position(kept.position)), &[]);
+    assert_eq!(plan.kept_refusals(), 1);
+}
+
+#[test]
 #[should_panic(expected = "one request was refused and then accepted")]
 fn known_bug_k30_a_refusal_that_no_source_has_still_holds_its_id() {
     let mut cluster = with_bucket();

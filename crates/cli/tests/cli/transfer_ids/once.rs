@@ -469,6 +469,78 @@ async fn known_bug_k41_a_new_id_that_looks_like_an_old_version_7_one_is_paid() {
     assert_eq!(outcome, Outcome::Accepted, "the new payment was refused");
 }
 
+#[tokio::test]
+async fn the_search_before_a_write_finds_what_the_other_sender_has_paid_within_the_window() {
+    let cluster = at_level(5).await;
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    let position = banks(&cluster)[0].pay(payment.clone()).await.unwrap();
+    let found = cluster.client().earlier_receipts(&[payment]).await.unwrap();
+    assert_eq!(found[0].map(|it| it.position), Some(position));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the hold was placed again")]
+async fn known_bug_u16_a_hold_that_is_open_at_the_raise_keeps_its_id() {
+    let mut cluster = at_level(4).await;
+    let held = hold(1, 2, 5).with_id(Uuid::new_v4());
+    let first = cluster.client().pay(dated_now(&held)).await.unwrap();
+    forget(&cluster).await;
+    raise(&mut cluster, 5).await;
+    cluster.client().pay(held.post(5)).await.unwrap();
+    let again = cluster.client().pay(dated_now(&held)).await.unwrap();
+    assert_eq!(again, first, "the hold was placed again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bank's payment was not found")]
+async fn known_bug_u10_the_operators_own_look_up_finds_a_shared_id_after_the_window() {
+    let cluster = at_level(5).await;
+    let payment = pay(1, 2, 5);
+    banks(&cluster)[0].pay(payment.clone()).await.unwrap();
+    forget(&cluster).await;
+    let operator = cluster.client();
+    assert_eq!(outcome(&operator, payment.clone()).await, Outcome::TooOld);
+    let found = operator
+        .find_transfers(Some(mendlog_client::Sender::Own), &[payment.id])
+        .await
+        .unwrap();
+    assert!(
+        found
+            .entries
+            .iter()
+            .any(|it| it.outcome == Some(Outcome::Accepted)),
+        "the bank's payment was not found"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bank got another outcome")]
+async fn known_bug_u11_a_banks_repeat_of_the_operators_refused_payment_gets_its_outcome() {
+    let cluster = at_level(5).await;
+    let payment = pay(2, 1, 1 << 55).with_attachment(b"<Document/>".to_vec());
+    let first = outcome(&cluster.client(), payment.clone()).await;
+    assert_eq!(
+        outcome(&banks(&cluster)[1], payment).await,
+        first,
+        "the bank got another outcome"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a paid ID was called unused")]
+async fn known_bug_w70_an_operator_at_its_limit_gets_the_outcome_of_a_banks_payment() {
+    let cluster = at_level(5).await;
+    forget(&cluster).await;
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    banks(&cluster)[0].pay(payment.clone()).await.unwrap();
+    run_as(&cluster, "operator", "limits set --default --undated-ids 0").assert_ok();
+    assert_eq!(
+        outcome(&cluster.client(), payment).await,
+        Outcome::Accepted,
+        "a paid ID was called unused"
+    );
+}
+
 /// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.
 async fn raise(cluster: &mut Cluster, level: u8) {
     let mut flags = (cluster.flags)(0);
