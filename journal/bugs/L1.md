@@ -14,5 +14,6 @@ its own, and no test had both. The offline tools checked hashes, and never parse
 
 **Test.** `every_combination_of_a_snapshots_optional_parts_loads_unchanged` writes and loads all 32,768 combinations of fifteen optional parts.
 `a_ledger_with_a_standby_and_an_open_proposal_starts_from_its_checkpoint` restarts a whole cluster.
+Random runs had no proposals, and only plain payments beside standbys. Some now use every feature at once, and `clusters_that_use_every_feature_at_once_start_again` fails without the fix.
 
 **The kind.** A checkpoint is now [parsed before anything relies on it](../parsing-checkpoints.md).

@@ -2118,3 +2118,30 @@ fn a_plans_disks_do_not_start_without_the_stores_that_it_read() {
             .assert_refuses_reads();
     }
 }
+
+#[test]
+fn the_start_of_a_batch_that_only_a_store_holds_is_given_up_and_listed() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 1,
+        ..Setup::of(1).tiny()
+    });
+    let old = cluster.assert_archived().disk_image(A);
+    let kept = cluster.status(A).commit;
+    let before = cluster.bucket(0).keys("");
+    cluster.commit_all([mendlog_ledger::Operation::Transfer(transfer(1, 2, 1)); 1000]);
+    let keys = cluster.assert_archived().bucket(0).keys("/log/");
+    let first = keys.into_iter().find(|it| !before.contains(it)).unwrap();
+    cluster.crash([A]).roll_back(A, &old);
+    let objects = &cluster.bucket(0).objects;
+    objects.with_objects(|it| it.retain(|key, _| before.contains(key) || *key == first));
+
+    let plan = cluster.recover([A]);
+
+    let report = plan.report();
+    assert_eq!(plan.kept.position, kept);
+    assert!(report.committed.position > kept);
+    assert_eq!(
+        report.losses[0].blocks,
+        plan.kept.blocks..report.committed.blocks
+    );
+}
