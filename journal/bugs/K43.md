@@ -12,4 +12,4 @@
 
 **Test.** `retired_members_keys_cannot_sign_for_later_entries`, and seven shared vectors.
 
-**Cost.** A genuine receipt whose signers have all been replaced no longer verifies with the extended list. It cannot be told from a forged one.
+**Cost.** A genuine receipt whose signers have all been replaced no longer verifies with the extended list. It cannot be told from a forged one. That is [W89](W89.md).

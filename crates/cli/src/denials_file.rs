@@ -22,7 +22,7 @@ pub fn read(path: &Path) -> String {
 pub async fn keep(path: PathBuf, mut written: String, security: Security) {
     loop {
         tokio::time::sleep(PERIOD).await;
-        let text = String::from_iter(security.denied().iter().map(|it| format!("{it}\n")));
+        let text = security.denials_to_remember();
         if text != written {
             let path = path.clone();
             let write = move || replace_file(&path, &text, 0o644).map(|()| text).ok();

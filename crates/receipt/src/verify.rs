@@ -159,11 +159,14 @@ impl Keys {
         Ok(verified)
     }
 
-    /// Fails if only retired keys have signed. The signatures must have been verified.
+    /// Fails if only retired keys have signed. The signatures must have been verified, which those
+    /// by keys for another log never are.
     fn require_current_signer(&self, signed: &SignedCheckpoint) -> Result<(), Error> {
         let is_current =
             |key: &&PublicKey| self.0.iter().rfind(|it| it.name == key.name) == Some(key);
-        let mut current = self.0.iter().filter(is_current);
+        let origin = signed.checkpoint.origin;
+        let own = self.0.iter().filter(|key| key.name.origin == origin);
+        let mut current = own.filter(is_current);
         let has_signed = current.any(|key| signed.signatures_of(key).next().is_some());
         has_signed.then_some(()).ok_or(Error::RetiredSigners)
     }

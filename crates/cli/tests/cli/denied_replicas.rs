@@ -103,3 +103,23 @@ async fn one_replicas_deny_list_does_not_log_the_certificates_of_half_the_cluste
     assert_eq!(log.matches(" denied").count(), 1, "{log}");
     pay(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_list_that_denied_the_replicas_can_be_corrected_across_a_restart() {
+    let mut cluster = Cluster::secure(3).await;
+    let serials = [0, 1, 2].map(|replica| serial_of(&cluster, replica));
+    cluster.set_deny_list(&serials.join("\n"));
+    for replica in cluster.all() {
+        let name = format!("certs/replica-{replica}.founding.denials-{replica}");
+        eventually(async || {
+            let text = fs::read_to_string(cluster.root().join(&name)).unwrap_or_default();
+            (text.lines().count() == serials.len())
+                .then_some(())
+                .ok_or(text)
+        })
+        .await;
+    }
+    cluster.kill([0, 1, 2]).set_deny_list("");
+    cluster.start([0, 1, 2]).settle().await;
+    pay(&cluster).await;
+}

@@ -59,6 +59,24 @@ async fn retired_members_keys_cannot_sign_for_later_entries() {
     cluster
         .run("receipt verify-checkpoint forged --keys keys")
         .assert_fails(1, "only retired keys");
+
+    // The cluster still tells a true receipt of theirs from a false one.
+    let confirm = |mut receipt: Receipt| {
+        let checkpoint = receipt.signed.checkpoint;
+        let signatures = retired
+            .iter()
+            .map(|it| (it.public_key(), it.sign(&checkpoint)));
+        receipt.signed = SignedCheckpoint::new(checkpoint, signatures);
+        fs::write(cluster.root().join("old"), receipt.to_string()).unwrap();
+        operate(
+            &cluster,
+            "receipt checkpoint --keys keys --trusted old --output new",
+        )
+    };
+    let mut receipt: Receipt = genuine.parse().unwrap();
+    confirm(receipt.clone()).assert_ok();
+    receipt.leaf[1] ^= 1;
+    assert_eq!(confirm(receipt).code, Some(1));
 }
 
 /// The signer for a published key, if its seed is near the start of `file`.

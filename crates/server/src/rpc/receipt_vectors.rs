@@ -681,6 +681,17 @@ impl Vectors {
         }));
     }
 
+    fn add_current_key_of_another_log(&mut self) {
+        let retired = signers(RESTORED, 0..4);
+        let successors = [0, 1, 2, 3].map(|seat| signer(RESTORED, seat, 10 + seat));
+        let keys = self.keys.clone() + &key_list(retired.iter().chain(&successors));
+        let other_log = self.log.sign(1, &self.four).to_string();
+        let line = other_log.lines().last().unwrap();
+        let receipt = format!("{}{line}\n", self.paid(&retired));
+        let name = "four retired keys, and a line of another log's current key";
+        self.receipt(name, receipt, "only retired keys")["keys"] = keys.into();
+    }
+
     fn add_encodings(&mut self) {
         let receipt = self.paid(&self.four);
         let text = receipt.to_string();
@@ -1026,6 +1037,20 @@ fn a_salt_depends_on_the_secret_the_position_and_the_time_alone() {
 }
 
 #[test]
+#[should_panic(expected = "a true receipt is refused: RetiredSigners")]
+fn known_bug_w89_a_true_receipt_verifies_after_all_its_signers_are_replaced() {
+    let receipt = Log::new(&entries()).receipt(PAID, SIZE, &signers(ORIGIN, 0..4));
+    let verify = |list: &str| {
+        let keys: mendlog_receipt::Keys = list.parse().unwrap();
+        keys.verify_receipt(&receipt.to_string())
+    };
+    let first = key_list(&signers(ORIGIN, 0..6));
+    verify(&first).unwrap();
+    let successors = [0, 1, 2, 3].map(|seat| signer(ORIGIN, seat, 10 + seat));
+    verify(&(first + &key_list(&successors))).expect("a true receipt is refused");
+}
+
+#[test]
 fn the_vectors_of_receipts_have_not_changed() {
     let mut vectors = Vectors {
         list: Vec::new(),
@@ -1040,6 +1065,7 @@ fn the_vectors_of_receipts_have_not_changed() {
     vectors.add_cluster_of_one();
     vectors.add_member_keys();
     vectors.add_retired_keys();
+    vectors.add_current_key_of_another_log();
     let made = json!({"keys": vectors.keys, "vectors": vectors.list});
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(VECTORS, format!("{made:#}\n")).unwrap();

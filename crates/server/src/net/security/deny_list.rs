@@ -18,6 +18,9 @@ use mendlog_ledger::{Credentials, Denials, Holder, Subject};
 use super::identity::{CertIdentity, Identity};
 use crate::logged_denials::LoggedDenials;
 
+/// Marks the log's entries in [`DenyList::to_remember`].
+const LOGGED: &str = "logged ";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Line {
     Loggable(Subject),
@@ -30,7 +33,8 @@ enum Line {
 pub struct DenyList {
     lines: BTreeSet<Line>,
     logged: Arc<Denials>,
-    remembered: BTreeSet<Line>,
+    remembered_lines: BTreeSet<Line>,
+    remembered_logged: BTreeSet<Subject>,
     /// Whether the file has been usable at some time.
     has_read_file: bool,
 }
@@ -64,8 +68,7 @@ impl DenyList {
         if result.is_ok() {
             self.lines.clear();
             self.has_read_file = true;
-            self.remembered
-                .retain(|line| matches!(line, Line::Loggable(_)));
+            self.remembered_lines.clear();
         }
         self.lines.extend(lines);
         result
@@ -75,16 +78,30 @@ impl DenyList {
     pub fn set_logged(&mut self, logged: LoggedDenials) {
         self.logged = logged.denials;
         if logged.is_caught_up {
-            self.remembered
-                .retain(|line| matches!(line, Line::Local(_)));
+            self.remembered_logged.clear();
         }
     }
 
-    /// Adds the [`entries`](Self::entries) of an earlier process. Call this before [`Self::set_logged`].
+    /// The entries with their sources, one to a line. An entry that both sources have appears twice.
+    pub fn to_remember(&self) -> String {
+        let lines = self.lines.union(&self.remembered_lines);
+        let logged = self.all_logged().map(|it| format!("{LOGGED}{it}\n"));
+        lines.map(|it| format!("{it}\n")).chain(logged).collect()
+    }
+
+    /// Adds what an earlier process had [to remember](Self::to_remember). Call this before [`Self::set_logged`].
     pub fn remember(&mut self, entries: &str) {
-        let lines = entries.lines().filter_map(|line| line.parse().ok());
-        let is_unread = |line: &Line| matches!(line, Line::Loggable(_)) || !self.has_read_file;
-        self.remembered = lines.filter(is_unread).collect();
+        let logged = entries.lines().filter_map(|it| it.strip_prefix(LOGGED));
+        self.remembered_logged = logged.filter_map(|it| it.parse().ok()).collect();
+        if !self.has_read_file {
+            self.remembered_lines = entries.lines().filter_map(|it| it.parse().ok()).collect();
+        }
+    }
+
+    fn all_logged(&self) -> impl Iterator<Item = Subject> {
+        self.remembered_logged
+            .union(self.logged.subjects())
+            .copied()
     }
 
     /// The file's entries that belong in the log, and are not there.
@@ -97,9 +114,11 @@ impl DenyList {
 
     /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
-        let has_line = |line| self.lines.contains(&line) || self.remembered.contains(&line);
+        let has_line = |line| self.lines.contains(&line) || self.remembered_lines.contains(&line);
         let is_listed = |subject| {
-            has_line(Line::Loggable(subject)) || self.logged.subjects().contains(&subject)
+            has_line(Line::Loggable(subject))
+                || self.remembered_logged.contains(&subject)
+                || self.logged.subjects().contains(&subject)
         };
         let certificate = Some(cert_identity.serial);
         has_line(Line::Local(cert_identity.identity))
@@ -116,8 +135,8 @@ impl DenyList {
 
     /// The entries of both sources, as the file would spell them.
     pub fn entries(&self) -> Vec<String> {
-        let mut all = &self.lines | &self.remembered;
-        all.extend(self.logged.subjects().iter().copied().map(Line::Loggable));
+        let mut all = &self.lines | &self.remembered_lines;
+        all.extend(self.all_logged().map(Line::Loggable));
         all.iter().map(Line::to_string).collect()
     }
 }
@@ -205,6 +224,22 @@ mod tests {
 
         list.update("bank-2").unwrap();
         assert!(!covers(&list, "bank-1", "0a1b"));
+    }
+
+    #[test]
+    fn a_remembered_entry_lasts_until_its_own_source_has_been_read() {
+        let mut first = DenyList::default();
+        first.remember("bank-1\nbank-2\nlogged bank-2\nlogged bank-3\n");
+        let mut list = DenyList::default();
+        list.remember(&first.to_remember());
+        let mut caught_up = list.clone();
+        caught_up.set_logged(LoggedDenials {
+            denials: Arc::default(),
+            is_caught_up: true,
+        });
+        assert_eq!(caught_up.entries(), ["bank-1", "bank-2"]);
+        list.update("").unwrap();
+        assert_eq!(list.entries(), ["bank-2", "bank-3"]);
     }
 
     #[test]

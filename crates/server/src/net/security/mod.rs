@@ -115,7 +115,15 @@ impl Security {
             .unwrap_or_default()
     }
 
-    /// Enforces what an earlier process had [`denied`](Self::denied), one entry to a line, until this
+    /// The deny list that is in force, as text for the next process's [`Self::remember_denied`].
+    pub fn denials_to_remember(&self) -> String {
+        self.0
+            .as_ref()
+            .map(|it| it.trust().deny_list.to_remember())
+            .unwrap_or_default()
+    }
+
+    /// Enforces an earlier process's [`Self::denials_to_remember`] until this
     /// one has read the file and caught up with the log. Call it before the server starts.
     pub fn remember_denied(&self, entries: &str) {
         if let Some(cert_reloader) = &self.0 {
