@@ -601,6 +601,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
 | [W74](W74.md) | Fast clocks are believed at a restart before the first time note | open |
 | [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |
+| [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | open |
+| [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

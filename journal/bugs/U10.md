@@ -4,7 +4,7 @@
 
 **Found by** an independent test of the fixes, by a model.
 
-**How it showed.** After `TOO_OLD` the search found no payment, so the operator paid under a new ID. `resolve` reported a conflict.
+**How it showed.** After `TOO_OLD` the search found no payment, so the operator paid under a new ID. `resolve` reported a conflict. A bank's search by time likewise misses what the operator paid for it before the raise (W94).
 
 **Cause.** The bank's entry replaces only a duplicate that is in the window.
 

@@ -110,6 +110,17 @@ async fn a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_
 }
 
 #[tokio::test]
+async fn a_restore_keeps_no_marker_of_an_import_that_it_undoes() {
+    let mut cluster = archiving().await;
+    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    fs::write(cluster.root().join("pay.csv"), "from,to,amount\n1,2,5\n").unwrap();
+    cluster.run("import pay.csv --name may").assert_ok();
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    let log = cluster.run("log --json").assert_ok();
+    assert!(!log.contains("of mendlog import"), "{log}");
+}
+
+#[tokio::test]
 async fn a_position_alone_names_no_payment_to_return_after_a_restore() {
     let mut cluster = archiving().await;
     let client = cluster.client();

@@ -90,7 +90,9 @@ pub(super) fn cut_off(
 /// The client under which an entry is logged again, if it is a transfer whose refusal is final.
 fn client_of(entry: &Entry, incarnation: u64) -> Option<ClientId> {
     let (operation, outcome) = entry.request.and(entry.result)?;
-    operation.as_transfer()?;
+    // The markers of `mendlog import` describe a run, and must go when its payments do.
+    let is_marker = |it: &&Transfer| it.kind.closes().is_some() && it.credit.0 == u64::MAX;
+    operation.as_transfer().filter(|it| !is_marker(it))?;
     ClientId::for_kept_refusals(outcome, incarnation)
 }
 

@@ -541,6 +541,24 @@ async fn known_bug_w70_an_operator_at_its_limit_gets_the_outcome_of_a_banks_paym
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "the outcome stays unknown")]
+async fn known_bug_w93_an_id_that_the_operator_used_for_other_banks_gets_an_answer() {
+    let mut cluster = at_level(4).await;
+    let id = Uuid::new_v4();
+    cluster
+        .client()
+        .pay(pay(1, 2, 5).with_id(id))
+        .await
+        .unwrap();
+    raise(&mut cluster, 5).await;
+    let answer = banks(&cluster)[2].pay(pay(3, 4, 1).with_id(id)).await;
+    assert!(
+        !matches!(answer, Err(Error::Unknown(_))),
+        "the outcome stays unknown"
+    );
+}
+
 /// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.
 async fn raise(cluster: &mut Cluster, level: u8) {
     let mut flags = (cluster.flags)(0);
