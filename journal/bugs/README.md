@@ -571,6 +571,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
 | [W4](W4.md) | During the upgrade to level 5, a listed hold's post loses its reference | fixed |
 | [W7](W7.md) | `lost+found` deep in a store stops a cold start and a restore | fixed |
+| [W9](W9.md) | Emptying a dropped store puts it back in use | open |
 | [W10](W10.md) | A proposed post settles another sender's hold | fixed |
 | [W11](W11.md) | `open` takes a filled mount point for the store | fixed |
 | [W21](W21.md) | `recover` does not mend a holder whose manifests are lost | fixed |
@@ -589,8 +590,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W52](W52.md) | A voter with an empty disk takes a copy's log from standbys | fixed |
 | [W53](W53.md) | One replaced or lagging machine lets a clone's disk win a cold start | fixed |
 | [W54](W54.md) | An older copy of a branch that was given up halts the cluster | fixed |
+| [W55](W55.md) | A store that was declared gone halts the cluster at a new URL | open |
 | [W56](W56.md) | A store answers for its copy, under another URL | fixed |
 | [W57](W57.md) | Payments that reach a store after `open` never halt a cold start | fixed |
+| [W58](W58.md) | Nothing checks that an S3 store refuses to overwrite | fixed |
+| [W59](W59.md) | The return of a pruned payment needs the archive | open |
 | [W60](W60.md) | Beside a store that lists late or is slow, a copy displaces a serving cluster | fixed |
 | [W61](W61.md) | Machines that go back in place of their spares exit | fixed |
 | [W62](W62.md) | A moved replica that reaches one of two stores claims in neither | fixed |
@@ -600,7 +604,15 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | open |
 | [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
 | [W74](W74.md) | Fast clocks are believed at a restart before the first time note | open |
+| [W80](W80.md) | One lost object of a branch that was given up halts a cold start | fixed |
+| [W81](W81.md) | A zeroed `watermark-path` stops every plan | fixed |
+| [W82](W82.md) | Entries that `open` gave up at level 3 halt the ledger after the raise | fixed |
+| [W83](W83.md) | A fork that a running cluster has seen halts no later cold start | fixed |
+| [W84](W84.md) | A plan ignores the watermark of a later incarnation | fixed |
+| [W89](W89.md) | A true receipt is refused once all its signers are replaced | open |
 | [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |
+| [W91](W91.md) | A corrected deny list keeps the cluster down | fixed |
+| [W92](W92.md) | A junk line passes for a current signer | fixed |
 | [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | open |
 | [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |

@@ -12,6 +12,7 @@ mod forks;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use mendlog_archive::MetadataError;
@@ -24,6 +25,7 @@ use self::forks::Fork;
 use crate::kept::Kept;
 use crate::list::{self, Loss, Token};
 use crate::read_disk::Found;
+use crate::read_store::Prefix;
 use crate::sources::{CheckError, KeptLog, Sources};
 
 /// What the sources hold that a ledger in use lacks.
@@ -37,6 +39,9 @@ pub struct Review {
     pub forks: Vec<Fork>,
     /// The sources that the plan gave up unread, with whatever they hold. Empty if there is no loss.
     pub declared_gone: Vec<String>,
+    /// Whether the ledger may have been opened below level 4, when nothing recorded what that gave up.
+    /// It is false if there is no loss.
+    pub may_lack_record: bool,
 }
 
 impl Review {
@@ -53,11 +58,13 @@ impl Review {
         let mut record = Record::read(kept, incarnation, first_view)?;
         let forks = forks::find(&losses, &[], kept)?;
         record.add_beginnings(&losses, kept)?;
+        record.add_remains(&losses, kept)?;
         let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
         Ok(Self {
             recorded,
             unrecorded,
             forks,
+            may_lack_record: !record.is_logged,
             declared_gone: declared_gone(kept, incarnation)?,
         })
     }
@@ -89,6 +96,10 @@ impl Review {
 struct Record {
     /// Those that the log names.
     ids: BTreeSet<Hash>,
+    /// The losses in the stores, as the plan listed them.
+    listed: Vec<Loss>,
+    /// Whether the plan, or the closed ledger, has logged an entry that needs level 4.
+    is_logged: bool,
     /// The prefixes that are given up whole, by store and incarnation.
     superseded: Vec<(String, u64)>,
 }
@@ -103,24 +114,26 @@ impl Record {
         record.add_late_entries(kept, incarnation, first_view)?;
         let first = first_block_that(kept, |it| it.stamp().view >= first_view)?;
         let mut has_token = false;
+        let mut is_open = false;
         for index in first..kept.head.blocks {
             let Some(block) = kept.block(index)? else {
                 break;
             };
-            let mut is_open = false;
             for operation in operations(&block) {
                 match operation {
                     Operation::Control(Control::GaveUp(it)) => {
                         record.ids.insert(it.loss);
                         has_token |= index == first;
+                        record.is_logged = true;
                     }
+                    Operation::Control(Control::RecordStore(_)) => record.is_logged = true,
                     Operation::Control(it) => is_open |= it == Control::Open { incarnation },
                     // A plan logs the refusals that it keeps while the ledger is closed.
                     Operation::Transfer(_) if block.stamp().view == first_view => {}
                     Operation::Account(_) | Operation::Transfer(_) => is_open = true,
                 }
             }
-            if is_open {
+            if is_open && block.stamp().view > first_view {
                 break;
             }
         }
@@ -187,6 +200,7 @@ impl Record {
             match prefix.archive_of(incarnation).report::<StoredList>() {
                 Ok(StoredList(losses)) => {
                     let in_stores = losses.iter().filter(|it| it.incarnation.is_some());
+                    self.listed.extend(in_stores.clone().cloned());
                     self.ids.extend(in_stores.map(|it| it.id));
                 }
                 Err(MetadataError::Absent) => continue,
@@ -202,10 +216,7 @@ impl Record {
     /// Its last block is then in some prefix of which every loss has been accepted by its hash.
     fn add_beginnings(&mut self, losses: &[Loss], kept: &Kept) -> Result<(), CheckError> {
         for prefix in kept.prefixes() {
-            let is_here = |it: &&Loss| {
-                it.source == prefix.store() && it.incarnation == Some(prefix.incarnation)
-            };
-            let here = || losses.iter().filter(is_here);
+            let here = || losses.iter().filter(|it| is_in(it, prefix));
             if !here().all(|it| self.ids.contains(&it.id)) {
                 continue;
             }
@@ -224,12 +235,37 @@ impl Record {
         Ok(())
     }
 
+    /// Adds each piece of a listed branch after which its store has since lost a block. No hash links
+    /// it to the branch's end, but the plan listed all that this store then had in those places.
+    fn add_remains(&mut self, losses: &[Loss], kept: &Kept) -> Result<(), CheckError> {
+        for prefix in kept.prefixes() {
+            for loss in losses.iter().filter(|it| is_in(it, prefix)) {
+                let Range { start, end } = loss.blocks;
+                let mut listed = self
+                    .listed
+                    .iter()
+                    .filter(|it| is_in(it, prefix) && it.kind == list::LossKind::Branch);
+                let is_intact = |it: &Found| matches!(it, Found::Intact(_));
+                if listed.any(|it| it.blocks.contains(&start) && it.blocks.contains(&end))
+                    && !prefix.read_log(end..end + 1)?.iter().any(is_intact)
+                {
+                    self.ids.insert(loss.id);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a loss has been accepted.
     fn covers(&self, loss: &Loss) -> bool {
         let mut superseded = self.superseded.iter();
         self.ids.contains(&loss.id)
             || superseded.any(|it| it.0 == loss.source && Some(it.1) == loss.incarnation)
     }
+}
+
+fn is_in(loss: &Loss, prefix: &Prefix) -> bool {
+    loss.source == prefix.store() && loss.incarnation == Some(prefix.incarnation)
 }
 
 /// The sources that an incarnation's plan lists as gone, by any copy of its report.

@@ -1,5 +1,7 @@
 //! Tokens, and how a deliberate loss is told from any other.
 
+use std::sync::Arc;
+
 use mendlog_archive::Archive;
 use mendlog_base::{Level, View};
 use mendlog_checker::LossKind::{Branch, Gone};
@@ -84,6 +86,27 @@ fn the_beginning_of_a_branch_that_was_given_up_is_recorded_but_a_fork_from_it_is
     );
     let review = review(&sources(&[], &[&given, &fork]), &new);
     assert_eq!(outline(&review.unrecorded), [(Branch, 30..40)]);
+}
+
+#[test]
+fn what_is_left_of_a_listed_branch_is_recorded_but_a_fork_beside_the_whole_one_is_not() {
+    let old = Log::of(50);
+    let whole = old.store_named("a");
+    let list = check(&sources(&[], &[&whole]), &old.cut(30));
+    let new = restore(&sources(&[], &[&whole]), old.cut(30), Level::FINALITY);
+    let report = (list.token(&[]), list.losses);
+    let unrecorded = |store: &Arc<crate::rig::TestBucket>| {
+        let archive = Archive::new(store.clone(), LEDGER, INCARNATION, GEOMETRY);
+        archive.put_report(&report).unwrap();
+        outline(&review(&sources(&[], &[store]), &new).unrecorded)
+    };
+
+    let damaged = old.cut(40).store_named("a");
+    assert_eq!(unrecorded(&damaged), []);
+    old.upload(&damaged, 0, 44..50);
+    assert_eq!(unrecorded(&damaged), []);
+    old.fork(35..40, 2).upload(&whole, 0, 35..40);
+    assert_eq!(unrecorded(&whole), [(Branch, 30..40)]);
 }
 
 #[test]

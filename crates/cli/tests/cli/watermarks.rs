@@ -113,6 +113,7 @@ async fn a_plan_hears_of_watermarks_before_any_start_on_the_old_disks() {
     assert!(!plan.contains("machine saw position"), "{plan}");
 
     copy_volumes(&root, "old", "");
+    fs::write(root.join("2/watermark-path"), [0; 40]).unwrap();
 
     let assert_names_it = |command| {
         let plan = cluster.run(command).assert_ok();
@@ -145,4 +146,27 @@ async fn a_watermark_that_cannot_be_written_does_not_stall_an_upgrade_from_level
     .await;
 
     operate("status --wait 60s").assert_ok();
+}
+
+#[tokio::test]
+async fn a_plan_hears_of_the_watermark_of_a_later_incarnation() {
+    let mut cluster = with_founding_files(1).await;
+    let note = cluster.data(0).join("watermark-path");
+    eventually(async || note.exists().then_some(()).ok_or("no note".into())).await;
+    let old = cluster.stop([0]).root().join("old");
+    copy_directory(&cluster.data(0), &old);
+    let plan = cluster.run("recover --data 0 --gone 0").assert_ok();
+    let token = &plan.split_once("TOKEN: ").unwrap().1[..32];
+    cluster
+        .run(&format!("recover --data 0 --gone 0 --confirm {token}"))
+        .assert_ok();
+    cluster
+        .start([0])
+        .run("pay --from 1 --to 2 --amount 9")
+        .assert_ok();
+
+    copy_directory(&old, &cluster.stop([0]).data(0));
+
+    let plan = cluster.run("recover --data 0").assert_ok();
+    assert!(plan.contains("machine saw position"), "{plan}");
 }

@@ -204,7 +204,13 @@ impl Survey {
         });
         let founding = self.evidence.metadata.founding();
         let both = own.into_iter().chain(noted.flatten());
-        let current = both.filter(|it| Some(it.founding) == founding);
+        let follows = |theirs: Founding, own: Founding| {
+            theirs == own
+                || theirs.ledger == own.ledger
+                    && theirs.generation() > own.generation()
+                    && !theirs.is_rehearsal()
+        };
+        let current = both.filter(|it| founding.is_some_and(|own| follows(it.founding, own)));
         Ok(current.max_by_key(|it| (it.is_forked, it.head.blocks)))
     }
 

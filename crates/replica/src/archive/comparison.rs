@@ -155,7 +155,7 @@ impl Request {
             other = other.max(self.other_log(&theirs, Vec::from_iter(last))?);
         }
         if matches!(other, OtherLog::Genuine(_))
-            || self.has_unlisted_loss(store, archive, &earlier)?
+            || self.has_unlisted_loss(store, archive, &roster, &earlier)?
         {
             return Ok(Found::Verdict(Verdict::Contradicts(id)));
         }
@@ -230,13 +230,16 @@ impl Request {
         all.retain(|&it| it != own.incarnation && !founding(it).is_rehearsal());
         let (mut earlier, later): (Vec<u64>, _) =
             (all.into_iter()).partition(|&it| founding(it).generation() < own.generation());
-        // With no list in the log, a plan's mark on an incarnation is all that says it was given up.
-        if !self.logs_losses {
-            let mut superseded = roster.incarnations();
-            superseded.retain(|it| it.ledger == own.ledger && it.is_superseded);
-            earlier.retain(|&it| superseded.iter().all(|marked| marked.incarnation != it));
-        }
+        earlier.retain(|&it| self.logs_losses || !self.is_marked(roster, it));
         Ok((earlier, later))
+    }
+
+    /// Whether a plan has marked an incarnation as superseded. With no list in the log, nothing else says
+    /// that its entries were given up.
+    fn is_marked(&self, roster: &Roster, incarnation: u64) -> bool {
+        let own = (self.founding.ledger, incarnation);
+        let mut all = roster.incarnations().into_iter();
+        all.any(|it| (it.ledger, it.incarnation) == own && it.is_superseded)
     }
 
     /// Whether one of the `earlier` incarnations has archived entries that the log lacks, and that
@@ -245,6 +248,7 @@ impl Request {
         &self,
         store: &Store,
         archive: &Archive,
+        roster: &Roster,
         earlier: &[u64],
     ) -> Result<bool, Outage> {
         let mut suspects = Vec::new();
@@ -285,6 +289,9 @@ impl Request {
             self.founding.first_view(),
         );
         let review = review.map_err(|it| failure(it.to_string()))?;
+        if review.may_lack_record {
+            suspects.retain(|it| it.is_none_or(|it| !self.is_marked(roster, it)));
+        }
         let name = archive.bucket().name();
         let is_here = |it: &Loss| {
             it.kind == LossKind::Branch && it.source == name && suspects.contains(&it.incarnation)
@@ -354,7 +361,11 @@ impl Request {
     fn foreign_objects(&self, store: &Store, archive: &Archive) -> Result<Vec<Object>, Outage> {
         let mut from = self.from;
         if from > 0 {
-            from = from.min(archive.last_marked_block()?);
+            // A running cluster that has seen a fork may since have marked epochs beyond it.
+            from = match archive.has_record_of_fork()? {
+                true => 0,
+                false => from.min(archive.last_marked_block()?),
+            };
         }
         let listed = archive.list_log(from)?.into_iter();
         let own_uploads = listed.filter(|it| it.shared_blocks.is_none());

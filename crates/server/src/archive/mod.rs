@@ -5,6 +5,7 @@
 //! at a low priority. Nothing that is logged, shown or returned as an error contains an access key.
 
 mod directory;
+mod exclusive;
 mod http;
 mod proxy;
 mod response;
@@ -73,7 +74,9 @@ impl ArchiveUrl {
             Location::Directory(root) => {
                 Arc::new(DirectoryBucket::new(name, root.clone(), if_absent, caller))
             }
-            Location::S3(location) => Arc::new(S3Bucket::new(name, location, caller)?),
+            Location::S3(location) => Arc::new(exclusive::Exclusive::new(S3Bucket::new(
+                name, location, caller,
+            )?)),
         })
     }
 }

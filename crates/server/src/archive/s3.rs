@@ -444,7 +444,7 @@ mod tests {
     fn a_put_has_the_checksum_that_object_lock_demands_unless_the_url_says_not_to() {
         for (options, is_sent) in [("", true), ("&checksum=off", false)] {
             let (store, request) = store_answering(options, 200, "", "");
-            store.put("key", Bytes::new(), PutMode::Create).unwrap();
+            store.put("key", Bytes::new(), PutMode::Overwrite).unwrap();
             assert_eq!(
                 request.recv().unwrap().contains("x-amz-checksum-sha256:"),
                 is_sent

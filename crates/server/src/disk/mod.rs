@@ -448,7 +448,10 @@ impl Disk for FileDisk {
             read_watermark_file(OsString::from_vec(path).as_ref())
         };
         read().or_else(|error| match error.kind() {
-            io::ErrorKind::NotFound => Ok(Vec::new()),
+            // The last two mean that the note is damaged, and holds no path.
+            io::ErrorKind::NotFound
+            | io::ErrorKind::InvalidInput
+            | io::ErrorKind::InvalidFilename => Ok(Vec::new()),
             kind => {
                 let text =
                     format!("cannot read the file that {WATERMARK_PATH_FILE} names: {error}");

@@ -230,3 +230,17 @@ fn a_release_of_more_holds_than_fit_in_a_batch_is_finished_by_the_next_primary()
     );
     cluster.assert_guarantees_hold();
 }
+
+#[test]
+#[should_panic(expected = "would answer: request")]
+fn known_bug_w59_a_stored_original_needs_no_archive() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let paid_at = cluster.commit(transfer(1, 2, 100)).position;
+    let back = return_of(prune(&mut cluster, [A, B, C], paid_at + 40), paid_at);
+
+    cut_off_from_archive(&mut cluster, [A, B, C])
+        .reboot([A, B, C])
+        .waive_stores();
+
+    cluster.commit(back);
+}

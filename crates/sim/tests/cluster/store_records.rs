@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_ledger::{Control, Operation, StoreState};
-use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
+use mendlog_offline::restore::{ArchiveCheck, History, Plan, Replay, Sequential};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 use mendlog_store::MemoryDisk;
 
@@ -157,4 +157,49 @@ fn a_repair_uploads_a_run_that_only_one_store_lacks() {
     Replay::repair_epoch(&check, 0, Arc::new(MemoryDisk::default()), 1, &Sequential).unwrap();
 
     assert!(cluster.verify_archive(1).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "broke the guarantee Live")]
+fn known_bug_w9_a_dropped_store_that_is_emptied_and_left_out_holds_up_no_start() {
+    let mut cluster = with_a_dropped_store();
+    cluster.bucket(1).remove("");
+    cluster.run_for(seconds(30)).world.buckets.remove(1);
+
+    restart_in_turn(&mut cluster)
+        .crash(ALL)
+        .start(ALL)
+        .assert_serves();
+}
+
+#[test]
+#[should_panic(expected = "the cluster has halted")]
+fn known_bug_w55_a_store_that_was_declared_gone_may_return_at_another_url() {
+    let mut cluster = with_stores(2);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster
+        .assert_serves()
+        .run_for(seconds(5))
+        .destroy_all_disks();
+    cluster.bucket(0).heal();
+    let objects = cluster.bucket(1).remove("");
+    cluster.add_bucket();
+    let moved = cluster.world.buckets.split_off(1).remove(1);
+    moved.objects.with_objects(|it| it.extend(objects));
+    let mut sources = cluster.restore_sources([]);
+    sources.gone.push("sim://1".into());
+    let plan = Plan::new(&sources, &Default::default(), &Sequential).unwrap();
+    cluster
+        .carry_out_restore(&plan, &sources, ALL, History::Recent)
+        .unwrap();
+    cluster.accept_restore(&plan, mendlog_sim::replicas(ALL), &[]);
+    cluster.start(ALL).open(&plan).assert_serves();
+
+    cluster.world.buckets.push(moved);
+
+    let wait = cluster
+        .reboot(ALL)
+        .run_for(seconds(20))
+        .find_wait(mendlog_replica::WaitKind::OldDisks);
+    assert_eq!(wait, None, "the cluster has halted");
 }

@@ -2,6 +2,8 @@
 //! one holds payments that nobody gave up.
 
 use mendlog_archive::OutageCause;
+use mendlog_base::Level;
+use mendlog_ledger::{Control, Operation};
 use mendlog_replica::WaitKind;
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
@@ -202,4 +204,73 @@ fn a_waived_store_halts_a_recovered_cluster_for_payments_that_it_had_not_listed_
     cluster.bucket(0).heal();
 
     cluster.assert_waits(WaitKind::OldDisks);
+}
+
+#[test]
+fn a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later() {
+    let [mut later, mut cluster] = [(); 2].map(|()| {
+        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+        cluster.assert_archived().crash(ALL).start(ALL);
+        cluster
+    });
+    let objects = later
+        .assert_serves()
+        .assert_archived()
+        .bucket(0)
+        .remove("/log/");
+    cluster.commit(transfer(2, 1, 9));
+    cluster
+        .commit_blocks(3)
+        .assert_archived()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.extend(objects));
+
+    pass_epochs(cluster.run_for(seconds(150)), 3).run_for(seconds(10));
+
+    cluster
+        .crash(ALL)
+        .start(ALL)
+        .assert_waits(WaitKind::OldDisks);
+}
+
+#[test]
+fn entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_the_raise() {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    let mut cluster = Cluster::formatted(setup);
+    cluster
+        .install(ALL, Level::SAFEGUARDS)
+        .start(ALL)
+        .assert_serves();
+    let mirror = cluster
+        .assert_archived()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
+    cluster
+        .assert_serves()
+        .assert_archived()
+        .destroy_all_disks();
+    let all = cluster.bucket(0).remove("");
+    cluster.bucket(0).objects.with_objects(|it| *it = mirror);
+    let plan = cluster.restore(&Default::default(), &[]);
+    cluster.bucket(0).objects.with_objects(|it| it.extend(all));
+    cluster.start(ALL).open(&plan).assert_serves();
+
+    cluster
+        .stop(ALL)
+        .install(ALL, Level::NEWEST)
+        .start(ALL)
+        .assert_serves()
+        .run_for(seconds(5));
+    cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::FINALITY))]);
+
+    cluster
+        .assert_converges()
+        .crash(ALL)
+        .start(ALL)
+        .assert_serves();
 }
