@@ -607,7 +607,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W80](W80.md) | One lost object of a branch that was given up halts a cold start | fixed |
 | [W81](W81.md) | A zeroed `watermark-path` stops every plan | fixed |
 | [W82](W82.md) | Entries that `open` gave up at level 3 halt the ledger after the raise | fixed |
-| [W83](W83.md) | A fork that a running cluster has seen halts no later cold start | fixed |
+| [W83](W83.md) | A fork that a running cluster has seen does not halt it | open |
 | [W84](W84.md) | A plan ignores the watermark of a later incarnation | fixed |
 | [W89](W89.md) | A true receipt is refused once all its signers are replaced | open |
 | [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |

@@ -8,8 +8,8 @@
 
 **Cause.** [W57](W57.md)'s fix compares a store again when an old log changes. The piece before the hole ended in a hash that no plan had listed.
 
-**Fix.** A piece counts as the remains of a listed branch if it lies in its places, in the same store, and the next block is missing.
+**Fix.** A piece counts as the remains of a listed branch if it lies in its places, in the same store, and the next block is missing. Such a piece halts nothing. The first version counted it as given up, and two older tests showed that a plan must still ask about it.
 
-**Test.** `what_is_left_of_a_listed_branch_is_recorded_but_a_fork_beside_the_whole_one_is_not`
+**Test.** `what_is_left_of_a_listed_branch_is_known_but_a_fork_beside_the_whole_one_is_not`
 
 **Cost.** A second fork in those same places goes unnoticed, if it arrives after the plan and the listed branch is also damaged.

@@ -1,6 +1,6 @@
-# W83: a fork that a running cluster has seen halts no later cold start
+# W83: a fork that a running cluster has seen does not halt it
 
-**Status:** fixed
+**Status:** open, partly fixed
 
 **Found by** an independent test of the fixes for stores, by a model.
 
@@ -10,6 +10,6 @@
 
 **Fix.** A store that has a record of a fork is listed from its beginning.
 
-**Test.** `a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later`
+**Test.** `a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later`, and `known_bug_w83_a_running_cluster_halts_for_another_log_in_a_checked_store` for what is left.
 
 **Cost.** A cold start beside such a store lists all its log. The running cluster still only raises the alarm, since it cannot tell this from a copy that wrote to its store.

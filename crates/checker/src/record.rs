@@ -35,6 +35,9 @@ pub struct Review {
     pub recorded: Vec<Loss>,
     /// The losses that nobody has accepted.
     pub unrecorded: Vec<Loss>,
+    /// The IDs of the losses that look like pieces of an accepted branch. That is no proof, so they
+    /// stay unrecorded, but they halt no cluster.
+    pub remains: Vec<Hash>,
     /// Where the logs in the stores fork from the ledger's, whether or not they were given up.
     pub forks: Vec<Fork>,
     /// The sources that the plan gave up unread, with whatever they hold. Empty if there is no loss.
@@ -58,12 +61,13 @@ impl Review {
         let mut record = Record::read(kept, incarnation, first_view)?;
         let forks = forks::find(&losses, &[], kept)?;
         record.add_beginnings(&losses, kept)?;
-        record.add_remains(&losses, kept)?;
+        let remains = record.remains(&losses, kept)?;
         let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
         Ok(Self {
             recorded,
             unrecorded,
             forks,
+            remains,
             may_lack_record: !record.is_logged,
             declared_gone: declared_gone(kept, incarnation)?,
         })
@@ -235,9 +239,10 @@ impl Record {
         Ok(())
     }
 
-    /// Adds each piece of a listed branch after which its store has since lost a block. No hash links
+    /// Each piece of a listed branch after which its store has since lost a block. No hash links
     /// it to the branch's end, but the plan listed all that this store then had in those places.
-    fn add_remains(&mut self, losses: &[Loss], kept: &Kept) -> Result<(), CheckError> {
+    fn remains(&self, losses: &[Loss], kept: &Kept) -> Result<Vec<Hash>, CheckError> {
+        let mut remains = Vec::new();
         for prefix in kept.prefixes() {
             for loss in losses.iter().filter(|it| is_in(it, prefix)) {
                 let Range { start, end } = loss.blocks;
@@ -249,11 +254,11 @@ impl Record {
                 if listed.any(|it| it.blocks.contains(&start) && it.blocks.contains(&end))
                     && !prefix.read_log(end..end + 1)?.iter().any(is_intact)
                 {
-                    self.ids.insert(loss.id);
+                    remains.push(loss.id);
                 }
             }
         }
-        Ok(())
+        Ok(remains)
     }
 
     /// Whether a loss has been accepted.

@@ -89,7 +89,7 @@ fn the_beginning_of_a_branch_that_was_given_up_is_recorded_but_a_fork_from_it_is
 }
 
 #[test]
-fn what_is_left_of_a_listed_branch_is_recorded_but_a_fork_beside_the_whole_one_is_not() {
+fn what_is_left_of_a_listed_branch_is_known_but_a_fork_beside_the_whole_one_is_not() {
     let old = Log::of(50);
     let whole = old.store_named("a");
     let list = check(&sources(&[], &[&whole]), &old.cut(30));
@@ -98,7 +98,11 @@ fn what_is_left_of_a_listed_branch_is_recorded_but_a_fork_beside_the_whole_one_i
     let unrecorded = |store: &Arc<crate::rig::TestBucket>| {
         let archive = Archive::new(store.clone(), LEDGER, INCARNATION, GEOMETRY);
         archive.put_report(&report).unwrap();
-        outline(&review(&sources(&[], &[store]), &new).unrecorded)
+        let mut review = review(&sources(&[], &[store]), &new);
+        review
+            .unrecorded
+            .retain(|it| !review.remains.contains(&it.id));
+        outline(&review.unrecorded)
     };
 
     let damaged = old.cut(40).store_named("a");

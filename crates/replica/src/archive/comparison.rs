@@ -294,7 +294,10 @@ impl Request {
         }
         let name = archive.bucket().name();
         let is_here = |it: &Loss| {
-            it.kind == LossKind::Branch && it.source == name && suspects.contains(&it.incarnation)
+            it.kind == LossKind::Branch
+                && !review.remains.contains(&it.id)
+                && it.source == name
+                && suspects.contains(&it.incarnation)
         };
         Ok(review.unrecorded.iter().any(is_here)
             && !review.declared_gone.iter().any(|it| it == name))

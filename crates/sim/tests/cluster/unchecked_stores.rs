@@ -274,3 +274,9 @@ fn entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_th
         .start(ALL)
         .assert_serves();
 }
+
+#[test]
+#[should_panic(expected = "a wait of the kind OldDisks")]
+fn known_bug_w83_a_running_cluster_halts_for_another_log_in_a_checked_store() {
+    running_beside_a_forked_store(&ALL).assert_waits(WaitKind::OldDisks);
+}
