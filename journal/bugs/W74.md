@@ -8,6 +8,6 @@
 
 **Cause.** With no open hold, the first note is written after ten minutes.
 
-**Fix.** None has been tried. A replica could write one as soon as it serves.
+**Fix.** Writing a note as soon as a process serves makes the test below pass. It is not yet in use, since the new files disturb two other tests. In `a_sample_of_each_random_experiment_recovers`, six of twenty cases then need the operator, where four do now. `a_random_run_tries_again_if_the_disks_fill_only_during_its_write` fails too. Both must be explained first.
 
 **Test.** `known_bug_w74_fast_clocks_are_doubted_before_the_first_time_note`

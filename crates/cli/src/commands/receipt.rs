@@ -439,7 +439,7 @@ fn signature_lines(checkpoint: &Checkpoint) -> [(&'static str, String); 2] {
 
 fn not_verified(error: VerifyError) -> Error {
     let help = match error {
-        VerifyError::UnknownOrigin(_) => {
+        VerifyError::UnknownOrigin(_) | VerifyError::MayBeGivenUp(_) => {
             "if the ledger has been restored, use the operator's new keys, and ask for a new receipt of an earlier payment; otherwise this is from another ledger, or from a drill"
         }
         VerifyError::TooFewSigners { .. } => {
@@ -447,6 +447,9 @@ fn not_verified(error: VerifyError) -> Error {
         }
         VerifyError::Inconsistent => {
             "check that the proof was made for --trusted; if it was, a restore has lost entries or history has been changed, so keep both and tell the operator"
+        }
+        VerifyError::RetiredSigners => {
+            "to check this one, run `mendlog receipt checkpoint --trusted` with it"
         }
         VerifyError::UnknownEntry => "verify it with a newer version of mendlog",
         VerifyError::NoPayment => {
