@@ -768,6 +768,7 @@ type Transfer struct {
 	//
 	// From level 5, a transfer that the operator sends over TLS also uses its ID among those of the debit account's bank.
 	// A post or a void does not. GetTransfers gives either of them the entry that came first, as its own.
+	// An ID that the operator owned at the raise to level 5 is taken for every bank, except for a post or a void.
 	//
 	// From level 5, an ID is forgotten only if a date in it will refuse it. A version 7 UUID has one, and is the best
 	// choice. Any other ID is *undated*, and is owned for good: see LIMIT_UNDATED_IDS. So is a version 7 UUID whose date is
