@@ -91,7 +91,11 @@ change_members() {
 }
 
 # The list that was extended only by proofs must verify a new receipt, and a tree that extends the first receipt's.
+# It may refuse the first receipt itself only because all its signers have been replaced.
 verify_with_extended_keys() {
+    local said
+    said=$("$MENDLOG" receipt verify-entry "$home/first-receipt" --keys "$home/keys" 2>&1) ||
+        [[ $said = *"only retired keys"* ]] || { echo "$said" && return 1; }
     "$MENDLOG" receipt verify-entry "$home/first-receipt" --keys "$home/first-keys" >/dev/null &&
         "$MENDLOG" receipt get --addresses "$addresses" --position 2 --keys "$home/keys" >/dev/null &&
         "$MENDLOG" receipt checkpoint --addresses "$addresses" --keys "$home/keys" --trusted "$home/first-receipt" >/dev/null

@@ -52,19 +52,24 @@ def difference(old, new):
     return None if old == new else f"{str(old)[:300]} has become {str(new)[:300]}"
 
 
-def compare(stage):
+def compare(stage, excuse):
+    """`excuse` is the only reason, if any, for which the extended list of keys may refuse the old receipt."""
     change = difference(before, everything())
     check("P166", f"{stage}, all {end} entries and every answer are unchanged", not change, change)
     with open(keys, "a") as file:
         file.write(run("receipt", "keys"))
     code, text = c.cli("receipt", "checkpoint", "--keys", keys, "--trusted", receipt, who="bank-1")
     check("P166 P105", f"{stage}, the signed tree extends the old receipt's", not code, text)
+    code, text = c.cli("receipt", "verify", receipt, "--keys", keys)
+    claim = f"{stage}, the extended list verifies the old receipt" + (f', or says "{excuse}"' if excuse else "")
+    check("P166", claim, not code or (excuse and excuse in text), text)
 
 
-def raise_and_use(stage):
-    compare(stage)
+def raise_and_use(stage, excuse=None):
+    compare(stage, excuse)
     run("level", "raise", c.status(0)["offeredLevel"])
-    compare(f"{stage} and the raise")
+    # The raise to level 4 replaces every key.
+    compare(f"{stage} and the raise", excuse or ("only retired keys" if old_level < 4 else None))
     run("post", still_open, "--sender", 1, who="bank-2")
     codes = [c.cli("return", payment, "--amount", it, "--reason", "AM09", who="bank-2")[0] for it in (701, 700)]
     check("P166", f"{stage}, an old hold is posted, and an old return still counts", codes == [3, 0], codes)
@@ -103,6 +108,7 @@ if not until(lambda: harness.pay_batches(c, 5) and all(c.metric(i, "mendlog_prun
 until(lambda: len(read("holds", "--bank", 1)) == 1, 30) or set_up_failed("the hold did not expire")
 end = int(run("position-at", time.strftime("%F", time.gmtime(time.time() + 3 * 86400))))
 until(lambda: f"has position {end}," in run("status"), 60) or set_up_failed("the archive lags")
+old_level = c.status(0)["level"]
 before = everything()
 if len(before["log"]) != end or any("code" in it for it in before["retries"]):
     set_up_failed("the old release did not answer")
@@ -126,5 +132,5 @@ for stage, sources in (("after a restore", []), ("after a salvage", salvage)):
     c.start(*ALL)
     run("open", "--deadline", "90s")
     run("status", "--wait", "90s")
-    raise_and_use(stage)
+    raise_and_use(stage, "a restored log")
 finish()
