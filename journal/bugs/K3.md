@@ -1,6 +1,6 @@
 # K3: machines that a cluster has left form a second ledger
 
-**Status:** fixed, with an archive
+**Status:** open
 
 **Found by** an independent test of the known losses on real processes, by a model.
 
@@ -13,3 +13,6 @@
 **Test.** `machines_that_a_cluster_has_left_do_not_serve_until_it_moves_back`, `a_copy_with_the_real_store_neither_serves_nor_displaces_a_running_cluster`, `a_replica_that_was_cut_off_while_its_cluster_moved_stops`
 
 **Cost.** A cold move takes ten seconds more.
+
+**What is left.** With no archive, the two sets of machines share nothing, so the old ones cannot tell a move from a restart: `known_bug_k3_with_no_archive_only_one_of_a_cluster_and_its_copy_pays`.
+The fix also cannot tell a move from a copy that is given the real archive while the real cluster is stopped or cut off from it. That copy displaces the real cluster.

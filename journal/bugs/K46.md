@@ -1,6 +1,6 @@
 # K46: a starting replica knows no logged denial
 
-**Status:** fixed
+**Status:** open
 
 **Found by** a review of the known limits, by a model.
 
@@ -17,6 +17,7 @@ Having peers send their lists was rejected: one stale list could then keep a col
 
 **What no fix can do.** A replica that was down or cut off at a denial cannot know of it. It must admit peers in order to learn, and the operator in order to end a wait.
 Whatever it shows of the ledger meanwhile is from before the denial.
+That part stays open, as `known_bug_k46_a_replica_that_missed_a_denial_shows_that_auditor_no_figures`. A review of the replaced tests, by a model, found that no test showed it any more.
 
 **Test.** `a_replica_that_missed_a_denial_shows_that_bank_no_figures`, `a_replica_that_starts_on_an_empty_disk_keeps_its_denials_until_it_has_caught_up` and
 `a_line_that_is_never_logged_outlasts_a_restart_with_an_unusable_file`.

@@ -413,7 +413,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 |---|---|---|
 | [K1](K1.md) | Two old disks start before the holders | fixed |
 | [K2](K2.md) | A reboot onto the old volumes loses payments | fixed |
-| [K3](K3.md) | Machines that a cluster has left form a second ledger | fixed |
+| [K3](K3.md) | Machines that a cluster has left form a second ledger | open |
 | [K4](K4.md) | `restore --yes` from directories that the cluster has left loses payments | fixed |
 | [K5](K5.md) | A waived store returns after a recovery, and its payments stay lost | fixed |
 | [K6](K6.md) | A store that is added after a recovery has payments that stay lost | fixed |
@@ -454,7 +454,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K43](K43.md) | Retired members' keys can sign a false receipt | fixed |
 | [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | fixed |
 | [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
-| [K46](K46.md) | A starting replica knows no logged denial | fixed |
+| [K46](K46.md) | A starting replica knows no logged denial | open |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
 | [K48](K48.md) | Whoever can read the log can forge a return | fixed |
 | [K49](K49.md) | One future date lengthens the ID window for good | open |

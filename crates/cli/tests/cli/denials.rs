@@ -249,6 +249,24 @@ async fn a_replica_that_missed_a_denial_shows_that_bank_no_figures() {
     .await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "a denied auditor sees the figures")]
+async fn known_bug_k46_a_replica_that_missed_a_denial_shows_that_auditor_no_figures() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.certs("--dir certs --issue auditor");
+    cluster.kill([0]).settle().await;
+    operate(&cluster, "access deny auditor");
+    cluster.kill([1, 2]).start([0]);
+    eventually(async || status_as(&cluster, "operator")).await;
+
+    let status = status_as(&cluster, "auditor");
+
+    assert!(
+        !status.is_ok_and(|it| it.get("peers").or(it.get("version")).is_some()),
+        "a denied auditor sees the figures"
+    );
+}
+
 fn status_as(cluster: &Cluster, holder: &str) -> Result<serde_json::Value, String> {
     cluster.curl(
         &format!("certs/{holder}"),

@@ -38,6 +38,18 @@ fn pays(cluster: &Cluster) -> bool {
 
 #[tokio::test]
 #[should_panic(expected = "both ledgers pay")]
+async fn known_bug_k3_with_no_archive_only_one_of_a_cluster_and_its_copy_pays() {
+    let mut original = stopped(Cluster::formatted(1)).await;
+    let mut copy = Cluster::unformatted(1, &[]);
+    copy_directory(&original.data(0), &copy.data(0));
+
+    assert!(pays(copy.start([0])));
+
+    assert!(!pays(original.start([0])), "both ledgers pay");
+}
+
+#[tokio::test]
+#[should_panic(expected = "both ledgers pay")]
 async fn known_bug_k14_a_replaced_cluster_does_not_pay_under_a_wrong_waiver() {
     let mut old = Cluster::formatted(1);
     let [store, moved] = ["store", "moved"].map(|it| old.root().join(it));

@@ -1051,6 +1051,25 @@ fn known_bug_w89_a_true_receipt_verifies_after_all_its_signers_are_replaced() {
 }
 
 #[test]
+#[should_panic(expected = "a retired key has become current")]
+fn known_bug_w96_old_proofs_leave_a_seats_current_key_last() {
+    let proof = Log::new(&entries()).receipt(PAID, SIZE, &signers(ORIGIN, 0..4));
+    let current = key_list(&[signer(ORIGIN, 5, 17)]);
+    let list = key_list(&signers(ORIGIN, 0..5)) + &current;
+    let mut keys: mendlog_receipt::Keys = list.parse().unwrap();
+    let is_current = |keys: &mendlog_receipt::Keys| keys.to_string().ends_with(&current);
+    assert!(is_current(&keys));
+
+    for seed in [16, 17] {
+        let key = signer(ORIGIN, 5, seed).public_key().bytes;
+        let extended = keys.with_proved_key(&proof.to_string(), |_| Ok((5, key)));
+        keys = extended.unwrap();
+    }
+
+    assert!(is_current(&keys), "a retired key has become current");
+}
+
+#[test]
 fn the_vectors_of_receipts_have_not_changed() {
     let mut vectors = Vectors {
         list: Vec::new(),

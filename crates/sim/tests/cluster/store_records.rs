@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use mendlog_archive::{MemoryBucket, OutageCause};
+use mendlog_base::Level;
 use mendlog_ledger::{Control, Operation, StoreState};
 use mendlog_offline::restore::{ArchiveCheck, History, Plan, Replay, Sequential};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 use mendlog_store::MemoryDisk;
 
 use crate::fixtures::*;
-use crate::pruning::{archived, pass_epochs};
+use crate::pruning::{archived, pass_epochs, prune};
 use crate::stores::{drop_store, pruned, state, until};
 
 fn with_stores(buckets: u8) -> Cluster {
@@ -109,13 +110,37 @@ fn the_last_store_stays_once_an_epoch_is_archived_though_no_voter_has_pruned() {
 #[test]
 fn only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof() {
     let (mut cluster, _) = pruned(2);
-    let accept = [Operation::Control(Control::AcceptArchiveLoss { epochs: 3 })];
+    lose_a_store_and_part_of_the_other(&mut cluster);
+    cluster.commit_all(ACCEPT);
+
+    assert_the_drop_needs_a_consent(cluster);
+}
+
+#[test]
+fn at_level_4_an_earlier_consent_does_not_excuse_a_drops_proof() {
+    let mut cluster = Cluster::formatted(archived(6, seconds(0)));
+    cluster.install(ALL, Level::FINALITY).start(ALL);
+    cluster.commit_all((1..=4).map(|id| Operation::Account(mendlog_sim::account(id))));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    prune(&mut cluster, ALL, paid.position + 80).assert_archived();
+    cluster.commit_all(ACCEPT);
+    lose_a_store_and_part_of_the_other(&mut cluster);
+    assert_eq!(cluster.status(C).level, Level::FINALITY);
+
+    assert_the_drop_needs_a_consent(cluster);
+}
+
+const ACCEPT: [Operation; 1] = [Operation::Control(Control::AcceptArchiveLoss { epochs: 3 })];
+
+fn lose_a_store_and_part_of_the_other(cluster: &mut Cluster) {
     cluster.world.buckets.pop();
-    restart_in_turn(&mut cluster)
+    let lost = restart_in_turn(cluster)
         .bucket(0)
         .remove("/log/0000000000/001/");
-    cluster.commit_all(accept);
+    assert!(!lost.is_empty());
+}
 
+fn assert_the_drop_needs_a_consent(mut cluster: Cluster) {
     drop_store(&mut cluster, "sim://1");
 
     let stuck = state(cluster.run_for(seconds(40)), "sim://1");
@@ -123,7 +148,7 @@ fn only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof() {
     let primary = cluster.primary();
     let warnings = cluster.status(primary).warnings.concat();
     assert!(warnings.contains("accept-loss --epochs 1"), "{warnings}");
-    cluster.commit_all(accept);
+    cluster.commit_all(ACCEPT);
     until(&mut cluster, |it| state(it, "sim://1").is_none());
 }
 

@@ -62,6 +62,20 @@ fn a_second_loss_in_the_same_epochs_needs_a_consent_of_its_own() {
 }
 
 #[test]
+#[should_panic(expected = "payments go on after a loss that nobody accepted")]
+fn known_bug_k111_a_second_loss_needs_a_consent_of_its_own_at_level_4() {
+    let (mut cluster, second) = after_an_accepted_loss(Level::FINALITY);
+
+    lose(&cluster, second);
+
+    assert!(read_entry(&mut cluster, second).is_err());
+    assert!(
+        after_a_scrub(&mut cluster).is_err(),
+        "payments go on after a loss that nobody accepted"
+    );
+}
+
+#[test]
 fn replaying_a_consent_gives_up_nothing_more() {
     let (mut cluster, second) = after_an_accepted_loss(Level::EVIDENCE);
     cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs: 4 })]);
