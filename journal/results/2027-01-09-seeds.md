@@ -26,7 +26,7 @@ The first guess for the four unrepaired blocks was that splicing needs a header.
 
 | ID | What was done | Finding |
 |---|---|---|
-| K69: a disk that a recovery left out was written to | Started a real replica of b6526551 that heard no peer | After 2.2 s it stopped waiting for peers, and rewrote its two superblock files. No other file changed. A starved machine can take that long to connect, which would explain the failure. Its output was not kept. The test now allows such a write, but only if the process ran long enough to have stopped waiting |
+| K69: a disk that a recovery left out was written to | Started a real replica of b6526551 that heard no peer | After 2.2 s it stopped waiting for peers, and rewrote its two superblock files. No other file changed. A starved machine can take that long to connect, which would explain the failure. Its output was not kept. It [stays open](../bugs/K69.md) |
 | K70: a denial was reported as unknown | Ran `readers_see_what_their_bank_or_the_operator_sees_and_cannot_pay` at b6526551, while its replica was paused at random for 0.5 s | 4 of 12 runs failed in that way. After an attempt that timed out, a denial is rightly reported as unknown, so the test was wrong. Its client now sends once, and 12 of 12 pass. The name of the test that first failed was not kept |
 | K71: a restore asks which log to keep | Replayed 101317000000068 and 101332000000071 at fb932584 | The same as 286000386. Both pass with that change. The other two seeds were not replayed |
 | K72: a cold start waits for an empty store | Replayed 101322000000039 at fb932584, and 246000283 at b6526551 | Both fail, and both pass if a replica that is still `Asking` is ignored. That is only a diagnosis, since such a replica may be reading a real store. A replica that cannot apply the log now asks anyway, and finds the store empty. `a_replica_that_cannot_apply_the_log_holds_up_no_cold_start_beside_a_new_store` scripts it |
@@ -34,10 +34,11 @@ The first guess for the four unrepaired blocks was that splicing needs a header.
 
 ## Fresh seeds, after the changes to stores, plans and moves
 
-Of 1,600 seeds at 35ee1f9f, 200 at each size with and without disasters, one failed. The first runs of the range from 10^15 found two more.
+Of 1,600 seeds at 35ee1f9f, 200 at each size with and without disasters, one failed. The first runs of the range from 10^15 found three more.
 
 | Seed | Fault of | Cause |
 |---|---|---|
 | 10510000800092, one replica, disasters | The check | The only disk was rolled back, and the store held the start of a batch. The plan gave that up, and listed it. The check took the furthest point known to be committed for a promise to keep it. `the_start_of_a_batch_that_only_a_store_holds_is_given_up_and_listed` scripts it |
 | 1000000000200032, three replicas | The simulated operator | The two-person rule refused the request that lifts the rate limits at the end of a run. Two operators now lift them |
 | 1000000000700079, one replica | Not settled | The replica began to rebuild its state from the log while its disk was nearly full, with a reserve of 64 KiB. The replay ran out of room, and calls got `Unavailable` where the check expects `DisksFull`. Allowing that only moved the failure to the next read, so it was taken back. **This seed still fails** |
+| 1000000000700064, one replica | Not settled | After many jumps of its only clock, holds get `ClockInDoubt` for the last 60 s of the run. The seed passes at 35ee1f9f. **It still fails** |

@@ -309,10 +309,10 @@ impl World {
         let is_listed_start_of_a_batch = lost
             .iter()
             .all(|it| it.index() >= known || !it.ends_batch())
-            && report
-                .losses
-                .iter()
-                .any(|it| it.blocks == (first.index()..known));
+            && report.losses.iter().any(|it| {
+                it.blocks == (first.index()..known)
+                    && self.buckets.iter().any(|store| store.name == it.source)
+            });
         ensure!(
             position > report.committed.position || is_listed_start_of_a_batch,
             Guarantee::Durable,

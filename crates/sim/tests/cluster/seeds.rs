@@ -121,6 +121,11 @@ fn clusters_that_use_every_feature_at_once_start_again() {
     }
 }
 
+#[test]
+fn a_recovery_lists_the_start_of_a_batch_that_it_cannot_keep() {
+    mendlog_sim::simulate_disaster(10_510_000_800_092, 1, Trace::Off);
+}
+
 /// Bug A176.
 #[test]
 fn the_nemesis_keeps_count_of_a_disk_that_is_rolled_back_before_its_misdirected_writes() {
