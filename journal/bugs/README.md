@@ -468,10 +468,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K62](K62.md) | A renewal that drops a host raises no alert | open |
 | [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | open |
 | [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | open |
+| [K69](K69.md) | A disk that a recovery left out is written to | open |
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
 | [K110](K110.md) | Without watermarks, too many old disks lose payments | open |
+| [K111](K111.md) | Below level 5, a consent to a loss covers later losses | open |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
 | [L2](L2.md) | Three replicas drop acknowledged payments beside one old disk | fixed |
 | [L3](L3.md) | Reads stop under a primary that has a gap and a full disk | fixed |
@@ -615,6 +617,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W92](W92.md) | A junk line passes for a current signer | fixed |
 | [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | open |
 | [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
+| [W96](W96.md) | An old proof makes a retired key its seat's current one | open |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

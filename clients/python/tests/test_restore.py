@@ -6,15 +6,15 @@ import unittest
 from cluster import REPLICAS, Cluster
 
 import mendlog
-from mendlog import Client, Limit
+from mendlog import Client
 
 
 class RestoreTest(unittest.TestCase):
     def test_a_cursor_from_beyond_the_fork_is_refused(self) -> None:
         with Cluster() as old:
             with Client(old.addresses, deadline=60) as client:
-                for value in range(3):
-                    client.apply_controls([mendlog.set_limit(Limit.LIMIT_OPEN_HOLDS, value, bank=7)])
+                for number in (1, 2, 3):
+                    client.create_accounts([mendlog.Account(id=number, bank=7, currency="GBP")])
                 fork, lost = [entry.position for entry in client.read_log()][-2:]
             old.signal(signal.SIGKILL, *range(REPLICAS))
             for process in old.processes:
