@@ -1,6 +1,6 @@
 # U11: a bank's repeat of the operator's refused payment gets another answer
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The look-up hides that entry's reason and attachment, as another sender's.
 
-**Fix.** None has been tried. The debited bank could be shown it as its own.
+**Fix.** From level 5, a look-up shows the debited bank that entry with its true reason and its attachment. Feeds and receipts are unchanged.
 
-**Test.** `known_bug_u11_a_banks_repeat_of_the_operators_refused_payment_gets_its_outcome`
+**Test.** `a_banks_repeat_of_the_operators_refused_payment_gets_its_outcome`
+
+**Cost.** That bank can read the attachment of what the operator tried to send from its account.

@@ -1,6 +1,6 @@
 # U16: level 5 forgets the ID of an old hold that was open at the raise
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The raise carries only the window, and that hold's key had left the index.
 
-**Fix.** None has been tried. Closing such a hold could claim its key, and keep it.
+**Fix.** The raise records those holds in the ledger's state, and each owns its ID as an open hold does. Claiming a key when the hold closes was rejected: the key would point to the post, which has another ID.
 
-**Test.** `known_bug_u16_a_hold_that_is_open_at_the_raise_keeps_its_id`
+**Test.** `a_hold_that_is_open_at_the_raise_keeps_its_id`
+
+**Cost.** About 80 bytes of memory, and 20 in every checkpoint, for each such hold, for good. The raise reads all open holds once.

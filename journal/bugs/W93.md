@@ -1,6 +1,6 @@
 # W93: an ID that the operator used for other banks before the raise never gets an answer
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The fix of [K26](K26.md) makes the ID a duplicate, and the bank may not see the entry that owns it.
 
-**Fix.** None has been tried. The look-up could say that a hidden entry owns the ID. Undoing the fix of K26 would pay twice again, which is worse.
+**Fix.** The bank's look-up gives that entry's position, time and ID, with no accounts or amount, and the outcome `DUPLICATE_ID`. Every client, old or new, then reports a conflict. A new field would have left existing programs waiting for good.
 
-**Test.** `known_bug_w93_an_id_that_the_operator_used_for_other_banks_gets_an_answer`
+**Test.** `an_id_that_the_operator_used_for_other_banks_gets_an_answer`
+
+**Cost.** The bank must still use a new ID, and learns when the operator used that one.

@@ -219,21 +219,22 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 		_, hasDate := dateInID(item.Entry)
 		isUndated = !hasDate || m.window.IsUndated(item.Entry)
 	}
-	if date := item.TransferOrNote().GetCreatedAt(); isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) ||
-		chainMeetsLimit && !m.window.IsBefore(item.Entry) {
+	shared := SentID{m.SentFor(item.Entry), item.id.id}
+	isShared := shared.sender != operator && item.CertificateSerial != ""
+	isLost := isShared && (m.isInUse(shared, item.Position) || m.ownHolds[shared] != nil)
+	if date := item.TransferOrNote().GetCreatedAt(); !isLost && (isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) ||
+		chainMeetsLimit && !m.window.IsBefore(item.Entry)) {
 		m.ownsNothing[item.Position] = true
 		return tooManyUndated
 	}
 	if item.reusesID() {
 		m.later[item.id] = append(m.later[item.id], item.Position)
 	}
-	if bank := m.Parties(item.TransferOrNote())[0]; m.level >= keptIDsLevel && item.CertificateSerial != "" && bank != 0 &&
-		item.TransferOrNote().GetHoldId() == "" {
-		shared := SentID{bank, item.id.id}
-		if m.isInUse(shared, item.Position) || m.ownHolds[shared] != nil {
-			m.lostTo[item.Position] = shared
-			return duplicate
-		}
+	if isLost {
+		m.lostTo[item.Position], m.keptAt[item.Position] = shared, isUndated && !m.window.IsBefore(item.Entry)
+		return duplicate
+	}
+	if isShared {
 		m.later[shared] = append(m.later[shared], item.Position)
 	}
 	if isUndated && !refusesUndated {
@@ -242,6 +243,14 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 		m.limits.countUndated(item.SenderBank, isLine)
 	}
 	return outcome
+}
+
+// SentFor returns the bank that shares the ID of an operator's entry from level 5, or else the operator.
+func (m *Model) SentFor(entry *api.Entry) uint32 {
+	if entry == nil || m.level < keptIDsLevel || entry.SenderBank != operator || entry.TransferOrNote().GetHoldId() != "" {
+		return operator
+	}
+	return m.Parties(entry.TransferOrNote())[0]
 }
 
 // chainHasUndatedID reports whether, at level 5, the chain that items begin with has an ID that would be kept for good.

@@ -137,6 +137,11 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 	case *api.Control_RaiseLevel:
 		if m.level < keptIDsLevel && control.RaiseLevel.Level >= keptIDsLevel {
 			m.carried = [2]uint64{m.window.horizon.Position, entry.Position}
+			for id, hold := range m.ownHolds {
+				if _, hasDate := dateIn(id.id); hold != nil && !hasDate {
+					m.keptAt[hold.Position] = true
+				}
+			}
 		}
 		m.level = max(m.level, control.RaiseLevel.Level)
 	case *api.Control_CloseCycle:

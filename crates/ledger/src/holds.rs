@@ -88,6 +88,14 @@ impl Holds {
         self.find(sender, id).map(|slot| &self.records[slot].0)
     }
 
+    /// Iterates over the open holds, in an order that differs between replicas.
+    pub fn unordered(&self) -> impl Iterator<Item = &Hold> {
+        let records = (0..self.records.len()).map(|slot| (slot, &self.records[slot].0));
+        records
+            .filter(|&(slot, it)| self.find(it.sender(), it.id) == Some(slot))
+            .map(|it| it.1)
+    }
+
     /// Adds a hold. Its sender must have no open hold with the same ID.
     #[inline]
     pub fn open(&mut self, hold: Hold) {

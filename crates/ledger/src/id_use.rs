@@ -5,12 +5,13 @@
 //! date. Below level 5, or by the operator's choice, those are forgotten, and nothing in such an ID
 //! says where the archive has it.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use mendlog_base::{Position, Timestamp};
 
-use crate::Caller;
 use crate::bank_map::BankMap;
+use crate::{Caller, TransferId};
 
 /// How many imported lines count as one undated ID. Files are far larger than a sender's other
 /// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
@@ -68,6 +69,9 @@ pub(crate) struct IdUse {
     /// The positions that were in the ID window at the raise to level 5. Their IDs are *carried*:
     /// each stays in use unless its own date refuses it. They count toward no limit.
     pub carried: Option<RangeInclusive<Position>>,
+    /// The holds with random IDs that were open at that raise, and older than the ID window. The index
+    /// no longer had their keys, so their IDs are carried here.
+    pub carried_holds: BTreeMap<(Caller, TransferId), Position>,
 }
 
 impl IdUse {

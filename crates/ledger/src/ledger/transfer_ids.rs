@@ -138,6 +138,14 @@ impl Ledger {
         }
         if self.level < Level::EVIDENCE && to >= Level::EVIDENCE {
             self.id_use.carried = Some(self.window.horizon.position + 1..=context.position);
+            let holds = self
+                .holds
+                .unordered()
+                .map(|it| ((it.sender(), it.id), it.expiry_key.position));
+            let horizon = self.window.horizon.position;
+            self.id_use.carried_holds = holds
+                .filter(|&((_, id), at)| id.date().is_none() && at <= horizon)
+                .collect();
         }
     }
 
@@ -145,6 +153,32 @@ impl Ledger {
     /// Their IDs stay in use, unless a date in the ID refuses it.
     pub fn carried_ids(&self) -> Option<RangeInclusive<Position>> {
         self.id_use.carried.clone()
+    }
+
+    /// The position of the hold, open or not, whose ID the raise to level 5 carried from before the ID
+    /// window.
+    #[inline]
+    pub fn carried_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
+        let holds = Some(&self.id_use.carried_holds).filter(|_| id.date().is_none())?;
+        holds.get(&(sender, id)).copied()
+    }
+
+    /// The position of the hold that owns an ID without the index, because it is open or carried.
+    #[inline]
+    pub fn hold_owning(&self, sender: Caller, id: TransferId) -> Option<Position> {
+        self.open_hold(sender, id)
+            .or_else(|| self.carried_hold(sender, id))
+    }
+
+    /// From level 5, the bank that shares the IDs of the operator's transfers from `debit`.
+    pub fn sharing_bank(&self, debit: AccountId) -> Option<crate::BankId> {
+        self.bank_of(debit)
+            .filter(|_| self.level >= Level::EVIDENCE)
+    }
+
+    /// Whether [`Self::hold_owning`] can find anything.
+    pub fn has_owning_holds(&self) -> bool {
+        self.hold_count() > 0 || !self.id_use.carried_holds.is_empty()
     }
 
     /// Below level 5, a range of time with every entry whose ID would be forgotten although level 5

@@ -25,6 +25,8 @@ pub(crate) struct WindowModel {
     pub horizon: Horizon,
     /// The positions that were in the window at the raise to level 5.
     pub carried: std::ops::Range<Position>,
+    /// The positions of the holds with random IDs that were open then.
+    pub carried_holds: Vec<Position>,
     archived_epochs: u32,
     /// Whether the limit on undated IDs applies.
     pub bounds_undated: bool,
@@ -70,7 +72,9 @@ impl WindowModel {
 
     /// Whether the entry at `position` still owns `id` because the raise to level 5 carried it.
     pub fn carries(&self, id: TransferId, position: Position) -> bool {
-        self.carried.contains(&position) && date_in(id).is_none_or(|date| date > self.horizon.time)
+        self.carried_holds.contains(&position)
+            || self.carried.contains(&position)
+                && date_in(id).is_none_or(|date| date > self.horizon.time)
     }
 
     /// Records that the entry at `position` must not leave the window before `date` does.

@@ -383,6 +383,14 @@ impl Model {
         let outcome = self.money.control(caller, time, control);
         if level < Level::EVIDENCE && self.level() >= Level::EVIDENCE {
             self.window.carried = self.window.horizon.position + 1..position;
+            let holds = self
+                .money
+                .open_holds
+                .values()
+                .filter(|it| date_in(it.1.id).is_none());
+            self.window.carried_holds = holds
+                .filter_map(|it| self.open_hold(it.0, it.1.id))
+                .collect();
         }
         match control {
             _ if outcome != Outcome::Accepted => {}

@@ -337,6 +337,18 @@ fn covers_forgotten_uses(
     })
 }
 
+/// An entry of which a bank is shown only that it owns `id`.
+fn only_id(entry: Entry, id: TransferId) -> Entry {
+    let mut blank = crate::transfer(0, 0, 0);
+    blank.id = id;
+    Entry {
+        result: Some((Operation::Transfer(blank), Outcome::DuplicateId)),
+        annex: Default::default(),
+        author: None,
+        ..entry
+    }
+}
+
 /// The expected answer to `GetTransfers`.
 fn look_up(
     model: &Model,
@@ -364,29 +376,45 @@ fn look_up(
             .collect();
         let is_own = times.is_none() && owners.iter().any(|&(owner, _)| owner == caller);
         let only = sender.or(is_own.then_some(caller));
-        // What the operator sent for a bank below level 5 stands in for that bank's own entry.
-        let stands_in = |owner, position: Position| {
-            let transfer = log[position.0 as usize - 1]
-                .result
-                .and_then(|it| it.0.as_transfer().copied());
-            (include_kept && owner == Caller::Operator && position < model.window.carried.end)
-                && owners.iter().all(|it| Some(it.0) != sender)
-                && sender.zip(transfer).is_some_and(|(bank, it)| {
-                    it.kind.closes().is_none()
-                        && (model.may_see(bank, it.debit) || model.may_see(bank, it.credit))
-                })
-        };
         let mut found = Vec::new();
-        for &(owner, position) in owners
-            .iter()
-            .filter(|&&(owner, at)| only.is_none_or(|only| only == owner) || stands_in(owner, at))
-        {
+        for &(owner, position) in &owners {
             let entry = &log[position.0 as usize - 1];
+            let Some((Operation::Transfer(transfer), _)) = entry.result else {
+                unreachable!("only a transfer owns an ID");
+            };
+            let by_operator = owner == Caller::Operator && transfer.kind.closes().is_none();
+            let is_shared = by_operator
+                && model.level() >= mendlog_base::Level::EVIDENCE
+                && model.may_see(caller, transfer.debit);
+            if let Some(only) = only.filter(|&it| it != owner) {
+                // The operator's ID from below level 5 is every bank's too.
+                let is_early = owner == Caller::Operator && position < model.window.carried.end;
+                let blocks = is_early
+                    && sender.is_some()
+                    && include_kept
+                    && owners.iter().all(|it| it.0 != only);
+                let is_named = by_operator
+                    && (model.may_see(only, transfer.debit)
+                        || model.may_see(only, transfer.credit));
+                if blocks && !is_named && only == caller {
+                    found.push(only_id(shown_to(caller, entry), id));
+                }
+                if !(blocks && is_named
+                    || is_early && times.is_some() && only == caller && is_shared)
+                {
+                    continue;
+                }
+            }
             let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;
             let is_theirs = names(entry, was_theirs);
-            let is_wanted = only.is_some() || is_accepted_transfer(entry);
+            let is_wanted = only.is_some() || is_accepted_transfer(entry) || is_shared;
             if caller == Caller::Operator || caller == owner || is_theirs && is_wanted {
-                found.push(shown_to(caller, entry));
+                let mut shown = shown_to(caller, entry);
+                if is_shared {
+                    shown.result = entry.result;
+                    shown.annex = entry.annex.clone();
+                }
+                found.push(shown);
             }
         }
         if found.len() == 1 || !ids[..nth].contains(&id) {

@@ -151,6 +151,9 @@ impl Writer {
         let clients = clients.unwrap_or_else(|| self.shared.clients.write());
         Self::note_requests(clients, decoded, &search_result, &mut results);
         open.claim(&results.keys);
+        if !search_result.shared_ids.is_empty() {
+            results.kept.sort_unstable();
+        }
         open.keep(&results.kept);
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
@@ -326,9 +329,14 @@ impl Writer {
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
             late.claim(ledger, catalog.open(), decoded, group, taken);
-            search_result
-                .shared_ids
-                .claim(ledger, catalog.open(), decoded, group, taken);
+            search_result.shared_ids.claim(
+                ledger,
+                catalog.open(),
+                decoded,
+                group,
+                taken,
+                &mut results.kept,
+            );
             // The ledger cannot see the index or the archive, so it takes one `taken` flag for each
             // operation to learn what they rule out. For a transfer, the flag means that its ID is
             // in use. A move of the horizon has no ID, so the same flag tells the ledger that the

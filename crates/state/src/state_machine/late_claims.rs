@@ -79,7 +79,15 @@ impl LateClaims {
             let transfer = operations[nth]
                 .as_transfer()
                 .expect("only a transfer has an ID");
-            if ledger.open_hold(sender, transfer.id).is_some() {
+            // No bank may use an ID that the operator has owned since before the raise to level 5.
+            let operators = ledger
+                .carried_hold(Caller::Operator, transfer.id)
+                .filter(|_| !transfer.closes_hold());
+            if ledger
+                .hold_owning(sender, transfer.id)
+                .or(operators)
+                .is_some()
+            {
                 taken[nth] = true;
             } else if unused.binary_search(&nth).is_ok() {
                 let mut owner = [None];
@@ -92,19 +100,22 @@ impl LateClaims {
     }
 }
 
-/// The positions, in order, of the transfers that have the ID of an open hold. Until the horizon
+/// The positions, in order, of the transfers that have the ID of an open or carried hold. Until the horizon
 /// has moved, the index finds those.
 fn reusing_open_holds(ledger: &Ledger, decoded: &Decoded) -> Vec<Position> {
-    if ledger.window().horizon.epochs == 0 || ledger.hold_count() == 0 {
+    if ledger.window().horizon.epochs == 0 || !ledger.has_owning_holds() {
         return Vec::new();
     }
     let ids: Vec<_> = decoded.transfer_ids().collect();
     let mut held = Vec::new();
     for ids in ids.chunks(PREFETCH_HOLDS) {
         ledger.prefetch_open_holds(ids.iter().map(|&(_, sender, id)| (sender, id)));
-        let with_holds = ids
-            .iter()
-            .filter(|&&(_, sender, id)| ledger.open_hold(sender, id).is_some());
+        let with_holds = ids.iter().filter(|&&(_, sender, id)| {
+            ledger
+                .hold_owning(sender, id)
+                .or(ledger.carried_hold(Caller::Operator, id))
+                .is_some()
+        });
         held.extend(with_holds.map(|&(position, ..)| position));
     }
     held

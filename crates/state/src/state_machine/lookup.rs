@@ -10,6 +10,8 @@
 //! A sender may have reused an ID within that range, so the query returns every use that the caller
 //! may see.
 
+mod shared;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
@@ -37,7 +39,10 @@ impl StateMachine {
             let horizon = ledger.window().horizon;
             let mut old_holds = BTreeMap::new();
             for &id in ids.iter().filter(|_| horizon.epochs > 0) {
-                let hold = ledger.open_hold(sender.unwrap_or(caller), id);
+                let hold = match include_kept {
+                    true => ledger.hold_owning(sender.unwrap_or(caller), id),
+                    false => ledger.open_hold(sender.unwrap_or(caller), id),
+                };
                 old_holds.extend(hold.filter(|&it| it <= horizon.position).map(|it| (id, it)));
             }
             // A bank is not told when one other bank was active.
@@ -69,32 +74,16 @@ impl StateMachine {
             }
             Ok((positions, not_own))
         })?;
-        if let Some(Caller::Bank(bank)) = sender.filter(|_| include_kept) {
-            candidates.extend(self.sent_for_bank_before_raise(
-                position,
-                bank,
-                window.clone(),
-                &not_own,
-            )?);
+        let mut visible = Vec::new();
+        if let Some(bank @ Caller::Bank(_)) = sender.filter(|_| include_kept) {
+            let (named, hidden) =
+                self.owners_from_before_raise(position, bank, window, &not_own)?;
+            candidates.extend(named);
+            visible.extend(hidden.into_iter().filter(|_| bank == caller));
         }
-        let mut visible = self.visible_at(position, caller, sender, candidates)?;
-        // An operator's entry that is found as a duplicate lost its ID to the debit account's bank.
-        // Give that bank's entry in its place, so that a retry learns what became of the payment.
-        for entry in visible.iter_mut().filter(|_| caller == Caller::Operator) {
-            if let Some((Operation::Transfer(transfer), Outcome::DuplicateId)) = entry.result
-                && let (_, Some(bank)) = self.with_ledger(|it| it.bank_of(transfer.debit))
-            {
-                let bank = Caller::Bank(bank);
-                let (_, hold) = self.with_ledger(|it| it.open_hold(bank, transfer.id));
-                let owner = self.read(position, |reader| {
-                    let owner = owners(reader, window.clone(), include_kept, bank, &[transfer.id])?;
-                    let owner = owner[0].or(hold).filter(|&it| it < entry.position);
-                    Ok(entries_at(reader, owner.as_slice())?.pop())
-                })?;
-                if let Some(owner) = owner {
-                    *entry = owner;
-                }
-            }
+        visible.extend(self.visible_at(position, caller, sender, candidates)?);
+        if caller == Caller::Operator {
+            self.follow_duplicates(position, &mut visible, include_kept)?;
         }
         visible.sort_by_key(|entry| entry.position);
         visible.dedup_by_key(|entry| entry.position);
@@ -119,40 +108,44 @@ impl StateMachine {
         ))
     }
 
-    /// The positions of the operator's transfers from below level 5 that have these IDs, and name
-    /// an account of `bank`. That bank's use of such an ID is a duplicate, and its client needs the owner.
-    fn sent_for_bank_before_raise(
+    /// The positions in `epochs` that a search of a range of time must read.
+    pub(super) fn candidates_during(
         &self,
         position: Position,
-        bank: BankId,
-        window: Range<u32>,
+        (caller, sender): (Caller, Option<Caller>),
+        epochs: Range<u32>,
         ids: &[TransferId],
     ) -> Result<Vec<Position>, Damage> {
-        let entries = self.read(position, |reader| {
-            let Some(raise) = reader
-                .catalog
-                .raise_to_level_5()
-                .filter(|&it| it <= position)
-            else {
-                return Ok(Vec::new());
-            };
-            let owners = owners(reader, window.clone(), true, Caller::Operator, ids)?;
-            let early = BTreeSet::from_iter(owners.into_iter().flatten().filter(|&it| it < raise));
-            entries_at(reader, &Vec::from_iter(early))
+        let mut positions = self.read(position, |it| {
+            candidates_in(it, epochs.clone(), sender, ids)
         })?;
-        let names_bank = |entry: &&Entry| match &entry.result {
-            Some((Operation::Transfer(transfer), _)) if transfer.kind.closes().is_none() => {
-                let accounts = [transfer.debit, transfer.credit];
-                let (_, banks) = self.with_ledger(|ledger| accounts.map(|it| ledger.bank_of(it)));
-                banks.contains(&Some(bank))
-            }
-            _ => false,
-        };
-        Ok(entries
-            .iter()
-            .filter(names_bank)
-            .map(|it| it.position)
-            .collect())
+        positions.extend(self.shared_candidates(
+            position,
+            sender.filter(|&it| it == caller),
+            epochs,
+            ids,
+        )?);
+        Ok(positions)
+    }
+
+    /// The entries that a search of `times` finds, given its [candidates](Self::candidates_during).
+    pub(super) fn found_during(
+        &self,
+        position: Position,
+        (caller, sender): (Caller, Option<Caller>),
+        times: &RangeInclusive<Timestamp>,
+        candidates: Vec<Position>,
+    ) -> Result<Vec<Entry>, Damage> {
+        let mut found = self.visible_at(position, caller, sender, candidates)?;
+        let is_senders =
+            |it: &Entry| sender.is_none() || it.sender() == sender || self.sent_for(it) == sender;
+        found.retain(|it| is_during(it, times) && (caller == Caller::Operator || is_senders(it)));
+        if (caller, sender) == (Caller::Operator, Some(Caller::Operator)) {
+            self.follow_duplicates(position, &mut found, true)?;
+        }
+        found.sort_by_key(|entry| entry.position);
+        found.dedup_by_key(|entry| entry.position);
+        Ok(found)
     }
 
     /// Answers `caller`'s look-up of transfer IDs among the entries that were logged within
@@ -167,15 +160,13 @@ impl StateMachine {
         let (position, window) = self.with_ledger(|ledger| ledger.window());
         let horizon = window.horizon;
         let searched = searched_times(window, times);
-        let candidates = self.read(position, |reader| {
-            let mut positions = Vec::new();
-            for epochs in epochs_during(reader, horizon.epochs, &searched) {
-                positions.extend(candidates_in(reader, epochs, sender, ids)?);
-            }
-            Ok(positions)
-        })?;
-        let mut visible = self.visible_at(position, caller, sender, candidates)?;
-        visible.retain(|entry| is_during(entry, times));
+        let mut candidates = Vec::new();
+        for epochs in self.read(position, |it| {
+            Ok(epochs_during(it, horizon.epochs, &searched))
+        })? {
+            candidates.extend(self.candidates_during(position, (caller, sender), epochs, ids)?);
+        }
+        let visible = self.found_during(position, (caller, sender), times, candidates)?;
         Ok((
             position,
             Found::Transfers(in_order_asked(visible, ids), horizon),
@@ -203,7 +194,7 @@ impl StateMachine {
     }
 
     /// Reads the entries at the `candidates` positions, and returns those that `caller` may see.
-    pub(super) fn visible_at(
+    fn visible_at(
         &self,
         position: Position,
         caller: Caller,
@@ -222,15 +213,34 @@ impl StateMachine {
             let (mut own, mut others): (Vec<_>, Vec<_>) = entries
                 .into_iter()
                 .partition(|entry| entry.sender() == Some(caller) || is_shared(entry));
+            // A bank that repeats what the operator sent for it needs the refusal's true reason, and
+            // its attachment to compare.
+            let for_caller = others
+                .iter()
+                .filter(|it| caller != Caller::Operator && self.sent_for(it) == Some(caller));
+            let mut unredacted =
+                BTreeMap::from_iter(for_caller.map(|it| (it.position, it.clone())));
             if sender.is_none() && caller != Caller::Operator {
                 // Hide other senders' refused transfers. Otherwise any bank could plant entries in
                 // another bank's results, at no cost, by sending invalid transfers that name that
                 // bank's accounts.
-                others.retain(|entry| matches!(entry.result, Some((_, Outcome::Accepted))));
+                others.retain(|entry| {
+                    matches!(entry.result, Some((_, Outcome::Accepted)))
+                        || unredacted.contains_key(&entry.position)
+                });
             }
             own.iter_mut().for_each(|entry| entry.redact_for(caller));
             visible.extend(own);
-            visible.extend(self.visible_entries(position, caller, others)?);
+            for entry in self.visible_entries(position, caller, others)? {
+                visible.push(match unredacted.remove(&entry.position) {
+                    Some(Entry { result, annex, .. }) => Entry {
+                        result,
+                        annex,
+                        ..entry
+                    },
+                    None => entry,
+                });
+            }
         }
         Ok(visible)
     }
@@ -238,7 +248,7 @@ impl StateMachine {
 
 /// Whether a search of `times` covers an entry. Callers search for a transfer from shortly before
 /// its date, so one that was allowed a date far ahead counts as logged at any time up to that date.
-pub(super) fn is_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
+fn is_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
     let latest = allowed_date(entry).unwrap_or(entry.time);
     entry.time <= *times.end() && latest >= *times.start()
 }
@@ -286,7 +296,7 @@ pub(super) fn epochs_during(
 }
 
 /// The positions of the entries with these IDs in these epochs, of one sender or of all.
-pub(super) fn candidates_in(
+fn candidates_in(
     reader: &LogReader,
     epochs: Range<u32>,
     sender: Option<Caller>,

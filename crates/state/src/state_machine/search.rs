@@ -20,9 +20,7 @@ use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
 use mendlog_store::Damage;
 
 use super::attachments::{ANSWER_ATTACHMENT_BYTES, attached, take_room};
-use super::lookup::{
-    candidates_in, epochs_during, in_order_asked, is_during, prefetch_candidates, searched_times,
-};
+use super::lookup::{epochs_during, in_order_asked, prefetch_candidates, searched_times};
 use crate::memo::Memo;
 use crate::{Answer, Entry, Found, Query, StateMachine};
 
@@ -240,15 +238,22 @@ impl StateMachine {
         let horizon = window.horizon;
         let searched = searched_times(window, search.times);
         let candidates = |epochs: &Range<u32>, ids: &[TransferId]| {
-            self.read(position, |reader| {
-                candidates_in(reader, epochs.clone(), search.sender, ids)
-            })
+            self.candidates_during(
+                position,
+                (search.caller, search.sender),
+                epochs.clone(),
+                ids,
+            )
         };
         // Attachments are read with their entries, so that this work too is kept between steps.
         let mut room = ANSWER_ATTACHMENT_BYTES.saturating_sub(progress.attachment_bytes);
         let mut matches = |candidates: Vec<Position>| {
-            let mut found = self.visible_at(position, search.caller, search.sender, candidates)?;
-            found.retain(|entry| is_during(entry, search.times));
+            let mut found = self.found_during(
+                position,
+                (search.caller, search.sender),
+                search.times,
+                candidates,
+            )?;
             let entries =
                 Vec::from_iter(attached(&mut found).take_while(|it| take_room(&mut room, it)));
             self.attach(position, entries)?;

@@ -43,7 +43,8 @@ impl SharedIds {
     }
 
     /// Makes the claims of the request that is about to run, and adds to its `taken` flags. The
-    /// request must have made its claims among its sender's own IDs.
+    /// request must have made its claims among its sender's own IDs. `kept` gets the duplicates whose
+    /// IDs stay the operator's for good.
     #[inline]
     pub fn claim(
         &self,
@@ -52,6 +53,7 @@ impl SharedIds {
         decoded: &Decoded,
         group: &Group,
         taken: &mut [bool],
+        kept: &mut Vec<Position>,
     ) {
         if self.is_empty() || !decoded.authored.contains(&group.first) {
             return;
@@ -69,13 +71,22 @@ impl SharedIds {
             let Some(bank) = ledger.bank_of(transfer.debit).map(Caller::Bank) else {
                 continue;
             };
-            if unused.binary_search(&(nth as usize)).is_ok() {
-                continue;
-            }
             let key = Key::transfer(bank, transfer.id);
-            *taken = self.0[&key]
-                || ledger.open_hold(bank, transfer.id).is_some()
-                || !open.claim(&[(key, group.first + nth)]).is_empty();
+            let position = group.first + nth;
+            let is_at_limit = unused.binary_search(&(nth as usize)).is_ok();
+            let mut owner = [ledger.hold_owning(bank, transfer.id)];
+            open.look_up(&[key], &mut owner);
+            *taken = self.0[&key] || owner[0].is_some();
+            if !*taken && !is_at_limit {
+                open.claim(&[(key, position)]);
+            }
+            // The operator's look-up finds the bank's entry through its own duplicate.
+            if *taken && is_at_limit {
+                open.claim(&[(Key::transfer(Caller::Operator, transfer.id), position)]);
+            }
+            if *taken && ledger.has_undated_id(Caller::Operator, transfer, time) {
+                kept.push(position);
+            }
         }
     }
 }

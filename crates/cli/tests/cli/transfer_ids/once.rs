@@ -393,6 +393,10 @@ async fn a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
 
     forget(&cluster).await;
     cluster.kill([0]).start([0]).settle().await;
+    let found = payer
+        .find_transfers(Some(mendlog_client::Sender::Own), &[dated.id])
+        .await;
+    assert_eq!(found.unwrap().entries[0].position, first);
     assert_eq!(outcome(&payer, dated).await, Outcome::TooOld);
     assert_eq!(payer.pay(random.clone()).await.unwrap(), second);
     let changed = payer.pay(pay(1, 2, 6).with_id(random.id)).await;
@@ -479,21 +483,23 @@ async fn the_search_before_a_write_finds_what_the_other_sender_has_paid_within_t
 }
 
 #[tokio::test]
-#[should_panic(expected = "the hold was placed again")]
-async fn known_bug_u16_a_hold_that_is_open_at_the_raise_keeps_its_id() {
+async fn a_hold_that_is_open_at_the_raise_keeps_its_id() {
     let mut cluster = at_level(4).await;
     let held = hold(1, 2, 5).with_id(Uuid::new_v4());
     let first = cluster.client().pay(dated_now(&held)).await.unwrap();
     forget(&cluster).await;
     raise(&mut cluster, 5).await;
     cluster.client().pay(held.post(5)).await.unwrap();
-    let again = cluster.client().pay(dated_now(&held)).await.unwrap();
-    assert_eq!(again, first, "the hold was placed again");
+    forget(&cluster).await;
+    cluster.kill([0]).start([0]).settle().await;
+    for sender in [cluster.client(), cluster.client_as("certs/bank-1")] {
+        let again = sender.pay(dated_now(&held)).await.unwrap();
+        assert_eq!(again, first, "the hold was placed again");
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bank's payment was not found")]
-async fn known_bug_u10_the_operators_own_look_up_finds_a_shared_id_after_the_window() {
+async fn the_operators_own_look_up_finds_a_shared_id_after_the_window() {
     let cluster = at_level(5).await;
     let payment = pay(1, 2, 5);
     banks(&cluster)[0].pay(payment.clone()).await.unwrap();
@@ -514,8 +520,7 @@ async fn known_bug_u10_the_operators_own_look_up_finds_a_shared_id_after_the_win
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bank got another outcome")]
-async fn known_bug_u11_a_banks_repeat_of_the_operators_refused_payment_gets_its_outcome() {
+async fn a_banks_repeat_of_the_operators_refused_payment_gets_its_outcome() {
     let cluster = at_level(5).await;
     let payment = pay(2, 1, 1 << 55).with_attachment(b"<Document/>".to_vec());
     let first = outcome(&cluster.client(), payment.clone()).await;
@@ -527,8 +532,7 @@ async fn known_bug_u11_a_banks_repeat_of_the_operators_refused_payment_gets_its_
 }
 
 #[tokio::test]
-#[should_panic(expected = "a paid ID was called unused")]
-async fn known_bug_w70_an_operator_at_its_limit_gets_the_outcome_of_a_banks_payment() {
+async fn an_operator_at_its_limit_gets_the_outcome_of_a_banks_payment() {
     let cluster = at_level(5).await;
     forget(&cluster).await;
     let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
@@ -542,8 +546,7 @@ async fn known_bug_w70_an_operator_at_its_limit_gets_the_outcome_of_a_banks_paym
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outcome stays unknown")]
-async fn known_bug_w93_an_id_that_the_operator_used_for_other_banks_gets_an_answer() {
+async fn an_id_that_the_operator_used_for_other_banks_gets_an_answer() {
     let mut cluster = at_level(4).await;
     let id = Uuid::new_v4();
     cluster
@@ -553,10 +556,7 @@ async fn known_bug_w93_an_id_that_the_operator_used_for_other_banks_gets_an_answ
         .unwrap();
     raise(&mut cluster, 5).await;
     let answer = banks(&cluster)[2].pay(pay(3, 4, 1).with_id(id)).await;
-    assert!(
-        !matches!(answer, Err(Error::Unknown(_))),
-        "the outcome stays unknown"
-    );
+    assert!(matches!(answer, Err(Error::IdConflict(_))), "{answer:?}");
 }
 
 /// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.

@@ -2,10 +2,10 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 
-use crate::Caller;
 use crate::banks::take_count;
 use crate::codec::{put_optional, take_array, take_optional, take_u32};
 use crate::id_use::{IdUse, SenderIds, covering};
+use crate::{Caller, TransferId};
 
 /// The header's flag for [`IdUse::is_bounded`].
 const IS_BOUNDED: u8 = 1;
@@ -13,6 +13,8 @@ const IS_BOUNDED: u8 = 1;
 const HAS_CARRIED: u8 = 2;
 /// The header's flag which says that each sender's record has [`SenderIds::imported`], from level 5.
 const HAS_IMPORTED: u8 = 4;
+/// The header's flag which says that [`IdUse::carried_holds`] come before the senders, from level 5.
+const HAS_HOLDS: u8 = 8;
 
 /// Appends all the records.
 pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
@@ -20,13 +22,22 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     out.push(
         u8::from(id_use.is_bounded) * IS_BOUNDED
             + u8::from(id_use.carried.is_some()) * HAS_CARRIED
-            + u8::from(id_use.imported > 0) * HAS_IMPORTED,
+            + u8::from(id_use.imported > 0) * HAS_IMPORTED
+            + u8::from(!id_use.carried_holds.is_empty()) * HAS_HOLDS,
     );
     if let Some(carried) = &id_use.carried {
         varint::put(out, carried.start().0);
         varint::put(out, carried.end().0);
     }
     varint::put(out, id_use.senders.len() as u64);
+    if !id_use.carried_holds.is_empty() {
+        varint::put(out, id_use.carried_holds.len() as u64);
+    }
+    for (&(sender, id), position) in &id_use.carried_holds {
+        varint::put(out, sender.number());
+        out.extend_from_slice(&id.0.to_be_bytes());
+        varint::put(out, position.0);
+    }
     for (sender, ids) in id_use.senders.sorted() {
         varint::put(out, sender);
         varint::put(out, ids.undated);
@@ -47,12 +58,13 @@ pub(super) struct IdUseReader {
     senders_left: Option<u32>,
     last_sender: Option<Caller>,
     has_imported: bool,
+    holds_left: u32,
 }
 
 impl IdUseReader {
     /// Whether the last record has been read.
     pub fn is_done(&self) -> bool {
-        self.senders_left == Some(0)
+        self.senders_left == Some(0) && self.holds_left == 0
     }
 
     /// Reads the next record.
@@ -60,7 +72,7 @@ impl IdUseReader {
         let Some(left) = &mut self.senders_left else {
             id_use.raised_at = take_optional(bytes)?.map(Timestamp);
             let [flags] = take_array(bytes)
-                .filter(|&[flags]| flags <= IS_BOUNDED | HAS_CARRIED | HAS_IMPORTED)?;
+                .filter(|&[flags]| flags <= IS_BOUNDED | HAS_CARRIED | HAS_IMPORTED | HAS_HOLDS)?;
             self.has_imported = flags & HAS_IMPORTED != 0;
             id_use.is_bounded = flags & IS_BOUNDED != 0;
             if flags & HAS_CARRIED != 0 {
@@ -68,8 +80,21 @@ impl IdUseReader {
                     Some(Position(varint::take(bytes)?)..=Position(varint::take(bytes)?));
             }
             self.senders_left = Some(take_u32(bytes)?);
+            if flags & HAS_HOLDS != 0 {
+                self.holds_left = take_u32(bytes).filter(|&it| it > 0)?;
+            }
             return self.check_flags(id_use);
         };
+        if self.holds_left > 0 {
+            let sender = Caller::from_number(varint::take(bytes)?)?;
+            let key = (sender, TransferId(u128::from_be_bytes(take_array(bytes)?)));
+            let is_in_order = id_use.carried_holds.keys().next_back() < Some(&key);
+            id_use
+                .carried_holds
+                .insert(key, Position(varint::take(bytes)?));
+            self.holds_left -= 1;
+            return self.check_flags(id_use).filter(|()| is_in_order);
+        }
         *left -= 1;
         let sender = Caller::from_number(varint::take(bytes)?)?;
         let mut ids = SenderIds {

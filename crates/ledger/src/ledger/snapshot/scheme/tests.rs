@@ -21,6 +21,8 @@ const PARTS: [fn(&mut Ledger); 15] = [
         it.id_use.senders.get_or_default(2).undated = 4;
         it.id_use.senders.get_or_default(3).imported = 7;
         it.id_use.imported = 7;
+        let hold = (crate::Caller::Bank(BANK), crate::TransferId(5));
+        it.id_use.carried_holds.insert(hold, Position(2));
         it.id_use.carried = Some(mendlog_base::Position(3)..=mendlog_base::Position(9));
     },
     |it| Arc::make_mut(&mut it.denials).set_access(Subject::Bank(BANK), false),
