@@ -55,6 +55,11 @@ impl Note {
         self.sequence
     }
 
+    /// Gives every later write a higher number than `sequence`.
+    pub fn skip_to(&mut self, sequence: u64) {
+        self.sequence = self.sequence.max(sequence);
+    }
+
     /// Whether this process keeps notes. A lone replica needs none.
     pub fn are_kept(cx: &Context) -> bool {
         !cx.peers().is_empty()
@@ -83,7 +88,11 @@ impl Note {
 
     /// Starts a write of `contents`, if one is due.
     pub fn poll(&mut self, cx: &mut Context, lane: Lane, contents: &impl BorshSerialize) {
-        if !self.is_dirty || self.is_writing || self.has_failed && !cx.due(self.not_before) {
+        if !cx.may_write
+            || !self.is_dirty
+            || self.is_writing
+            || self.has_failed && !cx.due(self.not_before)
+        {
             return;
         }
         self.is_dirty = false;

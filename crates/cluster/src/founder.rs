@@ -453,16 +453,20 @@ impl Founder {
         may_join.then_some((founding, true))
     }
 
-    /// Whether a member may start to run. It first waits to hear from peers of its own founding,
-    /// so that nothing is written to a disk that was mounted by mistake. If no peer of another
-    /// founding or of a higher level is heard, the wait ends after the joining timeout.
-    fn may_run(&self, cx: &mut Context) -> bool {
+    /// Whether this replica and the peers that have shown the same founding are a witness set.
+    pub fn is_confirmed(&self, cx: &Context) -> bool {
         let matched = cx
             .peers()
             .iter()
             .filter(|peer| self.peers[peer.index()].matched_at.is_some())
             .count();
         matched + 1 >= cx.quorums.witnesses()
+    }
+
+    /// Whether a member may start to run. It first waits to hear from peers of its own founding. If
+    /// no peer of another founding or of a higher level is heard, the wait ends after the joining timeout.
+    fn may_run(&self, cx: &mut Context) -> bool {
+        self.is_confirmed(cx)
             || self.foreign_peers(cx).is_empty()
                 && self.newer_peers(cx).next().is_none()
                 && cx.due(cx.started + cx.tuning.joining_timeout())

@@ -235,7 +235,7 @@ impl Candidate {
                 let stalemate = Stalemate {
                     view: self.view,
                     doubt,
-                    witnesses: self.findings.witnesses(&self.reports),
+                    witnesses: self.findings.witnesses(common.quorums, &self.reports),
                     is_confirmed: false,
                 };
                 if self.stalemate.as_ref() != Some(&stalemate) {
@@ -252,7 +252,7 @@ impl Candidate {
         }
         let all_heard = self.reports.len() == common.members.voters().len();
         let evidence = Evidence {
-            witnesses: &self.findings.witnesses(&self.reports),
+            witnesses: &self.findings.witnesses(common.quorums, &self.reports),
             logs: &self.findings,
             is_grace_over: all_heard || common.now >= self.began + common.timing.grace,
             has_every_answer: all_heard && !self.findings.has_silent_peer,

@@ -177,11 +177,27 @@ impl Findings {
     }
 
     /// The `voters`, and then the absentees.
-    pub(crate) fn witnesses(&self, voters: &BTreeMap<ReplicaId, Report>) -> Vec<Witness> {
+    pub(crate) fn witnesses(
+        &self,
+        quorums: Quorums,
+        voters: &BTreeMap<ReplicaId, Report>,
+    ) -> Vec<Witness> {
         let absentees = self
             .absentees
             .iter()
             .filter(|it| !voters.contains_key(&it.replica));
+        let others = absentees.clone().map(|it| &it.report);
+        let ranks = voters.values().chain(others);
+        let ranks = ranks.map(|it| (it.trust_level, it.rank()));
+        // Such a replica stops by itself, and its last report must not prolong the wait.
+        let is_exposed = |it: &Witness| {
+            it.part == Part::Departed
+                && quorums.have_passed_over(
+                    ranks.clone(),
+                    it.report.rank(),
+                    it.report.commit.blocks,
+                )
+        };
         let witness = |(&replica, &report): (&ReplicaId, &Report)| Witness {
             replica,
             report,
@@ -199,7 +215,7 @@ impl Findings {
         voters
             .iter()
             .map(witness)
-            .chain(absentees.cloned())
+            .chain(absentees.filter(|it| !is_exposed(it)).cloned())
             .collect()
     }
 }

@@ -1,6 +1,6 @@
 //! Quorum sizes.
 
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::{ReplicaId, ReplicaSet, View};
 
 use crate::TrustLevel;
 
@@ -67,6 +67,22 @@ impl Quorums {
     /// is nobody left to wait for.
     pub fn trust_without_others(self, trust_levels: impl Iterator<Item = TrustLevel>) -> bool {
         trust_levels.filter(|it| it.is_sound()).count() >= self.majority()
+    }
+
+    /// Whether a majority of `others` have installed a later view than a disk of this `rank`, without
+    /// the blocks that it says are `committed`, and no better log has them. That disk is a copy's.
+    /// A rank is a log view and a length in blocks.
+    pub fn have_passed_over(
+        self,
+        others: impl Iterator<Item = (TrustLevel, (View, u64))> + Clone,
+        rank: (View, u64),
+        committed: u64,
+    ) -> bool {
+        let later = others.filter(|it| it.1 > rank);
+        // A replica that crashed while it copied a view's log also has a commit point from a later
+        // view than its log view. But then a peer has that later log.
+        later.clone().all(|(_, (_, blocks))| blocks < committed)
+            && later.filter(|it| it.0.is_sound()).count() >= self.majority()
     }
 }
 

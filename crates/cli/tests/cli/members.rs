@@ -530,6 +530,15 @@ async fn a_standby_is_listed_if_it_is_not_read_and_its_disk_brings_a_replaced_cl
 
 #[tokio::test]
 async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_restart() {
+    start_a_voter_beside_a_serving_copy(false).await;
+}
+
+#[tokio::test]
+async fn an_idle_clusters_voter_takes_nothing_from_a_serving_copy_that_extends_its_log() {
+    start_a_voter_beside_a_serving_copy(true).await;
+}
+
+async fn start_a_voter_beside_a_serving_copy(is_idle: bool) {
     let mut cluster = Cluster::formatted(6);
     cluster.make_room_for(10);
     cluster.certify();
@@ -543,11 +552,12 @@ async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_resta
     let real = |member| root.join(format!("real{member}"));
     let copy = |member| root.join(format!("copy{member}"));
     (0..6).for_each(|it| copy_directory(&cluster.data(it), &copy(it)));
-    // Otherwise the copy's log would continue the real one, and the voter would rightly follow it.
-    cluster.start(0..6).settle().await;
-    pay(&cluster).await;
-    cluster.assert_converges().await;
-    cluster.stop(0..6);
+    if !is_idle {
+        cluster.start(0..6).settle().await;
+        pay(&cluster).await;
+        cluster.assert_converges().await;
+        cluster.stop(0..6);
+    }
     (0..6).for_each(|it| copy_directory(&cluster.data(it), &real(it)));
     (0..6).for_each(|it| copy_directory(&copy(it), &cluster.data(it)));
     // The copy stands for other machines, so neither side has the other's watermarks.
@@ -561,6 +571,9 @@ async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_resta
 
     cluster.start(0..10).settle().await;
     operate(&cluster, "member replace 0=6 1=7 2=8 3=9 --force").assert_ok();
+    for _ in 0..2 {
+        pay(&cluster).await;
+    }
     cluster.assert_converges().await;
     cluster.kill(0..6).settle().await;
     (0..6).for_each(|it| copy_directory(&real(it), &cluster.data(it)));
@@ -574,7 +587,7 @@ async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_resta
 
     cluster.kill([0]).kill(6..10).start(0..6).settle().await;
     expect(&cluster, "seat", &[0, 1, 2, 3, 4, 5], SERVING).await;
-    assert_eq!(balance(&cluster).await, 10);
+    assert_eq!(balance(&cluster).await, if is_idle { 5 } else { 10 });
 }
 
 /// Waits until these members have receipt keys, and saves their list as `keys`.
@@ -648,8 +661,7 @@ async fn a_member_can_be_replaced_after_a_recovery_has_finished_a_replacement() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "four voters with right disks do not serve")]
-async fn known_bug_k55_a_member_that_missed_three_replacements_finds_the_successors() {
+async fn a_member_that_missed_three_replacements_finds_the_successors() {
     let mut cluster = founded(9).await;
     open_accounts(&cluster.client()).await;
     cluster.assert_converges().await;
@@ -659,9 +671,35 @@ async fn known_bug_k55_a_member_that_missed_three_replacements_finds_the_success
     cluster.assert_converges().await;
 
     cluster.kill(0..5).start([5]);
-    let client = cluster.client().with_deadline(Duration::from_secs(10));
-    let paid = client
-        .pay(Transfer::new(AccountId(1), AccountId(2), 5))
+    pay(&cluster).await;
+    assert_eq!(balance(&cluster).await, 5);
+}
+
+/// These successors could as well be those of a copy of the cluster.
+#[tokio::test]
+async fn a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_what_to_do() {
+    let mut cluster = founded(9).await;
+    open_accounts(&cluster.client()).await;
+    cluster.assert_converges().await;
+    cluster.stop([5]).settle().await;
+    add(&mut cluster, 6..9);
+    operate(&cluster, "member replace 0=6 1=7 2=8 --force").assert_ok();
+    cluster.assert_converges().await;
+    cluster
+        .kill(0..5)
+        .kill(6..9)
+        .start([3, 4, 6, 7, 8])
+        .settle()
         .await;
-    paid.expect("four voters with right disks do not serve");
+
+    cluster.kill([3, 4]).start([5]);
+    eventually(async || match cluster.replica(5).status().await {
+        Ok(status) if status.trouble.contains("give --peers the members") => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+
+    let peers = Vec::from_iter((3..9).map(|it| format!("{it}={}", cluster.peer_address(it))));
+    cluster.kill([5]).peers = Some(peers.join(","));
+    pay(cluster.start([5])).await;
 }

@@ -278,6 +278,16 @@ impl Divergence {
         self.compare(cx, Comparison::new(from, theirs, source), own);
     }
 
+    /// Like [`Self::observe`], for a member that has another roster. Only its hashes are used, since
+    /// the rest of its gossip is about a place that it may not have.
+    pub fn observe_hashes(&mut self, cx: &mut Context, from: ReplicaId, body: &Body, own: OwnLog) {
+        match body {
+            Body::Gossip(gossip) => self.compare_gossip(cx, from, gossip, own),
+            Body::CommitHash(_) | Body::EarlierHash(_) => self.observe(cx, from, body, own),
+            _ => {}
+        }
+    }
+
     /// Compares a voter's commit point with the local committed log.
     pub fn compare_promise(
         &mut self,
@@ -455,19 +465,15 @@ impl Divergence {
     /// disk says is committed, and no better log has turned up. No view could start while this
     /// replica reports its commit point (rule 8).
     fn is_ahead_of_later_view(&self, cx: &Context) -> Option<StopReason> {
-        let peers = self.claiming(cx, |claim| {
-            claim.trust_level.is_sound()
-                && claim.rank > self.found_rank
-                && claim.rank.1 < self.found_commit
-        });
-        // A replica that crashed while it copied a view's log also has a commit point from a later
-        // view than its log view. But then a peer has that later log.
-        let holders = self.claiming(cx, |claim| {
-            claim.rank > self.found_rank && claim.rank.1 >= self.found_commit
-        });
+        let peers = self.claiming(cx, |claim| claim.rank > self.found_rank);
+        let claims = peers.iter().filter_map(|it| self.peers[it.index()].claim);
+        let ranks = claims.map(|it| (it.trust_level, it.rank));
         let has_waited = cx.now - cx.started > cx.tuning.normal_view_change();
-        (has_waited && holders.is_empty() && cx.members.is_majority(peers))
-            .then(|| self.stop_as_ahead_of(peers))
+        (has_waited
+            && cx
+                .quorums
+                .have_passed_over(ranks, self.found_rank, self.found_commit))
+        .then(|| self.stop_as_ahead_of(peers))
     }
 
     fn stop_as_ahead_of(&self, peers: ReplicaSet) -> StopReason {
@@ -521,11 +527,6 @@ impl Divergence {
     }
 
     fn on_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
-        // Forget a known difference if the peer's commit point is now before the block that
-        // differed. A commit point never moves back, so the peer must have been given another disk.
-        self.peers[from.index()]
-            .differs
-            .take_if(|(index, _)| gossip.commit.blocks <= *index);
         self.parting.on_peer_commit(from, gossip.commit.blocks);
         // Delayed gossip from before this replica started could lack entries that the cluster has
         // since committed. Gossip that echoes this process's ping was sent later.
@@ -538,6 +539,15 @@ impl Divergence {
                 heard_at: cx.now,
             });
         }
+        self.compare_gossip(cx, from, gossip, own);
+    }
+
+    fn compare_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
+        // Forget a known difference if the peer's commit point is now before the block that
+        // differed. A commit point never moves back, so the peer must have been given another disk.
+        self.peers[from.index()]
+            .differs
+            .take_if(|(index, _)| gossip.commit.blocks <= *index);
         let source = Source::Gossip {
             needs_reply: gossip.diverged.contains(cx.me) || gossip.alarms.full,
         };

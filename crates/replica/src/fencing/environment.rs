@@ -12,7 +12,7 @@
 
 use std::io;
 
-use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_datadir::note::{KnownEnvironments, Move, read_environments};
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::BootId;
@@ -48,9 +48,15 @@ pub(crate) struct Environments {
 }
 
 impl Environments {
-    /// Reads the note, if the disk holds a `ledger`.
-    pub fn open(cx: &Context, current: u64, ledger: LedgerId, last_move: Option<Move>) -> Self {
-        let (note, known) = if Note::are_kept(cx) && ledger != LedgerId::NONE {
+    /// Reads the note, if the disk holds a `ledger`. `wall` is the time by this machine's clock.
+    pub fn open(
+        cx: &Context,
+        current: u64,
+        ledger: LedgerId,
+        last_move: Option<Move>,
+        wall: Timestamp,
+    ) -> Self {
+        let (mut note, known) = if Note::are_kept(cx) && ledger != LedgerId::NONE {
             let (found, known) =
                 read_environments(&cx.found_notes, (cx.member, ledger), cx.me, last_move);
             (Note::resume(NoteKind::Environment, found), known)
@@ -61,6 +67,10 @@ impl Environments {
         // An earlier release erases the superblock's record of a move, so make it again.
         let sequence = note.sequence();
         let last_move = last_move.or(last.map(|to| Move { sequence, to }));
+        // A rebuilt disk cannot know how far its lost notes were numbered, and one of them may come back.
+        if last != Some(current) {
+            note.skip_to(wall.0);
+        }
         Self {
             current,
             known,
@@ -117,7 +127,7 @@ impl Environments {
     pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
         if result.is_ok() {
             let earlier = [self.last, self.last_move.map(|it| it.to)];
-            if earlier.into_iter().flatten().any(|it| it != self.current) {
+            if earlier.into_iter().any(|it| it != Some(self.current)) {
                 self.last_move = Some(Move {
                     sequence: self.note.sequence(),
                     to: self.current,

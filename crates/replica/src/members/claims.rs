@@ -24,8 +24,20 @@ struct Peer {
     heard_at: Instant,
     /// The process that last sent a claim.
     boot: Option<BootId>,
+    /// The process that sent `verified`.
+    verified_boot: Option<BootId>,
+    /// The addresses from a process that does not hear this one yet.
+    introduction: Option<Introduction>,
     /// The last claim from a process that hears this one, with its founding and when it arrived.
     verified: Option<(RosterClaim, Founding, Instant)>,
+}
+
+/// What a member says before there is a link back to it.
+struct Introduction {
+    addresses: Addresses,
+    /// The last cold start that its disk has been through.
+    last_start: Option<StartName>,
+    heard_at: Instant,
 }
 
 /// What follows from the claims.
@@ -60,8 +72,48 @@ impl Claims {
         let is_new = peer.boot.replace(message.boot) != Some(message.boot);
         if claim.echo == Some(cx.boot) && claim.standing.roster.is_sane() {
             peer.verified = message.founding.map(|it| (claim.clone(), it, cx.now));
+            peer.verified_boot = Some(message.boot);
+        }
+        if message.founding == cx.founding && claim.echo != Some(cx.boot) {
+            peer.introduction = Some(Introduction {
+                addresses: claim.addresses.clone(),
+                last_start: claim.lineage.as_ref().and_then(|it| it.names().last()),
+                heard_at: cx.now,
+            });
         }
         is_new
+    }
+
+    /// Whether a message is from a process of this founding that has echoed this one's boot ID.
+    pub fn is_verified(&self, cx: &Context, from: MemberId, message: &Message) -> bool {
+        let boot = self.0.get(&from).and_then(|it| it.verified_boot);
+        boot == Some(message.boot) && cx.founding.is_some() && message.founding == cx.founding
+    }
+
+    /// The latest addresses from a member that is too new for this one to reach. A copy of the cluster can
+    /// send here too, so they are taken only if this disk has been through the sender's last cold start.
+    fn introduced(&self, cx: &Context, known: &Roster, own: &Facts) -> Option<&Addresses> {
+        let lineage = own.lineage.filter(|_| own.trust != Trust::Serving)?;
+        let members = self.0.iter().filter(|it| *it.0 >= known.next_member());
+        let all = members.filter_map(|it| it.1.introduction.as_ref());
+        all.filter(|it| is_recent(cx, it.heard_at))
+            .filter(|it| lineage.names().any(|name| Some(name) == it.last_start))
+            .map(|it| &it.addresses)
+            .max_by_key(|it| it.revision)
+    }
+
+    /// A member that keeps sending to this one, and is too new for this one to reach.
+    pub fn stranger(&self, cx: &Context, known: &Roster) -> Option<MemberId> {
+        let is_stranger = |member, peer: &Peer| {
+            member >= known.next_member()
+                && peer.verified.is_none()
+                && peer.boot.is_some()
+                && is_recent(cx, peer.heard_at)
+        };
+        self.0
+            .iter()
+            .find(|it| is_stranger(*it.0, it.1))
+            .map(|it| *it.0)
     }
 
     /// Notes a message from a member that has another roster, and so must be told this one.
@@ -88,12 +140,21 @@ impl Claims {
         recent.map(|it| *it.0)
     }
 
-    /// The founding of some member that is caught up, whether or not a view serves.
+    /// The founding of some member that is caught up, whether or not a view serves, or else of a majority.
     pub fn running_founding(&self, cx: &Context) -> Option<Founding> {
-        let mut verified = self.0.values().filter_map(|it| it.verified.as_ref());
-        let running =
-            verified.find(|it| it.0.standing.trust >= Trust::CaughtUp && is_recent(cx, it.2));
-        running.map(|it| it.1)
+        let verified = self.0.values().filter_map(|it| it.verified.as_ref());
+        let mut recent = verified.filter(|it| is_recent(cx, it.2));
+        let has_majority = |founding| {
+            let claims = self.of(cx, Some(founding));
+            let places = claims.filter_map(|(member, it)| it.standing.roster.place_of(member));
+            cx.members.is_majority(places.collect())
+        };
+        let running = recent
+            .clone()
+            .find(|it| it.0.standing.trust >= Trust::CaughtUp);
+        running
+            .or_else(|| recent.find(|it| has_majority(it.1)))
+            .map(|it| it.1)
     }
 
     /// The recent claims of one founding's members.
@@ -129,7 +190,9 @@ impl Claims {
             sure: known.roster,
             effective: known.roster,
             doubted: None,
-            addresses: None,
+            addresses: self
+                .introduced(cx, &known.roster, own)
+                .filter(|it| it.revision > revision),
             fed: ReplicaSet::NONE,
         };
 
@@ -219,7 +282,12 @@ impl Claims {
             let is_strange_to = |it: Witness| it.lacks(last_start);
             let is_familiar =
                 claim.lineage.is_some() && own.lineage.is_some() && !is_strange_to(me);
-            let is_reliable = claim.standing.trust == Trust::Serving
+            // No view may be able to serve until this member has taken its seat.
+            let is_needed = is_news
+                && !is_seated(cx.member)
+                && seats(roster, cx.member)
+                && is_upheld(cx, roster, witnesses.clone());
+            let is_reliable = (claim.standing.trust == Trust::Serving || is_needed)
                 && (is_familiar || has_listened && !serving.clone().any(is_strange_to));
             if is_reliable && is_later(roster, &verdict.sure) {
                 verdict.sure = *roster;
@@ -264,6 +332,12 @@ struct Witness<'a> {
 }
 
 impl Witness<'_> {
+    /// Whether this witness has given or promised a seat to `member`, and has nothing against `roster`.
+    fn expects(self, member: MemberId, roster: &Roster) -> bool {
+        let is_successor = self.roster.successors().any(|it| it.1 == member);
+        (is_successor || seats(self.roster, member)) && !self.lacks(start_of(roster))
+    }
+
     fn lacks(self, start: Option<StartName>) -> bool {
         self.lineage
             .zip(start)
@@ -279,6 +353,25 @@ pub(super) fn is_later(roster: &Roster, other: &Roster) -> bool {
 
 fn seats(roster: &Roster, member: MemberId) -> bool {
     roster.place_of(member).is_some_and(|it| roster.is_seat(it))
+}
+
+/// Whether so many of a roster's voters have it that they and an empty replica could start a view:
+/// a witness set that is caught up, or a majority.
+fn is_upheld<'a>(
+    cx: &Context,
+    roster: &Roster,
+    witnesses: impl Iterator<Item = Witness<'a>> + Clone,
+) -> bool {
+    let holders = |least: Trust| -> ReplicaSet {
+        let agreeing = witnesses
+            .clone()
+            .filter(|it| it.trust >= least && it.expects(cx.member, roster));
+        agreeing
+            .filter_map(|it| roster.place_of(it.member))
+            .collect()
+    };
+    cx.members.is_witness_set(holders(Trust::CaughtUp))
+        || cx.members.is_majority(holders(Trust::Suspect))
 }
 
 /// Whether `later` seats a member that `earlier` has retired, so that it cannot descend from it.

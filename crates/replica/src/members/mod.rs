@@ -197,6 +197,16 @@ impl Members {
         None
     }
 
+    /// Whether a message is from a process that hears this one, whatever place either has.
+    pub fn is_verified(&self, cx: &Context, from: MemberId, message: &Message) -> bool {
+        self.claims.is_verified(cx, from, message)
+    }
+
+    /// A member that this one does not know of and cannot reach, although it is heard.
+    pub fn stranger(&self, cx: &Context) -> Option<MemberId> {
+        self.claims.stranger(cx, &self.sure)
+    }
+
     /// Whether a message that could count toward a quorum may. It may not if its sender has a later
     /// or a rival roster, which could have retired others in that quorum.
     pub fn may_count(&self, cx: &Context, message: &Message) -> bool {

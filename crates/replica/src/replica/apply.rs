@@ -237,7 +237,7 @@ impl Apply {
         // superblock would still refer to those blocks.
         let is_skip_unrecorded =
             applier.checkpoints.gap.is_some() && recorded.critical.truncations != log.truncations();
-        if !health.must_not_grow(cx) && !is_skip_unrecorded {
+        if cx.may_write && !health.must_not_grow(cx) && !is_skip_unrecorded {
             applier.poll_growth(cx, repairer, budget);
         } else if !is_skip_unrecorded {
             applier.poll_stalling_tasks(cx, repairer, budget, log.commit());
@@ -251,6 +251,9 @@ impl Apply {
         recorded: Option<&Critical>,
         archiver: &Archiver,
     ) {
+        if !cx.may_write {
+            return;
+        }
         let removable = removable(self.checkpoints(), archiver.removable_epochs());
         self.applier.poll_file_gc(cx, recorded, removable);
     }

@@ -105,7 +105,11 @@ impl Replica {
                 let reply = Ok(Reply::MembersProposed(self.change_members(&change)));
                 self.cx.effects.push(Effect::Reply(token, reply));
             }
-            Call::Scrub => self.support.upkeep.request_scrub(token),
+            Call::Scrub => {
+                // The operator has asked for this disk to be repaired.
+                self.cx.may_write = true;
+                self.support.upkeep.request_scrub(token);
+            }
         }
     }
 
@@ -116,9 +120,9 @@ impl Replica {
         if let Stage::Opening(unreadable) = &mut self.stage {
             return unreadable.observe(&self.cx, from, &message);
         }
-        let Some(from) = self.support.members.hear(&self.cx, from, &message) else {
-            return;
-        };
+        let place = self.support.members.hear(&self.cx, from, &message);
+        self.compare_across_rosters(from, place, &message);
+        let Some(from) = place else { return };
         let is_allowed = self.cx.peers().contains(from) || message.body.is_open_to_standbys();
         if is_allowed && self.accepts(from, &message) {
             self.support.cluster.hear(&self.cx, from, &message);

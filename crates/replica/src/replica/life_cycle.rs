@@ -7,7 +7,7 @@
 
 use std::io;
 
-use mendlog_base::{Instant, ReplicaId};
+use mendlog_base::{Instant, MemberId, ReplicaId};
 use mendlog_datadir::Membership;
 use mendlog_datadir::superblock::mark_superseded;
 use mendlog_ledger::Credentials;
@@ -113,6 +113,7 @@ impl Replica {
         self.poll_mark();
         let stopped = matches!(self.stage, Stage::Moving | Stage::Stopped { .. });
         if let Stage::Running = self.stage {
+            self.cx.may_write = self.cx.may_write || self.is_among_its_own();
             while let Some((_, token, call)) = self.deferred.pop_front() {
                 self.dispatch(token, call, Credentials::OPERATOR);
             }
@@ -137,6 +138,16 @@ impl Replica {
             self.poll_move();
         }
         false
+    }
+
+    /// Whether enough replicas are known to share this disk's founding. A view change shows that too,
+    /// since its candidate has heard a majority.
+    fn is_among_its_own(&self) -> bool {
+        let node = self.replication.node();
+        let stored = self.replication.superblock_writer().durable().hard_state;
+        self.support.fencing.founder().is_confirmed(&self.cx)
+            || node.active_view().is_some()
+            || node.hard_state().view > stored.view
     }
 
     /// Why this release cannot go on with the log, if it cannot.
@@ -219,6 +230,35 @@ impl Replica {
         // A stopped replica ignores the message, but only after the comparison of hashes above. Its
         // replies to that comparison let its peers report why it stopped.
         self.stage.stopped().is_none()
+    }
+
+    /// Compares logs with a member whose messages are not accepted because the two have different
+    /// rosters. Otherwise a copy that has changed its members would never be found to have forked.
+    /// `counts_as` is the replica that the message counts as coming from, if any.
+    pub(super) fn compare_across_rosters(
+        &mut self,
+        member: MemberId,
+        counts_as: Option<ReplicaId>,
+        message: &Message,
+    ) {
+        let founder = self.support.fencing.founder();
+        if counts_as.is_some_and(|it| founder.is_verified(it, message.boot))
+            || !self.stage.has_opened()
+            || !self.support.members.is_verified(&self.cx, member, message)
+        {
+            return;
+        }
+        let place = self.cx.roster.place_of(member);
+        let Some(place) = place.filter(|&it| it != self.cx.me) else {
+            return;
+        };
+        let own = OwnLog {
+            log: self.replication.log(),
+            checkpoints: self.support.apply.checkpoints(),
+            archiver: self.support.upkeep.archiver(),
+        };
+        let divergence = self.support.fencing.divergence_mut();
+        divergence.observe_hashes(&mut self.cx, place, &message.body, own);
     }
 
     /// Stops the replica permanently. Running jobs finish, and their results are dropped.

@@ -100,7 +100,9 @@ impl Replica {
             .poll_watermarks(&mut self.cx, &mut self.support);
         self.poll_requests();
         self.poll_background();
-        self.replication.poll_disk(&mut self.cx, &self.support);
+        if self.cx.may_write {
+            self.replication.poll_disk(&mut self.cx, &self.support);
+        }
     }
 
     /// The random number that identifies this start of the replica.
@@ -239,7 +241,9 @@ impl Replica {
         self.replication.adjust_extra_timeout(cx, cluster.peers());
         let node = self.replication.node();
         let log = self.replication.log();
-        cluster.observe_acks(cx, node, log, self.replication.superblock_writer());
+        if cx.may_write {
+            cluster.observe_acks(cx, node, log, self.replication.superblock_writer());
+        }
         if is_primary {
             apply.report_archived_epochs(cx);
         }
@@ -299,7 +303,9 @@ impl Replica {
         let (log, superblock) = self.replication.for_scrub();
         apply.poll_receipts(cx, upkeep.repairer(), permits);
         upkeep.poll_growth(cx, log, superblock, apply, cluster.health());
-        upkeep.poll_scrub(cx, log, superblock, apply.checkpoints(), cluster, permits);
+        if cx.may_write {
+            upkeep.poll_scrub(cx, log, superblock, apply.checkpoints(), cluster, permits);
+        }
     }
 
     /// Reloads the state machine from another checkpoint.

@@ -166,6 +166,7 @@ impl Replica {
             hash_seed,
             store,
             found_notes: found.notes,
+            may_write: membership.founding().is_none(),
             now: now.instant,
             wake: now.instant,
             started: now.instant,
@@ -200,7 +201,7 @@ impl Replica {
             });
         }
         let ledger = (membership.founding()).map_or(logged.ledger(), |it| it.ledger);
-        let environments = Environments::open(&cx, environment, ledger, state.last_move);
+        let environments = Environments::open(&cx, environment, ledger, state.last_move, now.wall);
         let founder = Founder::new(membership, logged, expected_founding);
         let watermarks = Watermarks::open(&cx, ledger, watermark, expected_founding.is_some());
         let cluster = Cluster::open(&cx, now, uptime);

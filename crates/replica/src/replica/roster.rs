@@ -178,6 +178,18 @@ impl Replica {
                  member {member}; if the change was real, stop the members that it retired, and start their successors"
             ));
         }
+        let cluster = &self.support.cluster;
+        if let Some(member) = self.support.members.stranger(&self.cx)
+            && !cluster.peers().detector.has_majority(&self.cx)
+            && cluster.active().is_none()
+            && self.cx.now - cluster.active_since() > self.cx.tuning.joining_timeout()
+        {
+            return Some(format!(
+                "writes are refused: too few replicas are in touch; member {member} calls this one, which knows \
+                 nothing of it and cannot call back; unless it belongs to a copy of the cluster, give --peers the \
+                 members that now have seats, and restart this replica"
+            ));
+        }
         let member = self.cx.member;
         self.roster().place_of(member).is_none().then(|| {
             format!(

@@ -2147,24 +2147,19 @@ fn the_start_of_a_batch_that_only_a_store_holds_is_given_up_and_listed() {
 }
 
 #[test]
-#[should_panic(expected = "the disk that was left out has been written to")]
-fn known_bug_k69_a_disk_that_was_left_out_is_not_written_to_before_a_peer_is_heard() {
+fn a_disk_that_was_left_out_is_not_written_to_before_a_peer_is_heard() {
     let mut cluster = six();
     cluster.assert_serves().crash(ALL).recover([A, B, C, D, E]);
-    let sequence = |cluster: &Cluster| {
-        let disk = &*cluster.world.machines[usize::from(F)].disk;
-        mendlog_store::superblock::read(disk)
-            .newest
-            .unwrap()
-            .sequence
-    };
-    let before = sequence(&cluster);
+    let before = contents(&cluster, F);
 
     cluster.partition([F]).start(ALL).run_for(seconds(10));
+    assert!(cluster.status(F).applied > Position(0));
+    cluster
+        .heal()
+        .run_until("F stops", |it| it.status(F).stopped.is_some());
 
-    assert_eq!(
-        sequence(&cluster),
-        before,
+    assert!(
+        contents(&cluster, F) == before,
         "the disk that was left out has been written to"
     );
 }

@@ -63,7 +63,7 @@ impl StatementIndexing {
     /// Starts a step, if one is due.
     pub fn poll(&mut self, cx: &mut Context, state_machine: &StateMachine) {
         let limit = cx.tuning.statement_index_bytes;
-        if limit == 0 && !self.has_files {
+        if limit == 0 && !self.has_files || !cx.may_write {
             return;
         }
         let Some(mut indexer) = self.indexer.take_if(|_| cx.due(self.next_step)) else {

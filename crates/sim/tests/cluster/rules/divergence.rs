@@ -500,7 +500,13 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
             .contains("replicas {4} cannot check")
     );
 
+    dbg!(cluster.find_wait(mendlog_replica::WaitKind::Log));
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
+    dbg!(
+        cluster
+            .run_for(seconds(3))
+            .find_wait(mendlog_replica::WaitKind::Log)
+    );
     // The start waits only if a candidate has confirmed the conflict before E stops.
     if cluster
         .run_for(seconds(3))
@@ -659,6 +665,29 @@ fn rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start() {
     assert_stops(&mut cluster, E);
     assert_not_overwritten(&cluster, E, &staging);
     assert_eq!(cluster.stop([E]).balance(1), 0);
+}
+
+#[test]
+fn rule_17_a_copy_that_stops_by_itself_ends_the_wait_that_it_has_caused() {
+    for started in [&ALL[..], &[A, B, C, D, E]] {
+        let mut copy = six();
+        copy.reboot(ALL).commit(transfer(2, 1, 7));
+        let staging = disks_of(&mut copy);
+        let mut cluster = six();
+        cluster.reboot(ALL).assert_converges();
+        change_views(&mut cluster, 8).run_for(seconds(2)).crash(ALL);
+
+        // Without gossip, E cannot find out what it is before the wait is confirmed.
+        cluster.lose(Messages::of("gossip").to([E]));
+        cluster
+            .mount_foreign([E], &staging)
+            .start(started.iter().copied());
+        assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+
+        assert_stops(cluster.heal(), E);
+        assert_not_overwritten(&cluster, E, &staging);
+        assert_eq!(cluster.stop([E]).balance(1), 0);
+    }
 }
 
 #[test]

@@ -334,8 +334,7 @@ fn rule_17_deleting_a_note_from_before_a_rebuild_ends_the_wait() {
 }
 
 #[test]
-#[should_panic(expected = "a note from before the rebuild holds up the start")]
-fn known_bug_a178_a_rebuilt_last_holder_is_trusted_although_its_note_is_rolled_back() {
+fn a_rebuilt_last_holder_is_trusted_although_its_note_is_rolled_back() {
     let (mut cluster, x) = six_with_a_note_from_before_a_rebuild();
     let leader = cluster.start(ALL).run_for(seconds(10)).leader();
     let trouble = cluster.status(A).trouble;

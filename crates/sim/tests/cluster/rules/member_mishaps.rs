@@ -559,8 +559,7 @@ fn comes_to_serve(cluster: &mut Cluster, member: u8) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the empty successor is not the fourth")]
-fn known_bug_k56_an_empty_successor_is_the_fourth_beside_three_running_voters() {
+fn an_empty_successor_is_the_fourth_beside_three_running_voters() {
     let mut cluster = with_standbys(Setup::of(6), 2);
     cluster
         .crash([4, 5])
@@ -577,8 +576,7 @@ fn known_bug_k56_an_empty_successor_is_the_fourth_beside_three_running_voters() 
 }
 
 #[test]
-#[should_panic(expected = "the standby holds up the cold start")]
-fn known_bug_k57_a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks() {
+fn a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks() {
     let [mut cluster, copy] = with_a_copy();
     cluster.commit_blocks(30).assert_converges().crash(0..8);
     mount(&mut cluster, &copy, [6]);
@@ -587,4 +585,52 @@ fn known_bug_k57_a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_
         comes_to_serve(&mut cluster, 0),
         "the standby holds up the cold start"
     );
+}
+
+#[test]
+fn a_copys_disk_on_a_standby_stops_whichever_log_is_longer() {
+    for (blocks, is_cold) in [(1, true), (1, false), (30, true), (30, false)] {
+        let [mut cluster, copy] = with_a_copy();
+        cluster
+            .commit_blocks(blocks)
+            .assert_converges()
+            .run_for(seconds(1));
+        mount(cluster.crash([6]), &copy, [6]);
+        if is_cold {
+            cluster.crash(0..8).start(0..4);
+        }
+        cluster
+            .start([6])
+            .run_until("the copy stops", |it| it.status(6).stopped.is_some());
+        cluster.assert_served_by(0..4);
+    }
+}
+
+#[test]
+fn a_successor_with_a_disk_from_before_its_seat_is_the_fourth_beside_three_running_voters() {
+    let mut cluster = with_standbys(Setup::of(6), 2);
+    let old = cluster.disk_image(6);
+    cluster
+        .crash([4, 5])
+        .run_for(seconds(2))
+        .replace([(4, 6), (5, 7)]);
+    let paid = cluster.commit(transfer(1, 2, 5));
+    cluster.crash([1, 2, 6]).run_for(seconds(3));
+
+    cluster.roll_back(6, &old).start([6]);
+    cluster.assert_served_by([0, 3, 6, 7]).assert_holds(paid);
+}
+
+#[test]
+fn an_empty_successor_completes_a_bare_majority_of_five_which_the_operator_accepts() {
+    let mut cluster = with_standbys(Setup::of(5), 1);
+    cluster.crash([4]).run_for(seconds(2));
+    cluster.change_members(replacement([(4, 5)], true));
+    let paid = cluster.run_for(seconds(3)).commit(transfer(1, 2, 5));
+
+    cluster.crash(0..6).wipe([3, 5]).start([0, 1, 2, 3, 5]);
+    cluster
+        .accept_log()
+        .assert_served_by([0, 1, 2, 3, 5])
+        .assert_holds(paid);
 }
