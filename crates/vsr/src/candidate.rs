@@ -251,11 +251,13 @@ impl Candidate {
             return Choice::TooFew;
         }
         let all_heard = self.reports.len() == common.members.voters().len();
+        let mut held = common.members.voters().minus(self.findings.vacant).iter();
+        let has_every_holder = held.all(|seat| self.reports.contains_key(&seat));
         let evidence = Evidence {
             witnesses: &self.findings.witnesses(common.quorums, &self.reports),
             logs: &self.findings,
             is_grace_over: all_heard || common.now >= self.began + common.timing.grace,
-            has_every_answer: all_heard && !self.findings.has_silent_peer,
+            has_every_answer: has_every_holder && !self.findings.has_silent_peer,
             accepted: self.findings.accepted,
         };
         let choice = choose(common.quorums, &evidence);

@@ -25,6 +25,8 @@ pub struct Findings {
     pub doubted: Vec<BootId>,
     /// Whether a fetch has failed without every peer having said that it lacks the log.
     pub has_silent_peer: bool,
+    /// The seats that are between two holders, so that nobody can answer for them (rule 20).
+    pub vacant: ReplicaSet,
     /// The log that the operator has accepted.
     pub accepted: Option<Head>,
     /// The furthest commit point that any machine remembers apart from its disk.

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::ops::Range;
-use std::time::Duration;
 
 use mendlog_client::api::Role;
 use mendlog_client::{AccountId, Transfer};

@@ -1,8 +1,10 @@
 //! Checks that the operator is not sent to `recover`, `restore` or `accept-loss`, each of which can
 //! give up payments, for a fault that something less would cure.
 
+use mendlog_base::ReplicaSet;
+
 use super::Cluster;
-use crate::millis;
+use crate::{millis, numbers};
 
 /// Asserts that something which a replica has told the operator names none of those commands.
 #[track_caller]
@@ -21,6 +23,21 @@ impl Cluster {
     pub fn forbid_last_resorts(&mut self) -> &mut Self {
         self.advice_due = Some(self.world.now());
         self
+    }
+
+    /// Asserts that one of these replicas comes to serve, or that all of them come to say what is wrong.
+    pub(crate) fn assert_serves_or_says_why(&mut self, among: ReplicaSet) {
+        let before = self.world.truth.commit_position();
+        let is_settled = |cluster: &Cluster| {
+            let mut statuses = among
+                .iter()
+                .filter_map(|it| cluster.world.machines[it.index()].status());
+            cluster.world.truth.commit_position() > before
+                || statuses.all(|it| !it.trouble.is_empty())
+        };
+        if !self.wait(Self::RECOVERY, millis(100), is_settled) {
+            self.assert_served_by(numbers(among));
+        }
     }
 
     pub(super) fn check_advice(&mut self) {

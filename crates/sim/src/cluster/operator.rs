@@ -130,6 +130,10 @@ impl Cluster {
             self.operator.unsound_at = Some(now);
         }
 
+        if self.leader().is_none() && self.world.has_damaged_tail() {
+            self.operator.damaged_tail_at = Some(now);
+        }
+
         // Backups of the previous release clear a view by themselves, even while its primary waits.
         let leader = self.leader().map(|it| self.status(it));
         let Some(view) = leader
@@ -170,15 +174,20 @@ impl Cluster {
     }
 
     fn has_unsound_disk(&self) -> bool {
-        // A status can lag behind the view that has ended its wait.
-        let is_recent = |at| self.world.now() - at < seconds(5);
-        self.operator.unsound_at.is_some_and(is_recent)
+        self.is_recent(self.operator.unsound_at)
+    }
+
+    /// A status can lag behind the view that has ended its wait.
+    fn is_recent(&self, cause: Option<std::time::Duration>) -> bool {
+        cause.is_some_and(|at| self.world.now() - at < seconds(5))
     }
 
     /// Checks that a doubt about the log has a cause, so that the operator hides no needless wait.
     fn check_doubt(&self, wait: &Wait) {
         ensure!(
-            self.has_unsound_disk() || wait.doubt.contains("have lost their last blocks"),
+            self.has_unsound_disk()
+                || wait.doubt.contains("have lost their last blocks")
+                    && self.is_recent(self.operator.damaged_tail_at),
             Guarantee::Live,
             "no disk gives cause for a doubt, and yet {wait}"
         );
@@ -194,6 +203,8 @@ pub(super) struct Operator {
     due: std::time::Duration,
     /// When some disk was last seen that could cause a doubt about the log.
     unsound_at: Option<std::time::Duration>,
+    /// When some disk was last seen to have lost the end of its log, while there was no primary.
+    damaged_tail_at: Option<std::time::Duration>,
     /// The replica and the boot number of each process that was seen serving.
     served: BTreeSet<(ReplicaId, u64)>,
 }

@@ -325,8 +325,22 @@ impl Nemesis {
                 }));
             }
         }
-        core = self.add_witnesses(world, core);
-        world.trace(format_args!("== liveness check among {core:?}"));
+        core = self.add_witnesses(world, core, ReplicaSet::NONE);
+        // While a seat changes hands, neither its leaver nor its successor need be a witness.
+        let unseated = world.setup.everyone().minus(world.staying_voters());
+        let sure = self.add_witnesses(world, core, unseated);
+        if sure != core {
+            self.revive(cluster, core);
+            cluster.assert_serves_or_says_why(core.minus(unseated));
+        }
+        self.revive(cluster, sure);
+        sure
+    }
+
+    fn revive(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
+        cluster
+            .world
+            .trace(format_args!("== liveness check among {core:?}"));
         self.end_transient_faults(cluster, core);
         self.replace_foreign_disks(&mut cluster.world, core);
         self.put_back_what_is_needed(&mut cluster.world, core);
@@ -334,14 +348,16 @@ impl Nemesis {
             upgrades.prepare_core(&mut cluster.world, core);
         }
         core.iter().for_each(|replica| self.start(cluster, replica));
-        core
     }
 
     /// Adds replicas to `core` until it can form a view even if all of it has restarted (rule 3).
-    /// That takes more than a quorum only in a cluster of odd size.
-    fn add_witnesses(&mut self, world: &World, mut core: ReplicaSet) -> ReplicaSet {
-        // While a seat changes hands, neither its leaver nor its successor need be a witness.
-        let unseated = world.setup.everyone().minus(world.staying_voters());
+    /// That takes more than a quorum only in a cluster of odd size. The `unseated` do not count.
+    fn add_witnesses(
+        &mut self,
+        world: &World,
+        mut core: ReplicaSet,
+        unseated: ReplicaSet,
+    ) -> ReplicaSet {
         let empty = world
             .those(|machine| machine.condition.empty)
             .union(unseated);

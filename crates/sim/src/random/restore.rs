@@ -6,12 +6,13 @@ use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_offline::restore::{
     Branch, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
+use mendlog_replica::WaitKind;
 use mendlog_store::FileName;
 
 use super::archive::heal_buckets;
 use super::nemesis::Nemesis;
 use crate::check::{Guarantee, ensure};
-use crate::{Cluster, CrashKind, Fault, Image, Mark, World, millis, numbers, seconds};
+use crate::{BucketLie, Cluster, CrashKind, Fault, Image, Mark, World, millis, numbers, seconds};
 
 /// How many times the operator tries a step of the restore before the simulator heals the buckets.
 const TRIES: usize = 3;
@@ -19,7 +20,8 @@ const TRIES: usize = 3;
 impl Nemesis {
     /// Destroys every disk, restores the cluster and opens it for writes. If there is nothing to
     /// restore from, the disks are left as they are. Returns false, meaning that the run must end,
-    /// if part of the restored history has no copy left.
+    /// if part of the restored history has no copy left, or if a store hid entries from the plan
+    /// and halts the cluster.
     pub(super) fn destroy_and_restore(&mut self, cluster: &mut Cluster) -> bool {
         let everyone = cluster.world.setup.everyone();
         let span = self.rng.span(millis(50), seconds(1));
@@ -37,6 +39,7 @@ impl Nemesis {
             // wiped yet.
             return true;
         };
+        let is_blind = has_missed_a_tip(&cluster.world, &plan);
         cluster.wipe(cluster.all());
         self.forget_old_disks();
 
@@ -65,7 +68,16 @@ impl Nemesis {
             }
             cluster.start(cluster.all()).open(&plan);
         }
-        is_whole
+        is_whole && !(is_blind && self.halts_once_healed(cluster))
+    }
+
+    /// Whether the cluster halts when it can see all that its stores hold. Only another plan ends that.
+    fn halts_once_healed(&mut self, cluster: &mut Cluster) -> bool {
+        self.prepare_core(cluster, cluster.world.setup.everyone());
+        heal_buckets(&mut cluster.world);
+        cluster.wait(seconds(15), millis(100), |it| {
+            it.find_wait(WaitKind::OldDisks).is_some()
+        })
     }
 
     /// Plans a restore from the buckets and the `salvaged` old disks. If the planner refuses any of
@@ -197,6 +209,25 @@ fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
     (is_cut(Fault::LostObject) || is_cut(Fault::CorruptObject))
         && !is_given_up(own)
         && others.iter().all(is_given_up)
+}
+
+/// Whether a bucket's listings leave out keys, and the plan has neither kept nor listed its last block.
+fn has_missed_a_tip(world: &World, plan: &Plan) -> bool {
+    let log = format!(
+        "-{:016x}/log/",
+        world.recovered.map_or(0, |it| it.incarnation)
+    );
+    let in_stores = plan
+        .report()
+        .losses
+        .iter()
+        .filter(|it| it.incarnation.is_some());
+    let seen = in_stores.fold(plan.kept.blocks, |end, it| end.max(it.blocks.end));
+    let end_of = |key: &String| key.rsplit('-').nth(1)?.parse::<u64>().ok();
+    world.buckets.iter().any(|bucket| {
+        let omits_keys = (bucket.service().lies.iter()).any(|it| it.0 == BucketLie::StaleList);
+        omits_keys && bucket.keys(&log).iter().any(|it| end_of(it) > Some(seen))
+    })
 }
 
 /// How many log objects the buckets have of the incarnations before the present one.

@@ -121,6 +121,19 @@ impl World {
             .collect()
     }
 
+    /// Whether some disk has lost an uncommitted block that it wrote, or may have lost the superblock
+    /// that said where its log ends.
+    pub(crate) fn has_damaged_tail(&self) -> bool {
+        self.setup.everyone().iter().any(|replica| {
+            let alone = ReplicaSet::NONE.with(replica);
+            self.machines[replica.index()].has_lost_a_superblock
+                || self
+                    .uncommitted(alone)
+                    .iter()
+                    .any(|it| self.intact(it, alone).is_empty())
+        })
+    }
+
     /// The blocks that any replica of `among` has written beyond the committed log.
     pub fn uncommitted(&self, among: ReplicaSet) -> Vec<LogBlock> {
         let mut found = BTreeMap::new();

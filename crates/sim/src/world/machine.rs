@@ -41,6 +41,8 @@ pub struct Machine {
     /// Whether its note of cold starts has gone back to an earlier one, while its superblock has not.
     /// That can make a start wait, but the disk does not count toward the limit on old ones.
     pub has_old_lineage: bool,
+    /// Whether it has started on a damaged superblock, and has not caught up since.
+    pub(crate) has_lost_a_superblock: bool,
     /// The watermark on the machine's system disk. By default none is kept.
     pub watermark: WatermarkFile,
     /// A digest of the addresses with which the replica runs from its next start.
@@ -151,6 +153,7 @@ impl Machine {
             forged: false,
             foreign: false,
             has_old_lineage: false,
+            has_lost_a_superblock: false,
             watermark: Default::default(),
             environment: 0,
             offered: Level::NEWEST,
@@ -231,7 +234,9 @@ impl Machine {
     /// intact. It waits while a superblock job is in progress or a disk fault is armed, since the
     /// superblock could still be damaged then.
     pub(super) fn clear_condition_if_recovered(&mut self) {
-        self.has_old_lineage &= !self.process.as_ref().is_some_and(|it| it.caught_up);
+        let is_caught_up = self.process.as_ref().is_some_and(|it| it.caught_up);
+        self.has_old_lineage &= !is_caught_up;
+        self.has_lost_a_superblock &= !is_caught_up;
         let Some(process) = self
             .process
             .as_ref()
@@ -383,6 +388,8 @@ impl World {
             Err(error) => panic!("replica {me} would not start on its own disk: {error}"),
         };
         machine.disk.drive().take_work();
+        let is_whole = machine.disk.drive().medium.superblock_is_whole();
+        machine.has_lost_a_superblock |= !is_whole;
         machine.boots += 1;
         machine.process = Some(Process {
             replica,

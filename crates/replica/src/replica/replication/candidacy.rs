@@ -194,6 +194,7 @@ impl Candidacy {
         let absentees: Vec<_> = absentees.map(|it| (it.replica, it.report)).collect();
         findings.forks = self.forks(divergence, &absentees, &voters);
         findings.accepted = self.accepted;
+        findings.vacant = cx.roster.successors().map(|(seat, _)| seat).collect();
         let watermark = findings.watermark;
         let Some(fetch) = &mut self.fetch else { return };
 

@@ -500,21 +500,7 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
             .contains("replicas {4} cannot check")
     );
 
-    dbg!(cluster.find_wait(mendlog_replica::WaitKind::Log));
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
-    dbg!(
-        cluster
-            .run_for(seconds(3))
-            .find_wait(mendlog_replica::WaitKind::Log)
-    );
-    // The start waits only if a candidate has confirmed the conflict before E stops.
-    if cluster
-        .run_for(seconds(3))
-        .find_wait(mendlog_replica::WaitKind::Log)
-        .is_some()
-    {
-        cluster.accept_log();
-    }
     cluster.assert_served_by([A, B, C, D, F]);
     assert_eq!(cluster.status(E).stopped, Some(StopReason::PrunedElsewhere));
     assert_not_overwritten(&cluster, E, &staging);
@@ -711,4 +697,20 @@ fn rule_17_a_forked_disk_is_refused_whatever_either_side_has_done() {
     }
     assert!(coverage.reached(Mark::ForkRefused) > 0);
     assert!(coverage.reached(Mark::PrunedForkMounted) > 0);
+}
+
+#[test]
+fn rule_17_a_pruned_copy_that_a_candidate_has_doubted_is_left_out_only_by_the_operator() {
+    let (mut cluster, x, staging) = pruned_fork();
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
+    forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL);
+    cluster
+        .nominate(B)
+        .lose(Messages::of("pre-vote-ok").from([E]));
+    assert_eq!(cluster.start(ALL).run_for(seconds(20)).leader(), None);
+
+    set_outage(cluster.heal(), None).run_until("E stops", |it| it.status(E).stopped.is_some());
+    cluster.accept_log().assert_served_by([A, B, C, D, F]);
+    assert_not_overwritten(&cluster, E, &staging);
+    cluster.stop([E]).assert_holds(x);
 }

@@ -459,6 +459,38 @@ fn known_bug_a56_four_replicas_start_although_two_missed_two_changes_of_addresse
     );
 }
 
+/// The payment is acknowledged if C and D have their own disks, and false if they have a copy's. The
+/// disks and the settings are the same either way, so only the operator can say which it is.
+#[test]
+fn rule_17_after_two_changes_of_addresses_the_operator_can_keep_the_longer_log_or_leave_it_out() {
+    for is_copy in [false, true] {
+        let mut cluster = six();
+        cluster.crash(ALL).readdress(ALL, SECOND);
+        let x = cluster.start([A, B, C, D]).commit(transfer(1, 2, 100));
+        let disks = images(cluster.crash(ALL));
+        if is_copy {
+            cluster = six();
+            cluster.crash(ALL).mount_foreign([C, D], &disks);
+        }
+
+        cluster.readdress(ALL, SECOND + 1).start([C, D, E, F]);
+        let trouble = cluster.run_for(seconds(10)).status(E).trouble;
+        assert!(
+            trouble.contains("{2, 3} last ran with other addresses"),
+            "{trouble}"
+        );
+        if is_copy {
+            cluster.wipe([C, D]).start([A, B, C, D]);
+            assert_eq!(cluster.balance(2), 0);
+        } else {
+            cluster
+                .accept_log()
+                .assert_served_by([C, D, E, F])
+                .assert_holds(x);
+        }
+    }
+}
+
 #[test]
 fn rule_17_a_recovery_does_not_keep_the_payment_of_a_copy_that_extends_the_log() {
     let mut cluster = six();

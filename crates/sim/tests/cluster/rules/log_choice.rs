@@ -378,3 +378,42 @@ fn a_cluster_starts_in_the_end_although_its_notes_have_bad_sectors() {
     assert!(trouble.contains("cannot read lineage-"), "{trouble}");
     cluster.run_for(seconds(30)).assert_serves().assert_holds(x);
 }
+
+/// An old disk makes a start wait only if it is the third witness to lack the last cold start. An old
+/// note does not even then, if its disk has the whole log.
+#[test]
+fn rule_19_one_old_disk_or_note_holds_up_a_start_only_beside_two_that_missed_the_last_one() {
+    for is_only_note in [false, true] {
+        for absent in [&[][..], &[F], &[E, F]] {
+            for started in [&ALL[..], &[A, B, C, E, F], &[A, B, C, F], &[A, B, E, F]] {
+                let mut cluster = six();
+                let old = cluster.disk_image(A);
+                let present = cluster.all_but(absent.iter().copied());
+                let x = cluster
+                    .crash(ALL)
+                    .start(present)
+                    .commit(transfer(1, 2, 100));
+                cluster.assert_converges().run_for(seconds(2)).crash(ALL);
+                if is_only_note {
+                    let is_note = |file| {
+                        matches!(
+                            file,
+                            mendlog_store::FileName::Note(mendlog_store::NoteKind::Lineage, _)
+                        )
+                    };
+                    cluster.tamper([A], |drive| drive.medium.roll_back(&old.medium, is_note));
+                } else {
+                    cluster.roll_back(A, &old);
+                }
+
+                cluster.start(started.iter().copied());
+                if !is_only_note && absent.iter().filter(|it| started.contains(it)).count() == 2 {
+                    cluster.accept_log();
+                }
+                cluster
+                    .assert_served_by(started.iter().copied())
+                    .assert_holds(x);
+            }
+        }
+    }
+}

@@ -634,3 +634,21 @@ fn an_empty_successor_completes_a_bare_majority_of_five_which_the_operator_accep
         .assert_served_by([0, 1, 2, 3, 5])
         .assert_holds(paid);
 }
+
+#[test]
+fn five_voters_with_an_empty_disk_start_after_a_power_cut_at_any_moment_of_a_replacement() {
+    for step in 0..24 {
+        let mut cluster = with_standbys(Setup::of(5), 1);
+        let paid = cluster
+            .crash([4])
+            .run_for(seconds(2))
+            .commit(transfer(1, 2, 5));
+        cluster.propose(replacement([(4, 5)], true)).unwrap();
+        cluster.run_for(millis(1) * step / 2).crash(0..6).wipe([3]);
+
+        cluster
+            .always_end_waits(mendlog_replica::WaitKind::Log)
+            .start(0..6);
+        cluster.assert_served_by(0..4).assert_holds(paid);
+    }
+}

@@ -9,7 +9,8 @@ use mendlog_sim::{
 
 pub(super) fn with_standbys(setup: Setup, spares: u8) -> Cluster {
     let mut cluster = Cluster::with(Setup { spares, ..setup });
-    lead_from(cluster.add_standbys(6..6 + spares), 0);
+    let first = cluster.world.setup.replicas;
+    lead_from(cluster.add_standbys(first..first + spares), 0);
     cluster
 }
 
