@@ -1,6 +1,11 @@
 # A14: one staging disk keeps five healthy replicas from forming a view
 
-**Status:** fixed by a change of the promise; the start still waits
+**Status:** fixed, except for a copy that extends the log in a later view, where the start must wait
+
+**It came back,** as an independent test on real processes found, by a model. The copy's replica exited, and the five real ones still waited, in 17 of 28 parallel runs. If two candidates met the doubt before
+that replica stopped, its report was kept as a departed witness's. A departed report is now dropped on the very evidence that makes its replica stop: four replicas have a later view without what it calls committed, and no better log has that.
+Both use `Quorums::have_passed_over`. If that disk were right, at least three of the five witnesses would be wrong. Having the replica announce its exit was rejected, since that message can be lost.
+The case then passed 42 of 42 parallel runs, against 10 of 14 for 0.4.0. A slow build without the fix had passed 14 of 14, so the proof is `rule_17_a_copy_that_stops_by_itself_ends_the_wait_that_it_has_caused`, which fixes the order.
 
 **Since [one rule chooses the log](../log-choice.md).** The wait is now what the contract asks for: a start may wait while the disks show that one is a copy's. The status names the replica.
 The expected failure became `rule_17_five_replicas_start_once_a_copy_that_extends_their_log_has_been_moved_aside`.

@@ -15,3 +15,6 @@ Superblocks that were only unreadable for a while used to end the same way, whic
 **Cost.** None.
 
 **Review.** The proof holds for superblocks that are gone for good. The untried part was tried, and is E95.
+
+**Tried again.** Three other kinds of evidence were considered. The three logs may be intact up to their end marks, but so is that of a disk whose rebuild stopped halfway, and only the superblock tells the two apart.
+A watermark lacks the last 50 ms. `mendlog accept-log` would take the same word as `recover` does, without listing what is given up. So the wait stays.

@@ -1,13 +1,19 @@
 # K57: a copy's disk on a standby holds up a cold start
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
-**How it shows.** A standby runs on the disk of a copy that seated it. Five voters with right disks start cold, and serve nothing.
+**How it showed.** A standby ran on the disk of a copy that had seated it. It never stopped, and five voters with right disks started cold and served nothing.
 
-**Cause.** The standby claims a later roster, which the voters doubt but do not rule out while one of them is missing.
+**Cause.** The two sides disagreed about its place, so each dropped the other's messages before any hash was compared.
 
-**A fix, not yet tried.** Compare logs whatever the places, and stop the standby.
+**Fix.** A member that has echoed our boot ID in its claim of a roster has its hashes compared, under the place that our roster gives it. Nothing else in its messages is used.
+The voters then ignore its roster as a forked peer's, and it stops once four of them differ from it.
 
-**Test.** `known_bug_k57_a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks`. It does not cover the view change that a forked replica costs at each start.
+If the real cluster has committed nothing since the copy, no hash differs. Those are also the disks of a real successor beside old ones, so that start still waits until every seat answers or the standby is stopped, as the status says.
+A forked replica with a later view can still cost one view change when it starts, since its refusal may arrive before its hash.
+
+**Test.** `a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks`, `a_copys_disk_on_a_standby_stops_whichever_log_is_longer`
+
+**Cost.** One more look-up of a boot ID for each message.

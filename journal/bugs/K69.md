@@ -1,15 +1,18 @@
 # K69: a disk that a recovery left out is written to
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a test of `recover` under load, by a model.
 
 **How it showed.** The left-out disk's files had changed when its replica stopped.
 
-**Cause.** A replica that hears no peer for the joining timeout starts alone, and writes its superblock. A starved machine can take that long to connect.
+**Cause.** A replica that hears no peer for the joining timeout starts alone, and then wrote its superblock. A starved machine can take that long to connect.
 
-**Fix.** None yet. Waiting for a peer without limit would keep a lone replica from loading its state, and was not tried. Letting the test allow the write hid the bug, and was taken back.
+**Fix.** Such a replica now only loads its state. It writes no superblock, note or checkpoint, and deletes nothing, until two peers have shown its founding, it takes part in a view change, or the operator asks for a scrub.
+It still mends a damaged block that loading needs, and writes the tables without which its replay would stall.
 
-**Test.** `known_bug_k69_a_disk_that_was_left_out_is_not_written_to_before_a_peer_is_heard`.
+Waiting for peers without loading was rejected: the addresses of successors, and the denied certificates, are in the state. Letting the test allow the write hid the bug, and was taken back.
 
-**Cost.** The test of real processes can still fail on a starved machine.
+**Test.** `a_disk_that_was_left_out_is_not_written_to_before_a_peer_is_heard`
+
+**Cost.** A replica that is alone makes no checkpoint, and does not scrub in the background.

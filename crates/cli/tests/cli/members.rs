@@ -698,7 +698,7 @@ async fn a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_w
     })
     .await;
 
-    let peers = Vec::from_iter((3..9).map(|it| format!("{it}={}", cluster.peer_address(it))));
+    let peers = [6, 7, 8, 3, 4, 5].map(|it| format!("{it}={}", cluster.peer_address(it)));
     cluster.kill([5]).peers = Some(peers.join(","));
     pay(cluster.start([5])).await;
 }

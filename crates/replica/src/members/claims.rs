@@ -363,9 +363,9 @@ fn is_upheld<'a>(
     witnesses: impl Iterator<Item = Witness<'a>> + Clone,
 ) -> bool {
     let holders = |least: Trust| -> ReplicaSet {
-        let agreeing = witnesses
-            .clone()
-            .filter(|it| it.trust >= least && it.expects(cx.member, roster));
+        let agreeing = witnesses.clone().filter(|it| {
+            it.member != cx.member && it.trust >= least && it.expects(cx.member, roster)
+        });
         agreeing
             .filter_map(|it| roster.place_of(it.member))
             .collect()
