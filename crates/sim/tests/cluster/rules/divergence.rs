@@ -657,7 +657,8 @@ fn rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start() {
 fn rule_17_a_copy_that_stops_by_itself_ends_the_wait_that_it_has_caused() {
     for started in [&ALL[..], &[A, B, C, D, E]] {
         let mut copy = six();
-        copy.reboot(ALL).commit(transfer(2, 1, 7));
+        // The second start gives the copy other boot IDs than the real cluster draws.
+        copy.reboot(ALL).reboot(ALL).commit(transfer(2, 1, 7));
         let staging = disks_of(&mut copy);
         let mut cluster = six();
         cluster.reboot(ALL).assert_converges();
