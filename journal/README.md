@@ -155,3 +155,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [denying-replicas.md](denying-replicas.md) | Denying the replicas' own certificates |
 | [retired-keys.md](retired-keys.md) | Retired receipt keys |
 | [loss-notes.md](loss-notes.md) | Consent to a loss names its blocks |
+| [checks-of-waits.md](checks-of-waits.md) | Making the tests of waits strict again |

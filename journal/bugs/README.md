@@ -460,15 +460,15 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K49](K49.md) | One future date lengthens the ID window for good | open |
 | [K51](K51.md) | Banks' caps are shown without a certificate | fixed |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
-| [K55](K55.md) | A member that missed replacements cannot find the successors | open |
-| [K56](K56.md) | An empty successor cannot be the fourth voter | open |
-| [K57](K57.md) | A copy's disk on a standby holds up a cold start | open |
+| [K55](K55.md) | A member that missed replacements cannot find the successors | fixed |
+| [K56](K56.md) | An empty successor cannot be the fourth voter | fixed |
+| [K57](K57.md) | A copy's disk on a standby holds up a cold start | fixed |
 | [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | open |
 | [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | open |
 | [K62](K62.md) | A renewal that drops a host raises no alert | open |
 | [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | open |
 | [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | open |
-| [K69](K69.md) | A disk that a recovery left out is written to | open |
+| [K69](K69.md) | A disk that a recovery left out is written to | fixed |
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
@@ -550,12 +550,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U7](U7.md) | The commands deny transfers that exist | fixed |
 | [U8](U8.md) | JSON takes points and exponents in some integers | fixed |
 | [U9](U9.md) | A gateway runs on after a restore gave up payments that it reported as settled | fixed |
-| [U10](U10.md) | After the window, the operator's own look-up misses a bank's payment | open |
-| [U11](U11.md) | A bank's repeat of the operator's refused payment gets another answer | open |
+| [U10](U10.md) | After the window, the operator's own look-up misses a bank's payment | fixed |
+| [U11](U11.md) | A bank's repeat of the operator's refused payment gets another answer | fixed |
 | [U12](U12.md) | The gateways' step after a restore skips payments that still stand | fixed |
 | [U14](U14.md) | The payee's gateway cannot return a weekend's payment after the ID window | fixed |
 | [U15](U15.md) | After a restore, a gateway gives a new credit the name of one that was given up | fixed |
-| [U16](U16.md) | Level 5 forgets the ID of an old hold that was open at the raise | open |
+| [U16](U16.md) | Level 5 forgets the ID of an old hold that was open at the raise | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -603,7 +603,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W63](W63.md) | A machine that was replaced during one store's outage holds up a start of four | fixed |
 | [W64](W64.md) | Machines that joined while no store recorded them are left behind in a cold start | open |
 | [W65](W65.md) | Two sites with one plan both start if their only store is new | open |
-| [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | open |
+| [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | fixed |
 | [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
 | [W74](W74.md) | Fast clocks are believed at a restart before the first time note | open |
 | [W80](W80.md) | One lost object of a branch that was given up halts a cold start | fixed |
@@ -615,7 +615,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |
 | [W91](W91.md) | A corrected deny list keeps the cluster down | fixed |
 | [W92](W92.md) | A junk line passes for a current signer | fixed |
-| [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | open |
+| [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | fixed |
 | [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
 | [W96](W96.md) | An old proof makes a retired key its seat's current one | open |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
