@@ -872,6 +872,16 @@ cases:
       - {pay: {id: $id-a, debit: 1, credit: 2, amount: 6}, expect: {error: id_conflict}}
       - {accounts: [2], expect: [{balance: 75}]}
 
+  - name: the operator's repeat of each leg of a payment that was passed on gets that leg's outcome
+    steps:
+      - {as: bank-1, pay: &leg1 {id: $id-a, debit: 1, credit: 2, amount: 5}, save: first}
+      - {as: bank-2, pay: &leg2 {id: $id-a, debit: 2, credit: 1, amount: 4}, save: second}
+      - {submit: [*leg1], expect: [{outcome: accepted, position: $first.position, earlier: true}]}
+      - {submit: [*leg2], expect: [{outcome: accepted, position: $second.position, earlier: true}]}
+      - {as: bank-1, pay: &paid_leg {id: $id-b, debit: 1, credit: 2, amount: 5}}
+      - {as: bank-2, submit: [&refused_leg {id: $id-b, debit: 2, credit: 999, amount: 5}], expect: [account_not_found]}
+      - {submit: [*paid_leg, *refused_leg], expect: [accepted, account_not_found]}
+
   - name: at level 4, the operator cannot place a bank's open hold again
     level: 4
     steps:

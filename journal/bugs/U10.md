@@ -13,3 +13,5 @@
 **Test.** `the_operators_own_look_up_finds_a_shared_id_after_the_window`
 
 **Cost.** A second probe of the archive in each epoch, for such an ID of the operator's, and for a bank's search of the history before the raise. Kept duplicates count toward no limit, but each matches an ID of a bank's.
+
+**Later.** This fix had bugs of its own, and [was replaced](../shared-ids.md).

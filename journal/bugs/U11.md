@@ -13,3 +13,5 @@
 **Test.** `a_banks_repeat_of_the_operators_refused_payment_gets_its_outcome`
 
 **Cost.** That bank can read the attachment of what the operator tried to send from its account.
+
+**Later.** This fix had bugs of its own, and [was replaced](../shared-ids.md).

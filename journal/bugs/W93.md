@@ -13,3 +13,5 @@
 **Test.** `an_id_that_the_operator_used_for_other_banks_gets_an_answer`
 
 **Cost.** The bank must still use a new ID, and learns when the operator used that one.
+
+**Later.** This fix had bugs of its own, and [was replaced](../shared-ids.md).

@@ -113,6 +113,12 @@ func (a *Account) State() *api.AccountState {
 // Owner returns the bank that owns the account, or 0 if there is no such account.
 func (a *Account) Owner() uint32 { return a.State().GetAccount().GetBank() }
 
+// An EarlyDebit is an ID on an account that was not open yet.
+type EarlyDebit struct {
+	account uint64
+	id      ID
+}
+
 // A Model is the ledger's expected state after some prefix of the log.
 type Model struct {
 	level    uint32
@@ -129,8 +135,11 @@ type Model struct {
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
-	lostTo  map[uint64]SentID // for each of the operator's duplicates of a bank's transfer, that bank's ID
-	carried [2]uint64         // the horizon at the raise to level 5, and the position of that raise
+	repeats     map[ID][]uint32         // the banks for which the operator has repeated each ID
+	earlyDebits map[EarlyDebit][]uint64 // the operator's uses of an ID on an account that was not open
+	lost        map[uint64]bool         // the duplicates that lost to the other sender, and so are their own sender's first use
+	toldToPayer map[uint64]api.Outcome  // what the debited bank would have been told, if standing stopped the operator's transfer
+	carried     [2]uint64               // the horizon at the raise to level 5, and the position of that raise
 
 	latePosts   int
 	keptAt      map[uint64]bool // the positions of transfers that own their IDs for good
@@ -142,8 +151,9 @@ func NewModel(entries uint64, level uint32) *Model {
 		level:    level,
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
-		lostTo: map[uint64]SentID{},
-		later:  map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
+		repeats: map[ID][]uint32{}, earlyDebits: map[EarlyDebit][]uint64{},
+		lost: map[uint64]bool{}, toldToPayer: map[uint64]api.Outcome{},
+		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
 		keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
 	}
 }
@@ -164,7 +174,8 @@ func (m *Model) Run(items []Item) []api.Outcome {
 		if i == chain {
 			chainMeetsLimit = refusesUndated && m.level >= keptIDsLevel && m.chainHasUndatedID(items[i:])
 		}
-		if m.position = entry.Position; entry.GetAccount() != nil {
+		m.position = entry.Position
+		if m.noteRepeat(item); entry.GetAccount() != nil {
 			outcomes[i] = m.open(entry)
 		} else if entry.GetControl() != nil {
 			outcomes[i] = m.control(entry)
@@ -204,7 +215,7 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 	if isExpiry(item.Entry) {
 		return accepted
 	}
-	if (item.reusesID() || len(m.later[item.id]) > 0) && m.isInUse(item.id, item.Position) || m.wasOperatorsBeforeRaise(item) {
+	if (item.reusesID() || len(m.later[item.id]) > 0) && m.isInUse(item.id, item.Position) {
 		if !item.reusesID() {
 			m.ownsNothing[item.Position] = true
 		}
@@ -220,8 +231,15 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 		isUndated = !hasDate || m.window.IsUndated(item.Entry)
 	}
 	shared := SentID{m.SentFor(item.Entry), item.id.id}
+	onAccount := EarlyDebit{item.TransferOrNote().GetDebitAccount(), item.id.id}
+	sharesID := m.level >= keptIDsLevel && item.TransferOrNote().GetHoldId() == ""
 	isShared := shared.sender != operator && item.CertificateSerial != ""
-	isLost := isShared && (m.isInUse(shared, item.Position) || m.ownHolds[shared] != nil)
+	isLost := isShared && m.ownerInUse(shared, item.Position) != 0
+	if sharesID && item.SenderBank != operator {
+		isLost = m.isInUse(SentID{operator, item.id.id}, m.carried[1]) ||
+			m.accounts[onAccount.account].Owner() == item.SenderBank &&
+				slices.ContainsFunc(m.earlyDebits[onAccount], func(it uint64) bool { return m.remembers(item.id.id, it) })
+	}
 	if date := item.TransferOrNote().GetCreatedAt(); !isLost && (isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) ||
 		chainMeetsLimit && !m.window.IsBefore(item.Entry)) {
 		m.ownsNothing[item.Position] = true
@@ -231,11 +249,13 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 		m.later[item.id] = append(m.later[item.id], item.Position)
 	}
 	if isLost {
-		m.lostTo[item.Position], m.keptAt[item.Position] = shared, isUndated && !m.window.IsBefore(item.Entry)
+		m.lost[item.Position] = true
 		return duplicate
 	}
 	if isShared {
 		m.later[shared] = append(m.later[shared], item.Position)
+	} else if sharesID && item.SenderBank == operator && item.CertificateSerial != "" {
+		m.earlyDebits[onAccount] = append(m.earlyDebits[onAccount], item.Position)
 	}
 	if isUndated && !refusesUndated {
 		m.keptAt[item.Position] = true
@@ -269,22 +289,39 @@ func (m *Model) chainHasUndatedID(items []Item) bool {
 	return false
 }
 
-// wasOperatorsBeforeRaise reports whether a bank's transfer is a duplicate of the operator's from below level 5.
-func (m *Model) wasOperatorsBeforeRaise(item Item) bool {
-	if m.carried[1] == 0 || item.TransferOrNote().GetHoldId() != "" {
-		return false
+// noteRepeat records that the operator has sent an ID for a bank that has used it, or may have before the window.
+func (m *Model) noteRepeat(item Item) {
+	if item.CertificateSerial == "" || item.TransferOrNote() == nil {
+		return
 	}
-	if date, ok := dateInID(item.Entry); ok && date <= item.Time+furthestAhead && m.window.horizon.Position >= m.carried[1] {
-		return false
+	bank := m.SentFor(item.Entry)
+	if bank == operator || slices.Contains(m.repeats[item.id.id], bank) {
+		return
 	}
-	return m.isInUse(SentID{operator, item.id.id}, m.carried[1])
+	owner := m.ownerInUse(SentID{bank, item.id.id}, item.Position)
+	if owner == 0 && m.window.IsBefore(item.Entry) || owner != 0 && owner != m.ownerInUse(item.id, item.Position) {
+		m.repeats[item.id.id] = append(m.repeats[item.id.id], bank)
+	}
+}
+
+// ownerInUse returns the entry before a position that still owns an ID, if only as an open hold, or else 0.
+func (m *Model) ownerInUse(id SentID, position uint64) uint64 {
+	for _, owner := range m.Owners(id) {
+		if owner < position && m.remembers(id.id, owner) {
+			return owner
+		}
+	}
+	return m.ownHolds[id].GetPosition()
 }
 
 // isInUse reports whether an entry before a position still owns an ID.
 func (m *Model) isInUse(id SentID, position uint64) bool {
-	return slices.ContainsFunc(m.Owners(id), func(owner uint64) bool {
-		return owner < position && (owner > m.window.horizon.Position || m.keeps(id.id, owner))
-	})
+	return position != 0 && slices.ContainsFunc(m.Owners(id), func(owner uint64) bool { return owner < position && m.remembers(id.id, owner) })
+}
+
+// remembers reports whether an owner of an ID is in the window, or kept.
+func (m *Model) remembers(id ID, owner uint64) bool {
+	return owner > m.window.horizon.Position || m.keeps(id, owner)
 }
 
 // IsKept reports whether an ID's last owner has it even after the window.
@@ -347,6 +384,9 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 		}
 	}
 	if outcome := blockage(sender, from, to); (moves || holds) && outcome != accepted {
+		if bank := m.SentFor(entry); bank != operator && entry.CertificateSerial != "" {
+			m.toldToPayer[entry.Position] = blockage(bank, from, to)
+		}
 		return outcome
 	}
 	if outcome := judgeArrival(entry, from, to); outcome != accepted {

@@ -138,7 +138,7 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 		if m.level < keptIDsLevel && control.RaiseLevel.Level >= keptIDsLevel {
 			m.carried = [2]uint64{m.window.horizon.Position, entry.Position}
 			for id, hold := range m.ownHolds {
-				if _, hasDate := dateIn(id.id); hold != nil && !hasDate {
+				if date, hasDate := dateIn(id.id); hold != nil && hold.Position <= m.carried[0] && (!hasDate || date > m.window.horizon.Time) {
 					m.keptAt[hold.Position] = true
 				}
 			}

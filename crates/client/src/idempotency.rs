@@ -17,7 +17,11 @@ use crate::{Entry, Operation, Outcome, Receipt, Receipts, Transfer};
 /// Maps transfer IDs to the caller's earlier transfers that used them (their *owners*), with those
 /// transfers' receipts. An ID has several owners if it was used again after leaving the ID window.
 #[derive(Default)]
-pub struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
+pub struct Owners {
+    uses: HashMap<Uuid, Vec<(Transfer, Receipt)>>,
+    /// The bank that sent the entry at each position, unless the operator did.
+    senders: HashMap<u64, u32>,
+}
 
 impl Owners {
     /// Indexes `entries`, which must all have been sent by the caller.
@@ -39,7 +43,9 @@ impl Owners {
                     earlier: true,
                     why_not_open: None,
                 };
-                self.0
+                self.senders
+                    .extend(entry.sender_bank.map(|it| (entry.position, it)));
+                self.uses
                     .entry(transfer.id)
                     .or_default()
                     .push((transfer, receipt));
@@ -49,19 +55,19 @@ impl Owners {
 
     /// Whether an earlier transfer with `id` was found.
     pub fn contains(&self, id: Uuid) -> bool {
-        self.0.contains_key(&id)
+        self.uses.contains_key(&id)
     }
 
     /// Whether any earlier transfer with `id` was accepted.
     pub fn was_accepted(&self, id: Uuid) -> bool {
-        let mut uses = self.0.get(&id).into_iter().flatten();
+        let mut uses = self.uses.get(&id).into_iter().flatten();
         uses.any(|(_, receipt)| receipt.outcome == Outcome::Accepted)
     }
 
     /// The position of the first earlier transfer with `id` whose outcome was not `TooOld`. A
     /// `TooOld` outcome is skipped because it does not show whether the ID had been used before.
     fn first_decided_at(&self, id: Uuid) -> Option<u64> {
-        let mut receipts = self.0.get(&id)?.iter().map(|(_, receipt)| receipt);
+        let mut receipts = self.uses.get(&id)?.iter().map(|(_, receipt)| receipt);
         receipts
             .find(|receipt| receipt.outcome != Outcome::TooOld)
             .map(|receipt| receipt.position)
@@ -75,16 +81,24 @@ impl Owners {
     /// for them.
     pub fn first_receipts(&self, chain: &[Transfer]) -> Vec<Option<Receipt>> {
         let first_receipt = |transfer: &Transfer| {
-            let same = self
-                .0
-                .get(&transfer.id)?
-                .iter()
-                .filter(|(owner, _)| transfer.is_repeat_of(owner));
-            let receipts = same.map(|&(_, receipt)| receipt);
+            let uses = self.uses.get(&transfer.id)?;
             // A refusal says that no money has moved under the ID. That is untrue if a different
-            // transfer was accepted under it.
-            let was_accepted = self.was_accepted(transfer.id);
-            let receipts = receipts.filter(|it| it.outcome == Outcome::Accepted || !was_accepted);
+            // transfer was accepted under it, other than another bank's leg of the same payment.
+            let is_untrue = |refusal: &Receipt| {
+                uses.iter().any(|(other, it)| {
+                    let has_same_sender =
+                        self.senders.get(&it.position) == self.senders.get(&refusal.position);
+                    it.outcome == Outcome::Accepted
+                        && (has_same_sender || other.debit == transfer.debit)
+                })
+            };
+            let receipts = uses
+                .iter()
+                .filter(|(owner, it)| {
+                    transfer.is_repeat_of(owner) && it.outcome != Outcome::DuplicateId
+                })
+                .map(|&(_, receipt)| receipt)
+                .filter(|it| it.outcome == Outcome::Accepted || !is_untrue(it));
             receipts.min_by_key(|it| {
                 (
                     it.outcome != Outcome::Accepted,
@@ -205,7 +219,10 @@ mod tests {
             });
             let receipts: Vec<_> = receipts.collect();
             let uses = receipts.iter().map(|&it| (transfer.clone(), it)).collect();
-            let owners = Owners(HashMap::from([(transfer.id, uses)]));
+            let owners = Owners {
+                uses: HashMap::from([(transfer.id, uses)]),
+                ..Owners::default()
+            };
 
             let first_with = |&outcome| receipts.iter().find(|it| it.outcome == outcome);
             assert_eq!(

@@ -5,13 +5,13 @@
 //! date. Below level 5, or by the operator's choice, those are forgotten, and nothing in such an ID
 //! says where the archive has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use mendlog_base::{Position, Timestamp};
 
 use crate::bank_map::BankMap;
-use crate::{Caller, TransferId};
+use crate::{AccountId, Caller, TransferId};
 
 /// How many imported lines count as one undated ID. Files are far larger than a sender's other
 /// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
@@ -69,9 +69,11 @@ pub(crate) struct IdUse {
     /// The positions that were in the ID window at the raise to level 5. Their IDs are *carried*:
     /// each stays in use unless its own date refuses it. They count toward no limit.
     pub carried: Option<RangeInclusive<Position>>,
-    /// The holds with random IDs that were open at that raise, and older than the ID window. The index
-    /// no longer had their keys, so their IDs are carried here.
+    /// The holds that were open at that raise, and older than the ID window. The index no longer had
+    /// their keys, so their IDs are carried here, unless a date in the ID already refused it.
     pub carried_holds: BTreeMap<(Caller, TransferId), Position>,
+    /// The accounts on which the operator used a shared ID before they were open, from level 5.
+    pub debited_early: BTreeSet<AccountId>,
 }
 
 impl IdUse {
@@ -102,13 +104,13 @@ impl IdUse {
             .map_or(0, SenderIds::count)
     }
 
-    /// A range of time with every entry of `sender`, or of all senders, whose random ID is not kept.
-    pub fn forgettable(&self, sender: Option<Caller>) -> Option<RangeInclusive<Timestamp>> {
-        let dated_random = match sender {
-            Some(sender) => self
-                .senders
-                .get(sender.number())
-                .and_then(|ids| ids.dated_random.clone()),
+    /// A range of time with every entry of `senders`, or of all senders, whose random ID is not kept.
+    pub fn forgettable(&self, senders: Option<&[Caller]>) -> Option<RangeInclusive<Timestamp>> {
+        let dated_random = match senders {
+            Some(senders) => senders
+                .iter()
+                .map(|it| self.senders.get(it.number())?.dated_random.clone())
+                .fold(None, covering),
             None => self.dated_random.clone(),
         };
         covering(dated_random, self.raised_at.map(|time| Timestamp(0)..=time))

@@ -461,6 +461,14 @@ impl Outcome {
         }
     }
 
+    /// Whether this says that an account is closed or frozen, or that its bank is suspended.
+    pub fn tells_standing(self) -> bool {
+        matches!(
+            self,
+            Self::AccountClosed | Self::AccountFrozen | Self::BankSuspended
+        )
+    }
+
     /// Returns the outcome in the receipt's leaf of an entry from before level 4, which hides less
     /// than [`Self::for_counterparty`] does.
     pub fn in_early_leaf(self) -> Self {

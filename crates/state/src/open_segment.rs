@@ -192,6 +192,11 @@ impl OpenSegment {
         change(Arc::get_mut(&mut self.keys.write()).expect("only the open segment takes keys"))
     }
 
+    /// Like [`Self::claim`], for a key that stays after its entry has left the ID window.
+    pub fn claim_for_good(&self, key: Key, position: Position) {
+        self.change_keys(|keys| keys.claim_for_good(key, position));
+    }
+
     /// Marks the transfer IDs that the entries at these ascending positions own as kept for good.
     pub fn keep(&self, positions: &[Position]) {
         self.change_keys(|keys| positions.iter().for_each(|&position| keys.keep(position)));

@@ -16,7 +16,7 @@ const TAG_BITS: u32 = 4;
 /// The tag of an accepted entry. The rest of its record holds its two statement links.
 const ACCEPTED: u8 = 1;
 /// The tag of a refused entry. Such an entry is on no statement, so its record needs no links, and
-/// the record's second byte holds the outcome.
+/// the record's second byte holds the outcome. The third may hold [another](OutcomeRecord::payers_outcome).
 const REFUSED: u8 = 2;
 /// How many bits a link to an account's previous transfer takes: one for the side (debit or
 /// credit), and 45 for the position.
@@ -62,6 +62,17 @@ impl OutcomeRecord {
             REFUSED => Outcome::from_number(self.0[1]),
             _ => None,
         }
+    }
+
+    /// From level 5, what the debit account's bank would have been told, if the operator's transfer was
+    /// refused for the standing of an account or a bank.
+    pub fn payers_outcome(self) -> Option<Outcome> {
+        Outcome::from_number(self.0[2]).filter(|_| self.0[0] == REFUSED)
+    }
+
+    /// Sets [`Self::payers_outcome`] in the record of a refused entry.
+    pub fn set_payers_outcome(&mut self, refusal: Outcome) {
+        self.0[2] = refusal as u8;
     }
 
     /// Returns the previous transfer on the statement of the account on `side`.

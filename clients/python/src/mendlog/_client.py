@@ -476,8 +476,8 @@ class Client:
 
     def _owners(
         self, write: api.CreateTransfersRequest, receipts: list[Receipt], due: float
-    ) -> dict[str, api.Entry]:
-        """The caller's own earlier entry for each ID that the ledger reported as a duplicate.
+    ) -> dict[str, list[api.Entry]]:
+        """The caller's own earlier entries for each ID that the ledger reported as a duplicate.
 
         The answer to a request may be fetched long after it ran. By then the owners may have left the ID window,
         and later entries may have taken their IDs. So the archive is searched for those that are missing: first
@@ -488,17 +488,15 @@ class Client:
         """
         missing = duplicate_ids(write.transfers, receipts)
         earliest = min(transfer.created_at for transfer in write.transfers if transfer.id.lower() in missing)
-        owners: dict[str, api.Entry] = {}
+        owners: dict[str, list[api.Entry]] = {}
         for since in (None, max(0, earliest - MAX_DATE_LEAD), 0):
             request = api.GetTransfersRequest(
                 ids=sorted(missing), own_only=True, since=since, include_kept=since is None
             )
             found = get_transfers(self._route, request, due)
             for entry in found.entries:
-                # Of several owners in turn, one that moved money must not be hidden by a later refusal.
-                known = owners.get(transfer_or_note(entry).id)
-                if entry.position <= receipts[-1].position and not (known and known.outcome == api.OUTCOME_ACCEPTED):
-                    owners[transfer_or_note(entry).id] = entry
+                if entry.position <= receipts[-1].position:
+                    owners.setdefault(transfer_or_note(entry).id, []).append(entry)
             missing -= owners.keys()
             if not missing:
                 return owners

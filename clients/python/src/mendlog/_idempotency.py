@@ -35,7 +35,7 @@ def duplicate_ids(transfers: Sequence[api.Transfer], receipts: Sequence[Receipt]
 
 
 def with_first_outcomes(
-    transfers: Sequence[api.Transfer], receipts: Sequence[Receipt], owners: dict[str, api.Entry]
+    transfers: Sequence[api.Transfer], receipts: Sequence[Receipt], owners: dict[str, list[api.Entry]]
 ) -> list[Receipt]:
     """Replaces the receipt of each duplicate with the original one, if the two transfers are identical.
 
@@ -47,9 +47,7 @@ def with_first_outcomes(
     for transfer, receipt in zip(transfers, receipts):
         first = receipt
         if receipt.outcome == api.OUTCOME_DUPLICATE_ID:
-            owner = owners[transfer.id.lower()]
-            if _is_repeat(transfer, transfer_or_note(owner)):
-                first = Receipt(owner.position, owner.outcome, earlier=True)
+            first = _first_receipt(transfer, owners[transfer.id.lower()]) or receipt
         chain.append((receipt, first))
         if not transfer.linked:
             whole = all(first.accepted for _, first in chain)
@@ -62,6 +60,23 @@ def with_first_outcomes(
                     settled.append(Receipt(given.position, api.OUTCOME_TOO_OLD) if too_old else given)
             chain.clear()
     return settled
+
+
+def _first_receipt(transfer: api.Transfer, uses: list[api.Entry]) -> Receipt | None:
+    """The receipt that `transfer` got before, given the entries that have used its ID."""
+    same = [it for it in uses if it.outcome != api.OUTCOME_DUPLICATE_ID and _is_repeat(transfer, transfer_or_note(it))]
+    if not same:
+        return None
+    first = next((it for it in same if it.outcome == api.OUTCOME_ACCEPTED), same[-1])
+    # A refusal says that no money has moved under the ID. That is untrue if a different transfer was accepted
+    # under it, other than another bank's leg of the same payment.
+    if first.outcome != api.OUTCOME_ACCEPTED and any(
+        it.sender_bank == first.sender_bank or transfer_or_note(it).debit_account == transfer.debit_account
+        for it in uses
+        if it.outcome == api.OUTCOME_ACCEPTED
+    ):
+        return None
+    return Receipt(first.position, first.outcome, earlier=True)
 
 
 def _is_repeat(transfer: api.Transfer, owner: api.Transfer) -> bool:

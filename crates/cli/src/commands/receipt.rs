@@ -248,10 +248,14 @@ impl Get {
         let Some(id) = self.id else {
             return self.position == Some(entry.position);
         };
+        // A bank and the operator share such an ID, and a leaf does not say whose the debit account is.
+        let may_be_shared = entry
+            .transfer()
+            .is_some_and(|it| it.kind.hold_id().is_none());
         let is_from_sender = match self.sender {
             Sender::Own => true,
-            Sender::Operator => entry.sender_bank.is_none(),
-            Sender::Bank(bank) => entry.sender_bank == Some(bank),
+            Sender::Operator => entry.sender_bank.is_none() || may_be_shared,
+            Sender::Bank(bank) => entry.sender_bank.map_or(may_be_shared, |it| it == bank),
         };
         is_from_sender && entry.transfer().is_some_and(|transfer| transfer.id == id)
     }

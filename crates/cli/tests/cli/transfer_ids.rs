@@ -5,6 +5,7 @@
 
 mod archive_down;
 mod once;
+mod shared;
 
 use std::time::Duration;
 

@@ -125,10 +125,13 @@ impl Ledger {
     #[inline]
     fn names_by_date(&self, sender: Caller, shared_with: Option<AccountId>) -> bool {
         let has_choice = |sender| self.limit_of(sender, Limit::IdWithDate) != 0;
-        let bank = shared_with
-            .and_then(|it| self.bank_of(it))
-            .map(Caller::Bank);
-        self.level < Level::EVIDENCE || has_choice(sender) && bank.is_none_or(has_choice)
+        let bank_has_choice = |debit| {
+            self.bank_of(debit)
+                .map(Caller::Bank)
+                .is_some_and(has_choice)
+        };
+        self.level < Level::EVIDENCE
+            || has_choice(sender) && shared_with.is_none_or(bank_has_choice)
     }
 
     /// Records what a raise to a higher level means for the IDs that came before it.
@@ -142,9 +145,10 @@ impl Ledger {
                 .holds
                 .unordered()
                 .map(|it| ((it.sender(), it.id), it.expiry_key.position));
-            let horizon = self.window.horizon.position;
+            let window = &self.window;
             self.id_use.carried_holds = holds
-                .filter(|&((_, id), at)| id.date().is_none() && at <= horizon)
+                .filter(|&(_, at)| at <= window.horizon.position)
+                .filter(|&((_, id), _)| !id.date().is_some_and(|it| window.has_forgotten(it)))
                 .collect();
         }
     }
@@ -159,8 +163,7 @@ impl Ledger {
     /// window.
     #[inline]
     pub fn carried_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
-        let holds = Some(&self.id_use.carried_holds).filter(|_| id.date().is_none())?;
-        holds.get(&(sender, id)).copied()
+        self.id_use.carried_holds.get(&(sender, id)).copied()
     }
 
     /// The position of the hold that owns an ID without the index, because it is open or carried.
@@ -172,8 +175,31 @@ impl Ledger {
 
     /// From level 5, the bank that shares the IDs of the operator's transfers from `debit`.
     pub fn sharing_bank(&self, debit: AccountId) -> Option<crate::BankId> {
-        self.bank_of(debit)
-            .filter(|_| self.level >= Level::EVIDENCE)
+        self.bank_of(debit).filter(|_| self.shares_ids())
+    }
+
+    /// Whether the level is one at which the operator shares IDs with the banks.
+    pub fn shares_ids(&self) -> bool {
+        self.level >= Level::EVIDENCE
+    }
+
+    /// Whether the operator has used a shared ID on `account` before it was open.
+    #[inline]
+    pub fn was_debited_early(&self, account: AccountId) -> bool {
+        self.id_use.debited_early.contains(&account)
+    }
+
+    /// Whether [`Self::was_debited_early`] is true of any account.
+    pub fn has_early_debits(&self) -> bool {
+        !self.id_use.debited_early.is_empty()
+    }
+
+    /// What the bank of `debit` is told if the standing of either account stops a payment.
+    pub fn block_for_payer(&self, debit: AccountId, credit: AccountId) -> Option<Outcome> {
+        let payer = &self.accounts.records[self.accounts.find(debit)?];
+        let payee = &self.accounts.records[self.accounts.find(credit)?];
+        self.check_unblocked(Caller::Bank(payer.account.bank), payer, payee)
+            .err()
     }
 
     /// Whether [`Self::hold_owning`] can find anything.
@@ -208,6 +234,12 @@ impl Ledger {
         }
         if matches!(outcome, Outcome::DuplicateId | Outcome::TooManyUndatedIds) {
             return false;
+        }
+        if let Some(debit) = transfer.shared_with()
+            && self.level >= Level::EVIDENCE
+            && self.bank_of(debit).is_none()
+        {
+            self.id_use.debited_early.insert(debit);
         }
         let mut dating = self.dating_of(caller, transfer, time);
         if dating == Dating::TooOld && self.level >= Level::EVIDENCE {
@@ -248,6 +280,16 @@ impl Ledger {
         time: Timestamp,
     ) -> bool {
         self.dating_of(sender, transfer, time) == Dating::Undated
+    }
+
+    /// Whether a transfer's dates say that its ID may have been used and forgotten.
+    pub fn is_before_window(
+        &self,
+        sender: Caller,
+        transfer: &PreparedTransfer,
+        time: Timestamp,
+    ) -> bool {
+        self.dating_of(sender, transfer, time) == Dating::TooOld
     }
 
     /// The indexes, in order, of a request's transfers that get [`Outcome::TooManyUndatedIds`] unless
@@ -325,17 +367,17 @@ impl Ledger {
         (self.level >= Level::FINALITY).then(|| self.id_use.raised_at.unwrap_or_default())
     }
 
-    /// A range of time with every entry of `sender`, or of all senders, whose ID has been forgotten
+    /// A range of time with every entry of `senders`, or of all senders, whose ID has been forgotten
     /// and has no date in it. `None` if there is no such entry.
     pub fn forgotten_random_ids(
         &self,
-        sender: Option<Caller>,
+        senders: Option<&[Caller]>,
     ) -> Option<RangeInclusive<Timestamp>> {
         let horizon = self.window.horizon;
         let times = if self.level < Level::FINALITY {
             Timestamp(0)..=horizon.time
         } else {
-            self.id_use.forgettable(sender)?
+            self.id_use.forgettable(senders)?
         };
         let forgotten = *times.start()..=horizon.time.min(*times.end());
         (horizon.epochs > 0 && !forgotten.is_empty()).then_some(forgotten)

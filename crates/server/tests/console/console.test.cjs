@@ -170,6 +170,12 @@ test("an auditor looks payments up, and sees positions, caps and proposals, and 
   assert.equal(await auditor.locator("#payment tbody tr").count(), 0);
   await lookUp(mendlog("new-id").trim());
   await sees(auditor.locator("#payment header"), "no transfer has this ID");
+  await lookUp(as("operator-alice", "note", "--from", "71", "--to", "72", "--reference", "recall").id);
+  await sees(auditor.locator("#payment tbody tr"), "note71720acceptedrecall");
+  const retry = { position: "9", time: "9", outcome: "OUTCOME_TOO_OLD", transfer: { debitAccount: "71", creditAccount: "72" } };
+  await auditor.route("**/GetTransfers", (route) => route.fulfill({ json: { entries: [retry], windowStart: "5" } }), { times: 1 });
+  await lookUp(hold.id);
+  await sees(auditor.locator("#payment header"), "may have been paid before the ID window");
   await lookUp(post.transfer.id);
   await sees(auditor.locator("#payment tbody tr"), "alice, approved by bob");
   await sees(auditor.locator("#positions tbody tr:first-child"), "7001EUR-9,007,199,254,740,99309,007,199,254,741,00310active");

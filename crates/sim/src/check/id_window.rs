@@ -25,7 +25,7 @@ pub(crate) struct WindowModel {
     pub horizon: Horizon,
     /// The positions that were in the window at the raise to level 5.
     pub carried: std::ops::Range<Position>,
-    /// The positions of the holds with random IDs that were open then.
+    /// The positions of the older holds that were open then, unless their IDs' dates refused them.
     pub carried_holds: Vec<Position>,
     archived_epochs: u32,
     /// Whether the limit on undated IDs applies.

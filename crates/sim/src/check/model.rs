@@ -38,6 +38,9 @@ pub(crate) struct Model {
     /// accounts.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
     pub(crate) opened_at: BTreeMap<AccountId, Position>,
+    /// What the debited bank would have been told, for each of the operator's transfers that an
+    /// account's or a bank's standing stopped from level 5.
+    pub(crate) told_to_payer: BTreeMap<Position, Outcome>,
     cycles: Vec<Cycle>,
     /// Each accepted immediate transfer and post, by position, with the time and the log
     /// incarnation in which it was logged.
@@ -383,13 +386,12 @@ impl Model {
         let outcome = self.money.control(caller, time, control);
         if level < Level::EVIDENCE && self.level() >= Level::EVIDENCE {
             self.window.carried = self.window.horizon.position + 1..position;
-            let holds = self
-                .money
-                .open_holds
-                .values()
-                .filter(|it| date_in(it.1.id).is_none());
+            let horizon = self.window.horizon;
+            let holds = self.money.open_holds.values();
             self.window.carried_holds = holds
+                .filter(|it| date_in(it.1.id).is_none_or(|date| date > horizon.time))
                 .filter_map(|it| self.open_hold(it.0, it.1.id))
+                .filter(|&it| it <= horizon.position)
                 .collect();
         }
         match control {
@@ -484,7 +486,7 @@ impl Model {
                     }
                     let position = first + outcomes.len() as u64;
                     if chain_meets_limit
-                        && !self.is_taken(caller, transfer, time)
+                        && !self.is_taken(caller, transfer)
                         && !self.window.is_before(transfer)
                     {
                         return Some(Outcome::TooManyUndatedIds);
@@ -531,6 +533,21 @@ impl Model {
             }
         }
         for (nth, (operation, &outcome)) in operations.iter().zip(&outcomes).enumerate() {
+            if let (Operation::Transfer(transfer), 16..=18) = (operation, outcome as u8)
+                && author.is_some()
+                && withheld[nth].is_none()
+                && self.level() >= Level::EVIDENCE
+                && let Some((debit, credit)) = self
+                    .account(transfer.debit)
+                    .zip(self.account(transfer.credit))
+                && let Some(told) = self.money.scheme.status_refusal(
+                    Caller::Bank(debit.account.bank),
+                    debit,
+                    credit,
+                )
+            {
+                self.told_to_payer.insert(first + nth as u64, told);
+            }
             if let (&Operation::Transfer(payment), Outcome::Accepted) = (operation, outcome)
                 && matches!(
                     payment.kind,
@@ -569,7 +586,14 @@ impl Model {
         if transfer.id == TransferId::NIL {
             return None;
         }
-        if self.is_taken(caller, transfer, time) {
+        if self.is_taken(caller, transfer) {
+            // One that loses to the operator is still its own sender's first use of the ID.
+            if self.owners_in_use(transfer.id).all(|it| it.0 != caller) {
+                self.owners
+                    .entry(transfer.id)
+                    .or_default()
+                    .push((caller, position));
+            }
             return Some(Outcome::DuplicateId);
         }
         let is_too_old = self.window.is_too_old(transfer, time, self.level());
@@ -597,26 +621,30 @@ impl Model {
         is_too_old.then_some(Outcome::TooOld)
     }
 
-    /// Whether an earlier entry makes a transfer that is logged at `time` a duplicate.
-    fn is_taken(&self, caller: Caller, transfer: Transfer, time: Timestamp) -> bool {
-        let horizon = self.window.horizon.position;
+    /// Whether an earlier entry makes a transfer a duplicate.
+    fn is_taken(&self, caller: Caller, transfer: Transfer) -> bool {
         let raise = self.window.carried.end;
-        let meets_operators = transfer.kind.closes().is_none()
-            && (horizon < raise || date_in(transfer.id).is_none_or(|it| it > time + seconds(3600)));
-        self.owners(transfer.id).iter().any(|&(sender, at)| {
-            (sender == caller || sender == Caller::Operator && at < raise && meets_operators)
-                && (at > horizon || self.keeps(transfer.id, at))
+        self.owners_in_use(transfer.id).any(|(sender, at)| {
+            sender == caller
+                || sender == Caller::Operator && at < raise && transfer.kind.closes().is_none()
         })
+    }
+
+    fn owners_in_use(&self, id: TransferId) -> impl Iterator<Item = (Caller, Position)> {
+        let owners = self.owners(id).iter().copied();
+        owners.filter(move |&(_, at)| at > self.window.horizon.position || self.keeps(id, at))
     }
 
     /// Whether, at level 5, everyone who could repeat a transfer names payments by ID and date.
     fn names_by_date(&self, (caller, has_author): (Caller, bool), transfer: Transfer) -> bool {
         let has_choice = |bank| self.money.setting(bank, Limit::IdWithDate) == Some(1);
         let debited = self.account(transfer.debit).map(|it| it.account.bank);
-        let sharing = debited.filter(|_| has_author && transfer.kind.closes().is_none());
+        let is_shared = has_author && transfer.kind.closes().is_none();
         match caller {
             Caller::Bank(bank) => has_choice(Some(bank)),
-            Caller::Operator => has_choice(None) && has_choice(sharing),
+            Caller::Operator => {
+                has_choice(None) && (!is_shared || debited.is_some() && has_choice(debited))
+            }
         }
     }
 

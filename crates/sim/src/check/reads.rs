@@ -1,6 +1,7 @@
 //! The expected answer to each kind of read, computed from the log and the model at the answer's
 //! position. The history checker compares every actual answer with the expected answer.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use mendlog_base::{Position, Timestamp};
@@ -330,23 +331,37 @@ fn covers_forgotten_uses(
         let is_lost = position <= model.window.horizon.position
             && !model.keeps(id, position)
             && super::id_window::date_in(id).is_none()
-            && sender.is_none_or(|sender| sender == owner)
+            && sender.is_none_or(|it| it == owner || is_sent_for(model, entry, it))
             && matches!(entry.result, Some((_, Outcome::Accepted)));
         let mut times = forgotten.times.iter();
         !is_lost || forgotten.epochs > 0 && times.any(|times| times.contains(&entry.time))
     })
 }
 
-/// An entry of which a bank is shown only that it owns `id`.
-fn only_id(entry: Entry, id: TransferId) -> Entry {
-    let mut blank = crate::transfer(0, 0, 0);
-    blank.id = id;
-    Entry {
-        result: Some((Operation::Transfer(blank), Outcome::DuplicateId)),
-        annex: Default::default(),
-        author: None,
-        ..entry
+/// Whether, from level 5, the operator's `entry` shares its ID with `bank`.
+fn is_sent_for(model: &Model, entry: &Entry, bank: Caller) -> bool {
+    let transfer = entry.result.and_then(|it| it.0.as_transfer().copied());
+    model.level() >= mendlog_base::Level::EVIDENCE
+        && entry.sender() == Some(Caller::Operator)
+        && bank != Caller::Operator
+        && transfer.is_some_and(|it| it.kind.closes().is_none() && model.may_see(bank, it.debit))
+}
+
+/// An entry as a look-up shows it. Of what the operator sent for it, a bank sees the attachment, and
+/// the outcome that it would have been told itself. That never has another bank's standing in it.
+fn looked_up(model: &Model, caller: Caller, entry: &Entry) -> Entry {
+    let mut shown = shown_to(caller, entry);
+    if let Some((operation @ Operation::Transfer(transfer), outcome)) = entry.result
+        && is_sent_for(model, entry, caller)
+    {
+        shown.annex = entry.annex.clone();
+        if !matches!(outcome as u8, 16..=18) || model.may_see(caller, transfer.credit) {
+            shown.result = entry.result;
+        } else if let Some(&told) = model.told_to_payer.get(&entry.position) {
+            shown.result = Some((operation, told));
+        }
     }
+    shown
 }
 
 /// The expected answer to `GetTransfers`.
@@ -360,63 +375,63 @@ fn look_up(
 ) -> Vec<Entry> {
     let mut answer = Vec::new();
     for (nth, &id) in ids.iter().enumerate() {
-        let is_searched = |&(_, position): &(Caller, Position)| match times {
-            Some(times) => is_searched_during(&log[position.0 as usize - 1], times),
-            None => {
-                position > model.window.horizon.position
-                    || include_kept && model.keeps(id, position)
-                    || model.open_hold(sender.unwrap_or(caller), id) == Some(position)
-            }
+        let at = |position: Position| &log[position.0 as usize - 1];
+        let has = |position, outcome| at(position).result.is_some_and(|it| it.1 == outcome);
+        let owner = sender.unwrap_or(caller);
+        let is_in_use = |position, include_kept: bool| {
+            position > model.window.horizon.position
+                || include_kept && model.keeps(id, position)
+                || model.open_hold(owner, id) == Some(position)
         };
-        let owners: Vec<_> = model
-            .owners(id)
-            .iter()
-            .copied()
-            .filter(is_searched)
-            .collect();
-        let is_own = times.is_none() && owners.iter().any(|&(owner, _)| owner == caller);
-        let only = sender.or(is_own.then_some(caller));
-        let mut found = Vec::new();
-        for &(owner, position) in &owners {
-            let entry = &log[position.0 as usize - 1];
-            let Some((Operation::Transfer(transfer), _)) = entry.result else {
-                unreachable!("only a transfer owns an ID");
-            };
-            let by_operator = owner == Caller::Operator && transfer.kind.closes().is_none();
-            let is_shared = by_operator
-                && model.level() >= mendlog_base::Level::EVIDENCE
-                && model.may_see(caller, transfer.debit);
-            if let Some(only) = only.filter(|&it| it != owner) {
-                // The operator's ID from below level 5 is every bank's too.
-                let is_early = owner == Caller::Operator && position < model.window.carried.end;
-                let blocks = is_early
-                    && sender.is_some()
-                    && include_kept
-                    && owners.iter().all(|it| it.0 != only);
-                let is_named = by_operator
-                    && (model.may_see(only, transfer.debit)
-                        || model.may_see(only, transfer.credit));
-                if blocks && !is_named && only == caller {
-                    found.push(only_id(shown_to(caller, entry), id));
-                }
-                if !(blocks && is_named
-                    || is_early && times.is_some() && only == caller && is_shared)
-                {
-                    continue;
-                }
-            }
+        let is_searched = |&(_, position): &(Caller, Position)| match times {
+            Some(times) => is_searched_during(at(position), times),
+            None => is_in_use(position, include_kept),
+        };
+        let searched = model.owners(id).iter().copied().filter(is_searched);
+        let (lost, owners): (Vec<_>, Vec<_>) =
+            searched.partition(|it| has(it.1, Outcome::DuplicateId));
+        let has_own = times.is_none() && owners.iter().any(|it| it.0 == owner);
+        let only = sender.or(has_own.then_some(caller));
+        // What the operator sent for a bank below level 5 stands in for that bank's own entry.
+        let is_early = |it| it < model.window.carried.end && is_sent_for(model, at(it), owner);
+        let stands_in = |it| is_early(it) && !has_own && (times.is_none() || owner == caller);
+        let mut found = BTreeSet::new();
+        for &(sent_by, position) in &owners {
+            let entry = at(position);
             let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;
-            let is_theirs = names(entry, was_theirs);
-            let is_wanted = only.is_some() || is_accepted_transfer(entry) || is_shared;
-            if caller == Caller::Operator || caller == owner || is_theirs && is_wanted {
-                let mut shown = shown_to(caller, entry);
-                if is_shared {
-                    shown.result = entry.result;
-                    shown.annex = entry.annex.clone();
-                }
-                found.push(shown);
+            let is_wanted =
+                only.is_some() || is_accepted_transfer(entry) || is_sent_for(model, entry, caller);
+            if (only.is_none_or(|it| it == sent_by) || stands_in(position))
+                && (caller == Caller::Operator
+                    || caller == sent_by
+                    || names(entry, was_theirs) && is_wanted)
+            {
+                found.insert(position);
             }
         }
+        // A bank that lost the ID to the operator is shown its earlier uses, or else that loss.
+        if owner == caller
+            && lost.iter().any(|it| it.0 == caller)
+            && (times.is_none() || sender.is_some())
+        {
+            let at_any_age = include_kept || times.is_some();
+            let uses = model
+                .owners(id)
+                .iter()
+                .filter(|it| it.0 == caller || is_early(it.1));
+            let uses = uses
+                .map(|it| it.1)
+                .filter(|&it| !has(it, Outcome::DuplicateId));
+            let mut firsts = Vec::from_iter(uses.clone().filter(|&it| is_in_use(it, at_any_age)));
+            if firsts.is_empty() && at_any_age {
+                firsts.extend(uses.filter(|&it| !has(it, Outcome::TooOld)));
+            }
+            if firsts.is_empty() && at_any_age && sender.is_some() {
+                firsts.extend(lost.iter().filter(|it| it.0 == caller).map(|it| it.1));
+            }
+            found.extend(firsts);
+        }
+        let found = Vec::from_iter(found.into_iter().map(|it| looked_up(model, caller, at(it))));
         if found.len() == 1 || !ids[..nth].contains(&id) {
             answer.extend(found);
         }

@@ -81,6 +81,25 @@ impl Key {
             .stamped(Stamp::of_id(Caller::Bank(bank), id))
     }
 
+    /// Returns the key which says that the operator has sent `id` for `bank`, when that bank had used
+    /// it or may have. It owns no ID. Like banks' own keys, those of one ID are adjacent.
+    pub fn repeat(bank: BankId, id: TransferId) -> Self {
+        Self::beside_banks(bank, id, b"repeat")
+    }
+
+    /// Returns the key of an ID with which the operator debited `account` before it was open.
+    pub fn early_debit(account: AccountId, id: TransferId) -> Self {
+        Self::beside_banks(BankId(0), id, &account.0.to_be_bytes())
+    }
+
+    /// Returns an unstamped key of the same kind as a bank's transfer ID, from a longer input.
+    fn beside_banks(bank: BankId, id: TransferId, suffix: &[u8]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&id.0.to_be_bytes()).update(suffix);
+        let bits = u128::from_be_bytes(Hash::from(hasher.finalize()).0);
+        Self::bank_transfer_with_hash(bank, id, bits).stamped(Stamp::NONE)
+    }
+
     /// Returns a key as a run stores it. It has no stamp, so it can be compared, but a look-up with
     /// it would miss a timely pair.
     #[inline]
@@ -166,7 +185,7 @@ impl Key {
     /// key, the result is the same for all banks that use the same transfer ID, and is an upper
     /// bound on their keys. Other kinds of key are unchanged.
     #[inline]
-    fn without_bank(self) -> Self {
+    pub(super) fn without_bank(self) -> Self {
         let low = if self.kind() == BANK_TRANSFER {
             self.low | BANK_BITS
         } else {
@@ -199,6 +218,13 @@ impl AnyBankKey {
             last: Key::bank_transfer(BankId(0), id)
                 .without_bank()
                 .stamped(Stamp::of_any_sender(id)),
+        }
+    }
+
+    /// Creates the search key for every [`Key::repeat`] of `id`.
+    pub fn repeats(id: TransferId) -> Self {
+        Self {
+            last: Key::repeat(BankId(0), id).without_bank(),
         }
     }
 

@@ -5,7 +5,7 @@
 //! entry. That table is sized from the previous segment's, so it seldom has to grow, and its memory
 //! is reused, so that it takes no page faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,6 +44,8 @@ pub struct Memtable {
     /// position `first_kept`.
     kept: Vec<u64>,
     first_kept: Position,
+    /// The keys that are kept for good whether or not their entries' IDs are, without their banks.
+    kept_keys: BTreeSet<Key>,
 }
 
 /// The result of searching [`Memtable::table`].
@@ -104,6 +106,7 @@ impl Memtable {
             spare,
             kept: Vec::new(),
             first_kept: Position(0),
+            kept_keys: BTreeSet::new(),
         }
     }
 
@@ -231,10 +234,17 @@ impl Memtable {
         self.kept[bit / 64] |= 1 << (bit % 64);
     }
 
+    /// Inserts a key that is kept for good, unlike the other keys of its entry.
+    pub fn claim_for_good(&mut self, key: Key, position: Position) {
+        self.claim(key, position);
+        self.kept_keys.insert(key.without_bank());
+    }
+
     /// Whether `key`, which maps to `position`, is a transfer ID that is kept for good.
     #[inline]
     pub fn is_kept(&self, key: Key, position: Position) -> bool {
-        key.is_transfer() && self.keeps_id_at(position)
+        key.is_transfer()
+            && (self.keeps_id_at(position) || self.kept_keys.contains(&key.without_bank()))
     }
 
     /// Whether the entry at `position` owns its transfer ID for good.

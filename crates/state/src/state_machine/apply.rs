@@ -67,10 +67,20 @@ impl Writer {
             None,
             "an entry of an unknown kind cannot be applied"
         );
-        let (catalog, search_result) = self
-            .reader
-            .with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
+        let shared_keys = Self::shared_keys(&self.shared.state.read(), batch);
+        let (catalog, search_result) = self.reader.with_catalog(|catalog| {
+            let mut search_result = self.refresh(catalog, batch)?;
+            if !shared_keys.is_empty() {
+                let owners = catalog.look_up_finished(&self.shared.store, &shared_keys)?;
+                search_result.shared_ids = SharedIds::new(shared_keys.clone(), owners);
+            }
+            Ok((catalog.clone(), search_result))
+        })?;
         Ok(self.execute(&catalog, &batch.decoded, search_result, None))
+    }
+
+    fn shared_keys(state: &State, batch: &Resolved) -> Vec<Key> {
+        shared_ids::possible_keys(&state.ledger, state.level, &batch.decoded)
     }
 
     /// Claims a committed batch's transfer IDs ahead of its turn, if those of every earlier batch have
@@ -98,7 +108,8 @@ impl Writer {
             && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
             && batch.decoded.prepared.has_only_transfers()
-            && batch.decoded.authored.is_empty();
+            && batch.decoded.authored.is_empty()
+            && Self::shared_keys(&*self.shared.state.try_read()?, batch).is_empty();
         if !is_quick {
             return None;
         }
@@ -151,9 +162,6 @@ impl Writer {
         let clients = clients.unwrap_or_else(|| self.shared.clients.write());
         Self::note_requests(clients, decoded, &search_result, &mut results);
         open.claim(&results.keys);
-        if !search_result.shared_ids.is_empty() {
-            results.kept.sort_unstable();
-        }
         open.keep(&results.kept);
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
@@ -273,14 +281,6 @@ impl Writer {
         {
             search_result.drop_owned_claims(decoded, |keys| look_up(finished, keys))?;
         }
-        if !decoded.authored.is_empty() {
-            let keys = {
-                let state = self.shared.state.read();
-                shared_ids::possible_keys(&state.ledger, state.level, decoded)
-            };
-            let owners = catalog.look_up_finished(&self.shared.store, &keys)?;
-            search_result.shared_ids = SharedIds::new(keys, &owners);
-        }
         Ok(search_result)
     }
 
@@ -329,14 +329,9 @@ impl Writer {
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
             late.claim(ledger, catalog.open(), decoded, group, taken);
-            search_result.shared_ids.claim(
-                ledger,
-                catalog.open(),
-                decoded,
-                group,
-                taken,
-                &mut results.kept,
-            );
+            search_result
+                .shared_ids
+                .claim(ledger, catalog.open(), decoded, group, taken);
             // The ledger cannot see the index or the archive, so it takes one `taken` flag for each
             // operation to learn what they rule out. For a transfer, the flag means that its ID is
             // in use. A move of the horizon has no ID, so the same flag tells the ledger that the
@@ -386,6 +381,10 @@ impl Writer {
             ledger.apply_from(batch, group.operations.start, first, taken, |applied| {
                 results.add(applied)
             });
+            let records = &mut results.records[offset..];
+            search_result
+                .shared_ids
+                .note_payers_outcomes(ledger, decoded, group, records);
             if is_controls {
                 for &control in operations.iter().filter_map(control) {
                     archive.apply(&Operation::Control(control));

@@ -83,13 +83,10 @@ impl LateClaims {
             let operators = ledger
                 .carried_hold(Caller::Operator, transfer.id)
                 .filter(|_| !transfer.closes_hold());
-            if ledger
-                .hold_owning(sender, transfer.id)
-                .or(operators)
-                .is_some()
-            {
+            taken[nth] |= operators.is_some();
+            if ledger.hold_owning(sender, transfer.id).is_some() {
                 taken[nth] = true;
-            } else if unused.binary_search(&nth).is_ok() {
+            } else if !taken[nth] && unused.binary_search(&nth).is_ok() {
                 let mut owner = [None];
                 open.look_up(&[key], &mut owner);
                 taken[nth] = owner[0].is_some();

@@ -17,7 +17,7 @@ use std::ops::{Range, RangeInclusive};
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    BankId, Caller, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId, WindowState,
+    BankId, Caller, Ledger, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId, WindowState,
 };
 use mendlog_store::Damage;
 
@@ -35,56 +35,68 @@ impl StateMachine {
         ids: &[TransferId],
         include_kept: bool,
     ) -> Result<(Position, Found), Damage> {
-        let (position, (horizon, old_holds, forgotten)) = self.with_ledger(|ledger| {
-            let horizon = ledger.window().horizon;
-            let mut old_holds = BTreeMap::new();
-            for &id in ids.iter().filter(|_| horizon.epochs > 0) {
-                let hold = match include_kept {
-                    true => ledger.hold_owning(sender.unwrap_or(caller), id),
-                    false => ledger.open_hold(sender.unwrap_or(caller), id),
-                };
-                old_holds.extend(hold.filter(|&it| it <= horizon.position).map(|it| (id, it)));
+        let owner = sender.unwrap_or(caller);
+        let (position, repeats, (horizon, old_holds, forgotten)) = loop {
+            let start = self.position();
+            let repeats = self.repeats(start, (caller, owner), ids)?;
+            let (position, state) = self.with_ledger(|ledger| {
+                let own = ids.iter().map(|&id| (owner, id));
+                let holds = old_holds(ledger, own.chain(repeats.iter().copied()), include_kept);
+                let forgotten = include_kept.then(|| {
+                    let times = shared::forgotten_times(ledger, (caller, sender), &repeats);
+                    (times, ledger.keeps_ids_since())
+                });
+                (ledger.window().horizon, holds, forgotten)
+            });
+            // The answer must be true at one position, and a repeat may have been logged meanwhile.
+            if position == start || self.repeats(position, (caller, owner), ids)? == repeats {
+                break (position, repeats, state);
             }
-            // A bank is not told when one other bank was active.
-            let whose =
-                sender.filter(|&it| it == caller || [it, caller].contains(&Caller::Operator));
-            let forgotten = include_kept
-                .then(|| (ledger.forgotten_random_ids(whose), ledger.keeps_ids_since()));
-            (horizon, old_holds, forgotten)
-        });
+        };
         let window = horizon.epochs..u32::MAX;
-        let (mut candidates, not_own) = self.read(position, |reader| {
-            let owner = sender.unwrap_or(caller);
-            let owners = owners(reader, window.clone(), include_kept, owner, ids)?;
-            let mut positions = Vec::new();
-            let mut not_own = Vec::new();
-            for (id, owner) in ids.iter().zip(owners) {
-                match owner.or(old_holds.get(id).copied()) {
-                    Some(position) => positions.push(position),
-                    None => not_own.push(*id),
+        let mut lost = Vec::new();
+        let mut not_own = Vec::new();
+        let mut candidates = Vec::new();
+        let in_use = |sender, ids: &[TransferId]| {
+            let found = self.read(position, |it| {
+                owners(it, window.clone(), include_kept, sender, ids)
+            })?;
+            let holds = ids.iter().map(|&id| old_holds.get(&(sender, id)).copied());
+            Ok::<_, Damage>(Vec::from_iter(
+                holds.zip(found).map(|(hold, it)| it.or(hold)),
+            ))
+        };
+        let own = in_use(owner, ids)?;
+        let duplicates = self.duplicates_among(position, own.iter().flatten().copied())?;
+        for (&id, own) in ids.iter().zip(own) {
+            match own {
+                Some(own) if !duplicates.contains(&own) => candidates.push(own),
+                duplicate => {
+                    lost.extend(duplicate);
+                    not_own.push(id);
                 }
             }
-            if sender.is_none() {
-                positions.extend(all_owners(
-                    reader,
-                    window.clone(),
-                    include_kept,
-                    not_own.clone(),
-                )?);
-            }
-            Ok((positions, not_own))
-        })?;
+        }
+        for &(bank, id) in &repeats {
+            candidates.extend(in_use(bank, &[id])?[0]);
+            not_own.push(id);
+        }
         let mut visible = Vec::new();
-        if let Some(bank @ Caller::Bank(_)) = sender.filter(|_| include_kept) {
-            let (named, hidden) =
-                self.owners_from_before_raise(position, bank, window, &not_own)?;
-            candidates.extend(named);
-            visible.extend(hidden.into_iter().filter(|_| bank == caller));
+        if owner != Caller::Operator {
+            let scope = (window.clone(), include_kept);
+            candidates.extend(self.sent_before_raise(position, owner, scope.clone(), &not_own)?);
+            if owner == caller {
+                visible = self.first_uses(position, caller, scope, lost)?;
+                visible.retain(|it| !is_duplicate(it) || include_kept && sender.is_some());
+            }
         }
-        visible.extend(self.visible_at(position, caller, sender, candidates)?);
-        if caller == Caller::Operator {
-            self.follow_duplicates(position, &mut visible, include_kept)?;
+        if sender.is_none() {
+            candidates.extend(self.read(position, |reader| {
+                all_owners(reader, window.clone(), include_kept, not_own.clone())
+            })?);
         }
+        let found = self.visible_at(position, caller, sender, candidates)?;
+        visible.extend(found.into_iter().filter(|it| !is_duplicate(it)));
         visible.sort_by_key(|entry| entry.position);
         visible.dedup_by_key(|entry| entry.position);
         let entries = in_order_asked(visible, ids);
@@ -119,12 +131,17 @@ impl StateMachine {
         let mut positions = self.read(position, |it| {
             candidates_in(it, epochs.clone(), sender, ids)
         })?;
-        positions.extend(self.shared_candidates(
-            position,
-            sender.filter(|&it| it == caller),
-            epochs,
-            ids,
-        )?);
+        if sender != Some(caller) {
+            return Ok(positions);
+        }
+        for (bank, id) in self.repeats(position, (caller, caller), ids)? {
+            positions.extend(self.read(position, |it| {
+                candidates_in(it, epochs.clone(), Some(bank), &[id])
+            })?);
+        }
+        if caller != Caller::Operator {
+            positions.extend(self.sent_before_raise(position, caller, (epochs, false), ids)?);
+        }
         Ok(positions)
     }
 
@@ -140,8 +157,14 @@ impl StateMachine {
         let is_senders =
             |it: &Entry| sender.is_none() || it.sender() == sender || self.sent_for(it) == sender;
         found.retain(|it| is_during(it, times) && (caller == Caller::Operator || is_senders(it)));
-        if (caller, sender) == (Caller::Operator, Some(Caller::Operator)) {
-            self.follow_duplicates(position, &mut found, true)?;
+        let lost = Vec::from_iter(
+            found
+                .extract_if(.., |it| is_duplicate(it))
+                .map(|it| it.position),
+        );
+        if caller != Caller::Operator && sender == Some(caller) && !lost.is_empty() {
+            let horizon = self.read(position, |it| Ok(it.catalog.horizon_epochs))?;
+            found.extend(self.first_uses(position, caller, (horizon..u32::MAX, true), lost)?);
         }
         found.sort_by_key(|entry| entry.position);
         found.dedup_by_key(|entry| entry.position);
@@ -210,40 +233,49 @@ impl StateMachine {
             let entries = self.read(position, |reader| self.found_entries(reader, candidates))?;
             // Always show the caller its own entries, even if they name none of its accounts, so
             // that it can learn the outcome for each of its IDs.
-            let (mut own, mut others): (Vec<_>, Vec<_>) = entries
+            let (mut own, others): (Vec<_>, Vec<_>) = entries
                 .into_iter()
                 .partition(|entry| entry.sender() == Some(caller) || is_shared(entry));
-            // A bank that repeats what the operator sent for it needs the refusal's true reason, and
-            // its attachment to compare.
-            let for_caller = others
-                .iter()
-                .filter(|it| caller != Caller::Operator && self.sent_for(it) == Some(caller));
-            let mut unredacted =
-                BTreeMap::from_iter(for_caller.map(|it| (it.position, it.clone())));
+            let (mut for_caller, mut others): (Vec<_>, Vec<_>) = others
+                .into_iter()
+                .partition(|it| self.sent_for(it) == Some(caller));
             if sender.is_none() && caller != Caller::Operator {
                 // Hide other senders' refused transfers. Otherwise any bank could plant entries in
                 // another bank's results, at no cost, by sending invalid transfers that name that
                 // bank's accounts.
-                others.retain(|entry| {
-                    matches!(entry.result, Some((_, Outcome::Accepted)))
-                        || unredacted.contains_key(&entry.position)
-                });
+                others.retain(|entry| matches!(entry.result, Some((_, Outcome::Accepted))));
             }
             own.iter_mut().for_each(|entry| entry.redact_for(caller));
             visible.extend(own);
-            for entry in self.visible_entries(position, caller, others)? {
-                visible.push(match unredacted.remove(&entry.position) {
-                    Some(Entry { result, annex, .. }) => Entry {
-                        result,
-                        annex,
-                        ..entry
-                    },
-                    None => entry,
-                });
-            }
+            visible.extend(self.visible_entries(position, caller, others)?);
+            let in_feed = self.visible_entries(position, caller, for_caller.clone())?;
+            let in_feed = BTreeSet::from_iter(in_feed.iter().map(|it| it.position));
+            for_caller.retain(|it| in_feed.contains(&it.position));
+            visible.extend(self.shown_to_payer(position, caller, for_caller)?);
         }
         Ok(visible)
     }
+}
+
+/// The holds from before the ID window that own any of these senders' IDs.
+fn old_holds(
+    ledger: &Ledger,
+    ids: impl Iterator<Item = (Caller, TransferId)>,
+    include_kept: bool,
+) -> BTreeMap<(Caller, TransferId), Position> {
+    let horizon = ledger.window().horizon;
+    let hold = |(sender, id)| match include_kept {
+        true => ledger.hold_owning(sender, id),
+        false => ledger.open_hold(sender, id),
+    };
+    ids.filter(|_| horizon.epochs > 0)
+        .filter_map(|it| Some((it, hold(it).filter(|&at| at <= horizon.position)?)))
+        .collect()
+}
+
+/// Whether an entry has a key only because it lost a shared ID to the other sender.
+fn is_duplicate(entry: &Entry) -> bool {
+    matches!(entry.result, Some((_, Outcome::DuplicateId)))
 }
 
 /// Whether a search of `times` covers an entry. Callers search for a transfer from shortly before
@@ -335,9 +367,19 @@ fn owners(
     ids: &[TransferId],
 ) -> Result<Vec<Option<Position>>, Damage> {
     let keys: Vec<Key> = ids.iter().map(|&id| Key::transfer(sender, id)).collect();
-    let mut owners = reader.look_up_in(epochs, &keys)?;
+    owners_of(reader, epochs, include_kept, &keys)
+}
+
+/// Like [`owners`], for any keys.
+fn owners_of(
+    reader: &LogReader,
+    epochs: Range<u32>,
+    include_kept: bool,
+    keys: &[Key],
+) -> Result<Vec<Option<Position>>, Damage> {
+    let mut owners = reader.look_up_in(epochs, keys)?;
     if include_kept {
-        for (owner, kept) in owners.iter_mut().zip(reader.look_up_kept(&keys)?) {
+        for (owner, kept) in owners.iter_mut().zip(reader.look_up_kept(keys)?) {
             *owner = owner.or(kept);
         }
     }

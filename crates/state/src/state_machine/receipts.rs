@@ -169,7 +169,9 @@ impl StateMachine {
                     horizon.epochs > 0
                         && matches!(entry.result, Some((_, mendlog_ledger::Outcome::TooOld)))
                 };
-                let owner = entries.first().filter(|it| !is_retry(it));
+                // The operator may have sent one leg of a payment, and repeated another.
+                let own = entries.iter().find(|it| it.sender() == Some(sender));
+                let owner = own.or(entries.first()).filter(|it| !is_retry(it));
                 Ok((position, owner.map(|entry| entry.position)))
             }
         }

@@ -168,14 +168,10 @@ impl StateMachine {
 
         // Collect the transfer IDs to look up, leaving out repeated requests. A repeated request's
         // IDs are all in the index, so looking them up could cost a disk read each.
-        let mut claims = claims_of(decoded, &repeated);
+        let claims = claims_of(decoded, &repeated);
         let mut taken = vec![false; decoded.entries()];
-        let operators = taken_before_raise(catalog, decoded, &look_up)?;
-        if !operators.is_empty() {
-            operators
-                .iter()
-                .for_each(|&it| taken[decoded.offset(it)] = true);
-            claims.retain(|&(_, position)| !taken[decoded.offset(position)]);
+        for position in taken_before_raise(catalog, decoded, &look_up)? {
+            taken[decoded.offset(position)] = true;
         }
         let state_machine = Arc::downgrade(&self.shared);
         let segments = catalog.open().number;
@@ -253,7 +249,7 @@ impl IdSearchResult {
             look_up(&self.claims.iter().map(|&(key, _)| key).collect::<Vec<_>>())?.into_iter();
         Arc::make_mut(&mut self.claims).retain(|&(_, position)| {
             let owned = owners.next().flatten().is_some();
-            self.taken[decoded.offset(position)] = owned;
+            self.taken[decoded.offset(position)] |= owned;
             !owned
         });
         Ok(())

@@ -5,31 +5,32 @@
 //! nothing for this. Without TLS there are no other senders. Posts and voids are left out: a hold
 //! closes only once, and their IDs are often the payee's.
 //!
-//! The operator's keys from below level 5 name no account, so no bank may use those IDs.
+//! The operator's keys from below level 5 name no account, so no bank may use those IDs. An account
+//! that is not open has no bank, so the operator then takes the ID on that account alone.
+//!
+//! A transfer that loses to the other sender still takes its own sender's key, within the ID window.
+//! The operator's also leaves a [repeat key](Key::repeat), by which [look-ups](super::lookup) know
+//! which bank's ID it meant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{BankId, Caller, Ledger, MAX_DATE_LEAD, Prepared};
+use mendlog_ledger::{BankId, Caller, Ledger, Prepared, PreparedTransfer};
 
 use super::decode::{Decoded, Group};
 use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
+use crate::outcome::OutcomeRecord;
 
-/// The banks' keys that one batch's operator's transfers may claim, and for each, whether a finished
-/// segment has it.
+/// The keys that one batch's shared IDs may need, each with its owner in the finished segments.
 #[derive(Clone, Default)]
-pub(crate) struct SharedIds(BTreeMap<Key, bool>);
+pub(crate) struct SharedIds(BTreeMap<Key, Option<Position>>);
 
 impl SharedIds {
     /// Takes the [`possible_keys`], and their owners in the finished segments.
-    pub fn new(keys: Vec<Key>, owners: &[Option<Position>]) -> Self {
-        Self(
-            keys.into_iter()
-                .zip(owners.iter().map(Option::is_some))
-                .collect(),
-        )
+    pub fn new(keys: Vec<Key>, owners: Vec<Option<Position>>) -> Self {
+        Self(keys.into_iter().zip(owners).collect())
     }
 
     /// Whether the batch will claim none.
@@ -43,8 +44,7 @@ impl SharedIds {
     }
 
     /// Makes the claims of the request that is about to run, and adds to its `taken` flags. The
-    /// request must have made its claims among its sender's own IDs. `kept` gets the duplicates whose
-    /// IDs stay the operator's for good.
+    /// request must have made its claims among its sender's own IDs.
     #[inline]
     pub fn claim(
         &self,
@@ -53,53 +53,113 @@ impl SharedIds {
         decoded: &Decoded,
         group: &Group,
         taken: &mut [bool],
-        kept: &mut Vec<Position>,
     ) {
-        if self.is_empty() || !decoded.authored.contains(&group.first) {
+        let Some(request) = group.request.filter(|_| !self.is_empty()) else {
+            return;
+        };
+        let sender = request.caller;
+        if sender == Caller::Operator && !decoded.authored.contains(&group.first) {
             return;
         }
         let time = decoded.batch.stamp().time;
         let operations = &decoded.prepared.operations()[group.operations.clone()];
-        let unused = ledger.unused_ids(Caller::Operator, operations, time);
-        for ((operation, taken), nth) in operations.iter().zip(taken).zip(0..) {
-            let Some(transfer) = operation
-                .as_transfer()
-                .filter(|it| !*taken && !it.closes_hold())
-            else {
-                continue;
+        let unused = ledger.unused_ids(sender, operations, time);
+        for (nth, transfer) in sharing(decoded, group) {
+            let &PreparedTransfer { id, debit, .. } = transfer;
+            let bank = ledger.bank_of(debit);
+            let shared_key = match (sender, bank) {
+                (Caller::Operator, Some(bank)) => Key::transfer(Caller::Bank(bank), id),
+                (Caller::Operator, None) => Key::early_debit(debit, id),
+                (Caller::Bank(it), _) if bank == Some(it) && ledger.was_debited_early(debit) => {
+                    Key::early_debit(debit, id)
+                }
+                (Caller::Bank(_), _) => continue,
             };
-            let Some(bank) = ledger.bank_of(transfer.debit).map(Caller::Bank) else {
-                continue;
+            let sent_for = bank.filter(|_| sender == Caller::Operator);
+            let own_key = Key::transfer(sender, id);
+            let position = group.first + nth as u64;
+            let owner = sent_for
+                .and_then(|it| ledger.hold_owning(Caller::Bank(it), id))
+                .or_else(|| self.owner(open, shared_key));
+            if !taken[nth] {
+                // At its limit, the sender has not claimed its own key.
+                let key = match (owner, unused.binary_search(&nth).is_ok()) {
+                    (None, true) => continue,
+                    (None, false) => Some(shared_key),
+                    (Some(_), true) => Some(own_key),
+                    (Some(_), false) => None,
+                };
+                open.claim(key.map(|it| (it, position)).as_slice());
+                taken[nth] = owner.is_some();
+            }
+            let may_repeat_bank = match owner {
+                Some(_) => owner != self.owner(open, own_key),
+                None => ledger.is_before_window(sender, transfer, time),
             };
-            let key = Key::transfer(bank, transfer.id);
-            let position = group.first + nth;
-            let is_at_limit = unused.binary_search(&(nth as usize)).is_ok();
-            let mut owner = [ledger.hold_owning(bank, transfer.id)];
-            open.look_up(&[key], &mut owner);
-            *taken = self.0[&key] || owner[0].is_some();
-            if !*taken && !is_at_limit {
-                open.claim(&[(key, position)]);
+            if let Some(bank) = sent_for.filter(|_| may_repeat_bank) {
+                let key = Key::repeat(bank, id);
+                if self.owner(open, key).is_none() {
+                    open.claim_for_good(key, position);
+                }
             }
-            // The operator's look-up finds the bank's entry through its own duplicate.
-            if *taken && is_at_limit {
-                open.claim(&[(Key::transfer(Caller::Operator, transfer.id), position)]);
-            }
-            if *taken && ledger.has_undated_id(Caller::Operator, transfer, time) {
-                kept.push(position);
+        }
+    }
+
+    fn owner(&self, open: &OpenSegment, key: Key) -> Option<Position> {
+        let mut owner = [None];
+        open.look_up(&[key], &mut owner);
+        self.0.get(&key).copied().flatten().or(owner[0])
+    }
+
+    /// Adds to the `records` of an operator's request that has just run what the debited banks would
+    /// have been told. The operator's own outcome may give away the payee's standing.
+    #[inline]
+    pub fn note_payers_outcomes(
+        &self,
+        ledger: &Ledger,
+        decoded: &Decoded,
+        group: &Group,
+        records: &mut [OutcomeRecord],
+    ) {
+        if self.is_empty() || !decoded.authored.contains(&group.first) {
+            return;
+        }
+        for (nth, transfer) in sharing(decoded, group) {
+            if records[nth].outcome().is_some_and(|it| it.tells_standing())
+                && let Some(refusal) = ledger.block_for_payer(transfer.debit, transfer.credit)
+            {
+                records[nth].set_payers_outcome(refusal);
             }
         }
     }
 }
 
+/// A request's transfers that close no hold, each with its index.
+fn sharing<'a>(
+    decoded: &'a Decoded,
+    group: &Group,
+) -> impl Iterator<Item = (usize, &'a PreparedTransfer)> + use<'a> {
+    let operations = decoded.prepared.operations()[group.operations.clone()].iter();
+    operations
+        .enumerate()
+        .filter_map(|(nth, it)| Some((nth, it.as_transfer()?)))
+        .filter(|(_, it)| !it.closes_hold())
+}
+
+fn is_banks(group: &&Group) -> bool {
+    group
+        .request
+        .is_some_and(|it| it.caller != Caller::Operator)
+}
+
 /// The keys that [`SharedIds::claim`] may need for a batch that `ledger` is about to apply.
 pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) -> Vec<Key> {
-    let operations = decoded.prepared.operations();
     // A raise is alone in its batch, so the level cannot change before the last transfer.
-    if level < Level::EVIDENCE {
+    if level < Level::EVIDENCE || decoded.authored.is_empty() && !ledger.has_early_debits() {
         return Vec::new();
     }
     let mut opening = BTreeSet::new();
-    for operation in operations {
+    for operation in decoded.prepared.operations() {
         if let Prepared::Account(account) = operation {
             opening.insert((account.id, account.bank));
         }
@@ -108,16 +168,24 @@ pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) ->
         .groups
         .iter()
         .filter(|it| decoded.authored.contains(&it.first));
-    let transfers = authored.flat_map(|it| &operations[it.operations.clone()]);
     let mut keys = Vec::new();
-    for transfer in transfers
-        .filter_map(Prepared::as_transfer)
-        .filter(|it| !it.closes_hold())
-    {
-        let debit = transfer.debit;
+    let mut unopened = BTreeSet::new();
+    for (_, &PreparedTransfer { id, debit, .. }) in authored.flat_map(|it| sharing(decoded, it)) {
+        keys.push(Key::transfer(Caller::Operator, id));
         let opened = opening.range((debit, BankId(0))..=(debit, BankId(u32::MAX)));
-        let banks = opened.map(|&(_, bank)| bank).chain(ledger.bank_of(debit));
-        keys.extend(banks.map(|bank| Key::transfer(Caller::Bank(bank), transfer.id)));
+        for bank in opened.map(|&(_, bank)| bank).chain(ledger.bank_of(debit)) {
+            keys.extend([Key::transfer(Caller::Bank(bank), id), Key::repeat(bank, id)]);
+        }
+        if ledger.bank_of(debit).is_none() {
+            unopened.insert(debit);
+            keys.push(Key::early_debit(debit, id));
+        }
+    }
+    let banks = decoded.groups.iter().filter(is_banks);
+    for (_, &PreparedTransfer { id, debit, .. }) in banks.flat_map(|it| sharing(decoded, it)) {
+        if ledger.was_debited_early(debit) || unopened.contains(&debit) {
+            keys.push(Key::early_debit(debit, id));
+        }
     }
     keys
 }
@@ -132,27 +200,13 @@ pub(super) fn taken_before_raise<E>(
     let Some(raise) = catalog.raise_to_level_5() else {
         return Ok(Vec::new());
     };
-    let horizon = catalog.end_of_epochs(catalog.horizon_epochs);
-    let has_left_window = horizon.is_some_and(|it| it.position >= raise);
-    let latest_date = decoded.batch.stamp().time + MAX_DATE_LEAD;
     let mut keys = Vec::new();
     let mut positions = Vec::new();
-    let is_banks = |group: &&Group| {
-        group
-            .request
-            .is_some_and(|it| it.caller != Caller::Operator)
-    };
     for group in decoded.groups.iter().filter(is_banks) {
-        let operations = &decoded.prepared.operations()[group.operations.clone()];
-        for (operation, nth) in operations.iter().zip(0..) {
-            // Once the raise has left the window, a version 7 ID from before it is too old anyway. So
-            // the usual payment then needs no second look-up.
-            if let Some(transfer) = operation.as_transfer().filter(|it| !it.closes_hold())
-                && !(has_left_window && transfer.id.date().is_some_and(|it| it <= latest_date))
-            {
-                keys.push(Key::transfer(Caller::Operator, transfer.id));
-                positions.push(group.first + nth);
-            }
+        // Even a version 7 ID of today may have been used long ago, when its date was far ahead.
+        for (nth, transfer) in sharing(decoded, group) {
+            keys.push(Key::transfer(Caller::Operator, transfer.id));
+            positions.push(group.first + nth as u64);
         }
     }
     if keys.is_empty() {

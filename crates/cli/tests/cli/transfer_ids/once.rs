@@ -36,7 +36,7 @@ pub async fn at_level(level: u8) -> Cluster {
     cluster
 }
 
-async fn balance(cluster: &Cluster, account: u64) -> i64 {
+pub async fn balance(cluster: &Cluster, account: u64) -> i64 {
     let account = cluster.client().account(AccountId(account)).await;
     account.unwrap().unwrap().balance
 }
@@ -143,7 +143,7 @@ async fn a_post_or_void_of_one_senders_hold_never_closes_anothers() {
     }
 }
 
-fn dated_now(transfer: &Transfer) -> Transfer {
+pub fn dated_now(transfer: &Transfer) -> Transfer {
     transfer
         .clone()
         .with_id_and_date(transfer.id, SystemTime::now())
@@ -490,6 +490,8 @@ async fn a_hold_that_is_open_at_the_raise_keeps_its_id() {
     forget(&cluster).await;
     raise(&mut cluster, 5).await;
     cluster.client().pay(held.post(5)).await.unwrap();
+    let again = cluster.client().pay(dated_now(&held)).await.unwrap();
+    assert_eq!(again, first, "the hold was placed again");
     forget(&cluster).await;
     cluster.kill([0]).start([0]).settle().await;
     for sender in [cluster.client(), cluster.client_as("certs/bank-1")] {
@@ -560,7 +562,7 @@ async fn an_id_that_the_operator_used_for_other_banks_gets_an_answer() {
 }
 
 /// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.
-async fn raise(cluster: &mut Cluster, level: u8) {
+pub async fn raise(cluster: &mut Cluster, level: u8) {
     let mut flags = (cluster.flags)(0);
     flags.retain(|it| !it.starts_with("--max-level"));
     flags.push(format!("--max-level={level}"));

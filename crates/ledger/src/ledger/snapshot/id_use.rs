@@ -5,7 +5,7 @@ use mendlog_base::{Position, Timestamp, varint};
 use crate::banks::take_count;
 use crate::codec::{put_optional, take_array, take_optional, take_u32};
 use crate::id_use::{IdUse, SenderIds, covering};
-use crate::{Caller, TransferId};
+use crate::{AccountId, Caller, TransferId};
 
 /// The header's flag for [`IdUse::is_bounded`].
 const IS_BOUNDED: u8 = 1;
@@ -15,6 +15,8 @@ const HAS_CARRIED: u8 = 2;
 const HAS_IMPORTED: u8 = 4;
 /// The header's flag which says that [`IdUse::carried_holds`] come before the senders, from level 5.
 const HAS_HOLDS: u8 = 8;
+/// The header's flag which says that [`IdUse::debited_early`] comes after those holds, from level 5.
+const HAS_ACCOUNTS: u8 = 16;
 
 /// Appends all the records.
 pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
@@ -23,7 +25,8 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
         u8::from(id_use.is_bounded) * IS_BOUNDED
             + u8::from(id_use.carried.is_some()) * HAS_CARRIED
             + u8::from(id_use.imported > 0) * HAS_IMPORTED
-            + u8::from(!id_use.carried_holds.is_empty()) * HAS_HOLDS,
+            + u8::from(!id_use.carried_holds.is_empty()) * HAS_HOLDS
+            + u8::from(!id_use.debited_early.is_empty()) * HAS_ACCOUNTS,
     );
     if let Some(carried) = &id_use.carried {
         varint::put(out, carried.start().0);
@@ -33,10 +36,16 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     if !id_use.carried_holds.is_empty() {
         varint::put(out, id_use.carried_holds.len() as u64);
     }
+    if !id_use.debited_early.is_empty() {
+        varint::put(out, id_use.debited_early.len() as u64);
+    }
     for (&(sender, id), position) in &id_use.carried_holds {
         varint::put(out, sender.number());
         out.extend_from_slice(&id.0.to_be_bytes());
         varint::put(out, position.0);
+    }
+    for account in &id_use.debited_early {
+        varint::put(out, account.0);
     }
     for (sender, ids) in id_use.senders.sorted() {
         varint::put(out, sender);
@@ -59,20 +68,22 @@ pub(super) struct IdUseReader {
     last_sender: Option<Caller>,
     has_imported: bool,
     holds_left: u32,
+    accounts_left: u32,
 }
 
 impl IdUseReader {
     /// Whether the last record has been read.
     pub fn is_done(&self) -> bool {
-        self.senders_left == Some(0) && self.holds_left == 0
+        self.senders_left == Some(0) && self.holds_left == 0 && self.accounts_left == 0
     }
 
     /// Reads the next record.
     pub fn read(&mut self, id_use: &mut IdUse, bytes: &mut &[u8]) -> Option<()> {
         let Some(left) = &mut self.senders_left else {
             id_use.raised_at = take_optional(bytes)?.map(Timestamp);
-            let [flags] = take_array(bytes)
-                .filter(|&[flags]| flags <= IS_BOUNDED | HAS_CARRIED | HAS_IMPORTED | HAS_HOLDS)?;
+            let [flags] = take_array(bytes).filter(|&[flags]| {
+                flags <= IS_BOUNDED | HAS_CARRIED | HAS_IMPORTED | HAS_HOLDS | HAS_ACCOUNTS
+            })?;
             self.has_imported = flags & HAS_IMPORTED != 0;
             id_use.is_bounded = flags & IS_BOUNDED != 0;
             if flags & HAS_CARRIED != 0 {
@@ -82,6 +93,9 @@ impl IdUseReader {
             self.senders_left = Some(take_u32(bytes)?);
             if flags & HAS_HOLDS != 0 {
                 self.holds_left = take_u32(bytes).filter(|&it| it > 0)?;
+            }
+            if flags & HAS_ACCOUNTS != 0 {
+                self.accounts_left = take_u32(bytes).filter(|&it| it > 0)?;
             }
             return self.check_flags(id_use);
         };
@@ -93,6 +107,13 @@ impl IdUseReader {
                 .carried_holds
                 .insert(key, Position(varint::take(bytes)?));
             self.holds_left -= 1;
+            return self.check_flags(id_use).filter(|()| is_in_order);
+        }
+        if self.accounts_left > 0 {
+            let account = AccountId(varint::take(bytes)?);
+            let is_in_order = id_use.debited_early.last() < Some(&account);
+            id_use.debited_early.insert(account);
+            self.accounts_left -= 1;
             return self.check_flags(id_use).filter(|()| is_in_order);
         }
         *left -= 1;

@@ -33,7 +33,8 @@ async function findPayment(id) {
   if (!found.entries) return { note: "no transfer has this ID" };
   const states = await call("GetHolds", { positions: found.entries.map((entry) => entry.position) });
   const row = (entry) => {
-    const { kind = "TRANSFER_KIND_IMMEDIATE", debitAccount, creditAccount, amount, reference = "" } = entry.transfer;
+    const transfer = entry.transfer ?? entry.note;
+    const { kind = "TRANSFER_KIND_IMMEDIATE", debitAccount, creditAccount, amount = "0", reference = "" } = transfer;
     const hold = states.holds?.find((it) => it.position === entry.position);
     const fate = hold ? `, ${words(hold.state, "HOLD_STATE_")}` : "";
     const posted = hold?.state === "HOLD_STATE_POSTED" ? ` ${exact(hold.closedBy.transfer.amount)}` : "";
@@ -49,7 +50,15 @@ async function findPayment(id) {
       [reference],
     ];
   };
-  return { note: states.code ? `the state of a hold is unknown: ${states.message}` : "", rows: found.entries.map(row) };
+  // A refusal may be the late retry of a payment that the ledger has forgotten.
+  const mayHideOlder = Number(found.windowStart) > 0 && found.entries.some((it) => it.outcome !== "OUTCOME_ACCEPTED");
+  const isTooOld = found.entries.some((it) => it.outcome === "OUTCOME_TOO_OLD");
+  const notes = [];
+  if (mayHideOlder && (isTooOld || found.forgotten?.epochs)) {
+    notes.push("this ID may have been paid before the ID window; use mendlog lookup");
+  }
+  if (states.code) notes.push(`the state of a hold is unknown: ${states.message}`);
+  return { note: notes.join("; "), rows: found.entries.map(row) };
 }
 
 let lookUps = 0;

@@ -1,206 +1,270 @@
 //! What a look-up shows of an ID that a bank and the operator [share](crate::state_machine::shared_ids).
 //!
-//! Whoever is told that its ID is used must be able to find the entry that used it, at any age and
-//! with its true outcome. Otherwise it would pay again under a new ID.
+//! Whoever is told that its ID is used or too old must be able to find the entry that used it, at any
+//! age. Otherwise it would pay again under a new ID.
+//!
+//! A shared ID is the debited bank's. So the operator's look-up is also that of each bank for which
+//! it has [repeated](StateMachine::repeats) the ID, over the same history.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
 
-use mendlog_base::Position;
-use mendlog_ledger::{
-    AccountId, Caller, Operation, Outcome, Reference, Transfer, TransferId, TransferKind,
-};
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Caller, Ledger, MAX_DATE_LEAD, Outcome, Transfer, TransferId};
 use mendlog_store::Damage;
 
-use super::{entries_at, owners};
-use crate::reader::LogReader;
+use super::{entries_at, epochs_during, owners, owners_of, searched_times};
+use crate::index::{AnyBankKey, Key};
 use crate::{Entry, StateMachine};
+
+/// Some epochs, and whether the IDs that are kept for good from before them count too.
+type Scope = (Range<u32>, bool);
 
 impl StateMachine {
     /// The bank that shares an entry's ID, if the operator sent it for one.
     pub(super) fn sent_for(&self, entry: &Entry) -> Option<Caller> {
-        let transfer = operators_transfer(entry).filter(|it| it.kind.closes().is_none())?;
+        let transfer = transfer_of(entry)
+            .filter(|it| entry.sender() == Some(Caller::Operator) && it.kind.closes().is_none())?;
         let (_, bank) = self.with_ledger(|it| it.sharing_bank(transfer.debit));
         bank.map(Caller::Bank)
     }
 
-    /// The operator's entries from below level 5 that keep `bank` from using these IDs. Returns the
-    /// positions of those that name its accounts, and the others with nothing but their IDs.
-    pub(super) fn owners_from_before_raise(
+    fn shares_ids(&self) -> bool {
+        self.with_ledger(Ledger::shares_ids).1
+    }
+
+    /// If the operator is looking up its own IDs, the banks for which it has [repeated](Key::repeat) them.
+    pub(super) fn repeats(
+        &self,
+        position: Position,
+        (caller, owner): (Caller, Caller),
+        ids: &[TransferId],
+    ) -> Result<Vec<(Caller, TransferId)>, Damage> {
+        if caller != Caller::Operator || owner != Caller::Operator || !self.shares_ids() {
+            return Ok(Vec::new());
+        }
+        let keys = Vec::from_iter(ids.iter().copied().map(AnyBankKey::repeats));
+        let found = self.read(position, |reader| {
+            let mut found =
+                reader.look_up_any_bank(reader.catalog.horizon_epochs..u32::MAX, &keys)?;
+            found.extend(reader.look_up_kept_any_bank(&keys)?);
+            Ok(found)
+        })?;
+        let entries = self.entries_in_order(position, found)?;
+        let repeat = |it| Some((self.sent_for(it)?, transfer_of(it)?.id));
+        Ok(entries.iter().filter_map(repeat).collect())
+    }
+
+    /// The entries among `owners` that lost their IDs to the other sender.
+    pub(super) fn duplicates_among(
+        &self,
+        position: Position,
+        owners: impl Iterator<Item = Position>,
+    ) -> Result<BTreeSet<Position>, Damage> {
+        if !self.shares_ids() {
+            return Ok(BTreeSet::new());
+        }
+        let doubtful = owners.filter(|&it| !self.shared.statement_index.shows_accepted(it));
+        let doubtful = Vec::from_iter(BTreeSet::from_iter(doubtful));
+        let records = self.read(position, |it| it.scattered_records(&doubtful))?;
+        let outcomes = doubtful.into_iter().zip(records);
+        let lost = outcomes.filter(|(_, it)| it.outcome() == Some(Outcome::DuplicateId));
+        Ok(lost.map(|(at, _)| at).collect())
+    }
+
+    /// The positions at which the operator used these IDs for `bank` before the raise to level 5, when
+    /// it took no key of the bank's.
+    pub(super) fn sent_before_raise(
         &self,
         position: Position,
         bank: Caller,
-        window: Range<u32>,
-        ids: &[TransferId],
-    ) -> Result<(Vec<Position>, Vec<Entry>), Damage> {
-        let (_, holds) = self.with_ledger(|ledger| {
-            Vec::from_iter(
-                ids.iter()
-                    .filter_map(|&it| ledger.carried_hold(Caller::Operator, it)),
-            )
-        });
-        let entries = self.read(position, |reader| {
-            let mut early = operators_before_raise(reader, window.clone(), true, ids)?;
-            early.extend(&holds);
-            early.sort_unstable();
-            early.dedup();
-            entries_at(reader, &early)
-        })?;
-        let mut named = Vec::new();
-        let mut hidden = Vec::new();
-        for entry in entries {
-            let Some(transfer) = operators_transfer(&entry) else {
-                continue;
-            };
-            let (_, banks) = self.with_ledger(|ledger| {
-                [transfer.debit, transfer.credit].map(|it| ledger.bank_of(it).map(Caller::Bank))
-            });
-            match transfer.kind.closes() {
-                None if banks.contains(&Some(bank)) => named.push(entry.position),
-                // Both senders log the markers of `mendlog import` under one ID.
-                Some(_) if transfer.credit == AccountId(u64::MAX) => {}
-                None | Some(_) => hidden.push(only_id(entry, transfer.id, bank)),
-            }
-        }
-        Ok((named, hidden))
-    }
-
-    /// The positions in `epochs` at which the other sender may have used `ids` in the place of `sender`.
-    pub(super) fn shared_candidates(
-        &self,
-        position: Position,
-        sender: Option<Caller>,
-        epochs: Range<u32>,
+        (epochs, include_kept): Scope,
         ids: &[TransferId],
     ) -> Result<Vec<Position>, Damage> {
-        match sender {
-            None => return Ok(Vec::new()),
-            Some(Caller::Bank(_)) => {
-                return self.read(position, |it| {
-                    operators_before_raise(it, epochs.clone(), false, ids)
-                });
-            }
-            Some(Caller::Operator) => {}
-        }
-        // Only the operator's own repeat says which bank's payment it means.
-        let repeats = self.read(position, |reader| {
-            let window = reader.catalog.horizon_epochs..u32::MAX;
-            let mut own = Vec::from_iter(
-                owners(reader, window, true, Caller::Operator, ids)?
-                    .into_iter()
-                    .flatten(),
-            );
-            own.sort_unstable();
-            own.dedup();
-            entries_at(reader, &own)
+        let mut early = self.read(position, |reader| {
+            let start = reader
+                .catalog
+                .end_of_epochs(epochs.start)
+                .map(|it| it.position);
+            let raise = reader.catalog.raise_to_level_5();
+            let Some(raise) = raise.filter(|&it| it <= position && (include_kept || start < raise))
+            else {
+                return Ok(Vec::new());
+            };
+            let owners = owners(reader, epochs.clone(), include_kept, Caller::Operator, ids)?;
+            Ok(Vec::from_iter(
+                owners.into_iter().flatten().filter(|&it| it < raise),
+            ))
         })?;
-        let mut positions = Vec::new();
-        for entry in &repeats {
-            if let Some((Operation::Transfer(transfer), Outcome::TooOld | Outcome::DuplicateId)) =
-                entry.result
-                && let Some(bank) = self.sent_for(entry)
-            {
-                let owner = self.read(position, |it| {
-                    owners(it, epochs.clone(), false, bank, &[transfer.id])
-                })?;
-                positions.extend(owner[0].filter(|&it| it < entry.position));
-            }
+        if include_kept {
+            self.with_ledger(|ledger| {
+                early.extend(
+                    ids.iter()
+                        .filter_map(|&it| ledger.carried_hold(Caller::Operator, it)),
+                );
+            });
         }
-        Ok(positions)
+        let mut entries = self.entries_in_order(position, early)?;
+        entries.retain(|it| self.sent_for(it) == Some(bank));
+        Ok(entries.iter().map(|it| it.position).collect())
     }
 
-    /// Replaces each duplicate of the operator's with the bank's entry to which it lost its ID. Unless
-    /// `may_search_archive`, one stays if the ledger has since forgotten that entry.
-    pub(crate) fn follow_duplicates(
+    /// What `bank` is shown in the place of its transfers that have `lost` their IDs to the operator:
+    /// the earlier entries that either sent for it. One with none lost to a transfer that is not the
+    /// bank's business, and is shown itself. The archive is searched only if the scope has kept IDs.
+    pub(super) fn first_uses(
         &self,
         position: Position,
-        entries: &mut [Entry],
-        may_search_archive: bool,
-    ) -> Result<(), Damage> {
-        for entry in entries {
-            let Some((Operation::Transfer(transfer), Outcome::DuplicateId)) = entry.result else {
+        bank: Caller,
+        (window, include_kept): Scope,
+        lost: Vec<Position>,
+    ) -> Result<Vec<Entry>, Damage> {
+        let mut shown = Vec::new();
+        for duplicate in self.entries_in_order(position, lost)? {
+            let Some(Transfer { id, debit, .. }) = transfer_of(&duplicate) else {
                 continue;
             };
-            let Some(bank) = self.sent_for(entry) else {
-                continue;
+            let keys = [Key::transfer(bank, id), Key::early_debit(debit, id)];
+            let uses = |epochs: Range<u32>, include_kept| {
+                let owners = self.read(position, |it| {
+                    owners_of(it, epochs.clone(), include_kept, &keys)
+                })?;
+                let mut found =
+                    self.sent_before_raise(position, bank, (epochs, include_kept), &[id])?;
+                found.extend(
+                    owners
+                        .into_iter()
+                        .flatten()
+                        .filter(|&it| it < duplicate.position),
+                );
+                let mut entries = self.entries_in_order(position, found)?;
+                entries.retain(|it| self.sent_for(it).or(it.sender()) == Some(bank));
+                Ok::<_, Damage>(entries)
             };
-            let (_, hold) = self.with_ledger(|it| it.hold_owning(bank, transfer.id));
-            let is_earlier = |it: &Position| *it < entry.position;
-            let first = self.read(position, |reader| {
-                let horizon = reader.catalog.horizon_epochs;
-                let mut owner = owners(reader, horizon..u32::MAX, true, bank, &[transfer.id])?[0]
-                    .or(hold)
-                    .filter(is_earlier);
-                for epoch in (0..horizon).rev() {
-                    if owner.is_some() || !may_search_archive {
-                        break;
-                    }
-                    if reader
-                        .catalog
-                        .end_of_epochs(epoch)
-                        .is_some_and(|it| is_earlier(&it.position))
-                    {
-                        owner = owners(reader, epoch..epoch + 1, false, bank, &[transfer.id])?[0]
-                            .filter(is_earlier);
-                    }
+            let mut firsts = uses(window.clone(), include_kept)?;
+            if firsts.is_empty() && include_kept {
+                for epoch in self.epochs_that_forgot(position, bank, id, duplicate.time)? {
+                    firsts.extend(
+                        uses(epoch..epoch + 1, false)?
+                            .into_iter()
+                            .filter(is_decided),
+                    );
                 }
-                Ok(entries_at(reader, owner.as_slice())?.pop())
-            })?;
-            if let Some(first) = first {
-                *entry = first;
             }
+            if firsts.is_empty() {
+                firsts.push(duplicate);
+            }
+            shown.extend(firsts);
         }
-        Ok(())
+        self.shown_to_payer(position, bank, shown)
+    }
+
+    /// The epochs before the ID window that may have a forgotten use of `id` for `bank`, up to `until`.
+    fn epochs_that_forgot(
+        &self,
+        position: Position,
+        bank: Caller,
+        id: TransferId,
+        until: Timestamp,
+    ) -> Result<BTreeSet<u32>, Damage> {
+        let (_, (window, random)) = self.with_ledger(|it| {
+            (
+                it.window(),
+                it.forgotten_random_ids(Some(&[bank, Caller::Operator])),
+            )
+        });
+        let dated = id
+            .date()
+            .filter(|&it| it <= window.horizon.time)
+            .map(|date| {
+                let since = Timestamp(date.0.saturating_sub(MAX_DATE_LEAD.as_nanos() as u64));
+                searched_times(window, &(since..=until))
+            });
+        self.read(position, |reader| {
+            let horizon = window.horizon.epochs;
+            let ranges = random
+                .iter()
+                .chain(&dated)
+                .flat_map(|it| epochs_during(reader, horizon, it));
+            Ok(ranges
+                .map(|it| it.start)
+                .filter(|&it| it < horizon)
+                .collect())
+        })
+    }
+
+    /// Redacts entries that `bank` sent, or that the operator sent for it. A bank that repeats one needs
+    /// its attachment to compare, and the outcome that it would have been told itself.
+    pub(super) fn shown_to_payer(
+        &self,
+        position: Position,
+        bank: Caller,
+        mut entries: Vec<Entry>,
+    ) -> Result<Vec<Entry>, Damage> {
+        for entry in &mut entries {
+            let Entry {
+                mut result, annex, ..
+            } = entry.clone();
+            if let Some((operation, outcome)) = &mut result
+                && outcome.tells_standing()
+                && entry.sender() != Some(bank)
+                && let Some(transfer) = operation.as_transfer()
+            {
+                let (_, payee) = self.with_ledger(|it| it.bank_of(transfer.credit));
+                if payee.map(Caller::Bank) != Some(bank) {
+                    let record = self.read(position, |it| it.record(entry.position))?;
+                    *outcome = record
+                        .payers_outcome()
+                        .unwrap_or(outcome.for_counterparty());
+                }
+            }
+            entry.redact_for(bank);
+            entry.result = result;
+            entry.annex = annex;
+        }
+        Ok(entries)
+    }
+
+    fn entries_in_order(
+        &self,
+        position: Position,
+        mut wanted: Vec<Position>,
+    ) -> Result<Vec<Entry>, Damage> {
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
+        wanted.sort_unstable();
+        wanted.dedup();
+        self.read(position, |reader| entries_at(reader, &wanted))
     }
 }
 
-fn operators_transfer(entry: &Entry) -> Option<Transfer> {
-    let (operation, _) = entry
-        .result
-        .as_ref()
-        .filter(|_| entry.sender() == Some(Caller::Operator))?;
-    operation.as_transfer().copied()
+/// A range of time with every forgotten random ID that a search of `sender`'s IDs could find.
+pub(super) fn forgotten_times(
+    ledger: &Ledger,
+    (caller, sender): (Caller, Option<Caller>),
+    repeats: &[(Caller, TransferId)],
+) -> Option<RangeInclusive<Timestamp>> {
+    // A bank is not told when one other bank was active.
+    let Some(sender) =
+        sender.filter(|&it| it == caller || [it, caller].contains(&Caller::Operator))
+    else {
+        return ledger.forgotten_random_ids(None);
+    };
+    let mut senders = vec![sender];
+    senders.extend(repeats.iter().map(|&(bank, _)| bank));
+    senders.extend(ledger.shares_ids().then_some(Caller::Operator));
+    ledger.forgotten_random_ids(Some(&senders))
 }
 
-/// The positions at which the operator used these IDs in `epochs`, before the raise to level 5.
-fn operators_before_raise(
-    reader: &LogReader,
-    epochs: Range<u32>,
-    include_kept: bool,
-    ids: &[TransferId],
-) -> Result<Vec<Position>, Damage> {
-    let start = reader
-        .catalog
-        .end_of_epochs(epochs.start)
-        .map(|it| it.position);
-    let raise = reader.catalog.raise_to_level_5();
-    let Some(raise) = raise.filter(|_| include_kept || start < raise) else {
-        return Ok(Vec::new());
-    };
-    let owners = owners(reader, epochs, include_kept, Caller::Operator, ids)?;
-    Ok(owners
-        .into_iter()
-        .flatten()
-        .filter(|&it| it < raise)
-        .collect())
+fn transfer_of(entry: &Entry) -> Option<Transfer> {
+    entry.result?.0.as_transfer().copied()
 }
 
-/// What `bank` is shown of an entry that is not its business: only that the ID is used.
-fn only_id(mut entry: Entry, id: TransferId, bank: Caller) -> Entry {
-    entry.redact_for(bank);
-    let blank = Transfer {
-        id,
-        kind: TransferKind::Immediate,
-        debit: AccountId(0),
-        credit: AccountId(0),
-        amount: 0,
-        linked: false,
-        reference: Reference::EMPTY,
-        created_at: None,
-    };
-    Entry {
-        result: Some((Operation::Transfer(blank), Outcome::DuplicateId)),
-        annex: Default::default(),
-        author: None,
-        ..entry
-    }
+/// Whether an entry's outcome says what became of its ID.
+fn is_decided(entry: &Entry) -> bool {
+    !matches!(
+        entry.result,
+        Some((_, Outcome::TooOld | Outcome::DuplicateId))
+    )
 }

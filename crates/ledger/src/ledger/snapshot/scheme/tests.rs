@@ -23,6 +23,9 @@ const PARTS: [fn(&mut Ledger); 15] = [
         it.id_use.imported = 7;
         let hold = (crate::Caller::Bank(BANK), crate::TransferId(5));
         it.id_use.carried_holds.insert(hold, Position(2));
+        it.id_use
+            .debited_early
+            .extend([77, 78].map(crate::AccountId));
         it.id_use.carried = Some(mendlog_base::Position(3)..=mendlog_base::Position(9));
     },
     |it| Arc::make_mut(&mut it.denials).set_access(Subject::Bank(BANK), false),

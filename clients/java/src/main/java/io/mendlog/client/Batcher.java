@@ -428,7 +428,7 @@ final class Batcher {
   private void lookUpOwners(
       Batch batch,
       List<Receipt> receipts,
-      Map<String, io.mendlog.v1.Entry> owners,
+      Map<String, List<io.mendlog.v1.Entry>> owners,
       GetTransfersRequest.Builder times) {
     Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
     ids.removeAll(owners.keySet());
@@ -466,7 +466,8 @@ final class Batcher {
    * Gives their receipts to the waiting writes, except those that have a duplicate ID whose owner
    * is not known.
    */
-  private void finish(Batch batch, List<Receipt> all, Map<String, io.mendlog.v1.Entry> owners) {
+  private void finish(
+      Batch batch, List<Receipt> all, Map<String, List<io.mendlog.v1.Entry>> owners) {
     for (Write write : List.copyOf(batch.waiting)) {
       List<io.mendlog.v1.Transfer> transfers = write.slice(batch.request.transfers());
       List<Receipt> receipts = write.slice(all);

@@ -27,21 +27,16 @@ final class Idempotency {
     return Math.max(MAX_DATE_LEAD, earliest) - MAX_DATE_LEAD;
   }
 
-  /**
-   * Adds the entries that are not newer than the request of {@code receipts}. Of several owners in
-   * turn, one that moved money is not hidden by a later refusal.
-   */
+  /** Adds the entries that are not newer than the request of {@code receipts}. */
   static void addOwners(
-      Map<String, io.mendlog.v1.Entry> owners,
+      Map<String, List<io.mendlog.v1.Entry>> owners,
       List<io.mendlog.v1.Entry> entries,
       List<Receipt> receipts) {
     long last = receipts.get(receipts.size() - 1).position();
     for (var entry : entries) {
       if (entry.getPosition() <= last) {
-        owners.merge(
-            Wire.transferOrNote(entry).getId(),
-            entry,
-            (known, next) -> Wire.decode(known.getOutcome()) == Outcome.ACCEPTED ? known : next);
+        String id = Wire.transferOrNote(entry).getId();
+        owners.computeIfAbsent(id, unused -> new ArrayList<>()).add(entry);
       }
     }
   }
@@ -67,7 +62,7 @@ final class Idempotency {
   static List<Receipt> withFirstOutcomes(
       List<io.mendlog.v1.Transfer> transfers,
       List<Receipt> receipts,
-      Map<String, io.mendlog.v1.Entry> owners) {
+      Map<String, List<io.mendlog.v1.Entry>> owners) {
     List<Receipt> settled = new ArrayList<>();
     int chainStart = 0;
     for (int index = 0; index < transfers.size(); index++) {
@@ -94,11 +89,33 @@ final class Idempotency {
   }
 
   private static Receipt firstReceipt(
-      io.mendlog.v1.Transfer transfer, Receipt receipt, io.mendlog.v1.Entry owner) {
-    if (receipt.outcome() == Outcome.DUPLICATE_ID
-        && Wire.decode(transfer).isRepeatOf(Wire.decode(Wire.transferOrNote(owner)))) {
-      return new Receipt(owner.getPosition(), Wire.decode(owner.getOutcome()), true);
+      io.mendlog.v1.Transfer transfer, Receipt receipt, List<io.mendlog.v1.Entry> uses) {
+    if (receipt.outcome() != Outcome.DUPLICATE_ID) {
+      return receipt;
     }
-    return receipt;
+    io.mendlog.v1.Entry refused = null;
+    for (var use : uses) {
+      Outcome outcome = Wire.decode(use.getOutcome());
+      if (outcome != Outcome.DUPLICATE_ID
+          && Wire.decode(transfer).isRepeatOf(Wire.decode(Wire.transferOrNote(use)))) {
+        if (outcome == Outcome.ACCEPTED) {
+          return new Receipt(use.getPosition(), outcome, true);
+        }
+        refused = use;
+      }
+    }
+    if (refused == null) {
+      return receipt;
+    }
+    // A refusal says that no money has moved under the ID. That is untrue if a different transfer
+    // was accepted under it, other than another bank's leg of the same payment.
+    for (var use : uses) {
+      if (Wire.decode(use.getOutcome()) == Outcome.ACCEPTED
+          && (use.getSenderBank() == refused.getSenderBank()
+              || Wire.transferOrNote(use).getDebitAccount() == transfer.getDebitAccount())) {
+        return receipt;
+      }
+    }
+    return new Receipt(refused.getPosition(), Wire.decode(refused.getOutcome()), true);
   }
 }

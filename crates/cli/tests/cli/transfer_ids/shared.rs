@@ -1,0 +1,270 @@
+//! What a bank and the operator are told, and can find, when both use one ID.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use mendlog_client::{Client, Error, Outcome, Search, Sender, Uuid};
+
+use super::once::{at_level, balance, dated_now, raise};
+use super::{banks, hold, outcome, pay};
+use crate::cluster::Cluster;
+use crate::id_window::forget;
+use crate::roles::run_as;
+
+/// The positions that a look-up of one's own ID finds, at any age.
+async fn own_uses(client: &Client, id: Uuid) -> Vec<u64> {
+    let found = client.find_transfers(Some(Sender::Own), &[id]).await;
+    Vec::from_iter(found.unwrap().entries.iter().map(|it| it.position))
+}
+
+fn operate(cluster: &Cluster, line: &str) -> String {
+    run_as(cluster, "operator", line).assert_ok()
+}
+
+fn id_dated(date: SystemTime) -> Uuid {
+    let milliseconds = date.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    Uuid::from_u64_pair(milliseconds << 16 | 0x7000, 1 << 63)
+}
+
+#[tokio::test]
+async fn the_operator_finds_a_banks_payment_long_after_it_has_repeated_it() {
+    let mut cluster = at_level(5).await;
+    operate(&cluster, "limits set --bank 2 --id-with-date 1");
+    let payments = [
+        (0, pay(1, 2, 5)),
+        (0, dated_now(&pay(1, 2, 5).with_id(Uuid::new_v4()))),
+        (1, dated_now(&pay(2, 1, 5).with_id(Uuid::new_v4()))),
+    ];
+    let mut positions = Vec::new();
+    for (bank, payment) in &payments {
+        positions.push(banks(&cluster)[*bank].pay(payment.clone()).await.unwrap());
+    }
+    let paid_by = SystemTime::now();
+    forget(&cluster).await;
+    for (_, payment) in &payments {
+        assert!(own_uses(&cluster.client(), payment.id).await.is_empty());
+        outcome(&cluster.client(), payment.clone()).await;
+    }
+    forget(&cluster).await;
+    cluster.kill([0]).start([0]).settle().await;
+    let operator = cluster.client();
+    for ((_, payment), position) in payments.iter().zip(positions) {
+        assert_eq!(
+            own_uses(&operator, payment.id).await.first(),
+            Some(&position)
+        );
+        let before_the_repeat = Search {
+            sender: Some(Sender::Own),
+            until: Some(paid_by),
+            ..Search::default()
+        };
+        let found = operator
+            .search_transfers(before_the_repeat, &[payment.id])
+            .await;
+        assert_eq!(found.unwrap().entries[0].position, position);
+    }
+}
+
+#[tokio::test]
+async fn the_operators_repeat_gets_the_banks_present_use_of_an_id() {
+    let cluster = at_level(5).await;
+    let [payer, ..] = banks(&cluster);
+    operate(&cluster, "limits set --bank 1 --id-with-date 1");
+    let payment = pay(1, 9, 5).with_id(Uuid::new_v4());
+    for sender in [&payer, &cluster.client()] {
+        assert_eq!(
+            outcome(sender, dated_now(&payment)).await,
+            Outcome::AccountNotFound
+        );
+    }
+    operate(&cluster, "account create 9 --bank 2 --currency GBP");
+    forget(&cluster).await;
+    let again = dated_now(&payment);
+    let position = payer.pay(again.clone()).await.unwrap();
+    assert_eq!(cluster.client().pay(again).await.unwrap(), position);
+}
+
+#[tokio::test]
+async fn the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on() {
+    let cluster = at_level(5).await;
+    let id = Uuid::new_v4();
+    let legs = [pay(1, 2, 5), pay(2, 3, 5), pay(3, 9, 5)].map(|it| it.with_id(id));
+    let outcomes = [
+        Outcome::Accepted,
+        Outcome::Accepted,
+        Outcome::AccountNotFound,
+    ];
+    for (bank, leg) in banks(&cluster).iter().zip(&legs) {
+        outcome(bank, leg.clone()).await;
+    }
+    let operator = cluster.client();
+    for (leg, first) in legs.into_iter().zip(outcomes) {
+        assert_eq!(outcome(&operator, leg).await, first);
+        assert_eq!(
+            operator
+                .transfers_in_use(None, &[id])
+                .await
+                .unwrap()
+                .entries
+                .len(),
+            3
+        );
+    }
+    assert_eq!(balance(&cluster, 3).await, 5);
+}
+
+#[tokio::test]
+async fn a_look_up_tells_a_bank_of_its_own_standing_and_not_of_the_payees() {
+    let mut cluster = at_level(4).await;
+    let payments = [pay(1, 4, 5), pay(1, 4, 5), pay(1, 2, 5), pay(1, 4, 5)];
+    let send = async |cluster: &Cluster, nth: usize| {
+        outcome(&cluster.client(), payments[nth].clone()).await
+    };
+    operate(&cluster, "account close 4");
+    assert_eq!(send(&cluster, 0).await, Outcome::AccountClosed);
+    raise(&mut cluster, 5).await;
+    assert_eq!(send(&cluster, 1).await, Outcome::AccountClosed);
+    operate(&cluster, "bank suspend 2");
+    assert_eq!(send(&cluster, 2).await, Outcome::BankSuspended);
+    operate(&cluster, "account freeze 1");
+    assert_eq!(send(&cluster, 3).await, Outcome::AccountClosed);
+
+    let told = banks(&cluster)[0]
+        .submit(payments.to_vec())
+        .await
+        .unwrap()
+        .outcomes;
+    assert_eq!(told[..3], [Outcome::CounterpartyUnavailable; 3]);
+    assert_eq!(told[3], Outcome::AccountFrozen);
+}
+
+#[tokio::test]
+async fn the_operators_id_from_before_the_raise_does_not_hide_a_banks_own_payment() {
+    let mut cluster = at_level(4).await;
+    let payments = [2, 3].map(|to| dated_now(&pay(1, to, 5).with_id(Uuid::new_v4())));
+    let first = banks(&cluster)[0]
+        .submit(payments.to_vec())
+        .await
+        .unwrap()
+        .first_position;
+    forget(&cluster).await;
+    for (onward, payment) in [pay(2, 3, 5), pay(3, 1, 5)].into_iter().zip(&payments) {
+        cluster
+            .client()
+            .pay(dated_now(&onward.with_id(payment.id)))
+            .await
+            .unwrap();
+    }
+    raise(&mut cluster, 5).await;
+    for (payment, position) in payments.into_iter().zip(first..) {
+        assert_eq!(banks(&cluster)[0].pay(payment).await.unwrap(), position);
+    }
+}
+
+#[tokio::test]
+async fn a_bank_is_shown_nothing_of_the_operators_old_transfer_between_other_banks() {
+    let mut cluster = at_level(4).await;
+    let id = Uuid::new_v4();
+    cluster
+        .client()
+        .pay(pay(1, 2, 5).with_id(id))
+        .await
+        .unwrap();
+    raise(&mut cluster, 5).await;
+    let [.., other] = banks(&cluster);
+    assert!(own_uses(&other, id).await.is_empty());
+    let Err(Error::IdConflict(receipt)) = other.pay(pay(3, 4, 1).with_id(id)).await else {
+        panic!("the ID is taken");
+    };
+    assert!(!receipt.earlier);
+    assert_eq!(own_uses(&other, id).await, [receipt.position]);
+}
+
+#[tokio::test]
+async fn a_bank_finds_the_dated_random_id_that_the_operator_paid_before_the_raise() {
+    let mut cluster = at_level(4).await;
+    let payment = dated_now(&pay(1, 2, 5).with_id(Uuid::new_v4()));
+    let position = cluster.client().pay(payment.clone()).await.unwrap();
+    forget(&cluster).await;
+    raise(&mut cluster, 5).await;
+    assert_eq!(own_uses(&banks(&cluster)[0], payment.id).await, [position]);
+}
+
+#[tokio::test]
+async fn the_operators_refusal_for_an_account_that_was_not_open_is_the_banks_too() {
+    let mut cluster = at_level(5).await;
+    operate(&cluster, "limits set --default --id-with-date 1");
+    let [recent, old] = [pay(9, 2, 5), pay(9, 2, 5).with_id(Uuid::new_v4())];
+    for payment in [&recent, &old] {
+        outcome(&cluster.client(), dated_now(payment)).await;
+    }
+    operate(&cluster, "account create 9 --bank 1 --currency GBP");
+    cluster.client().pay(pay(1, 9, 100)).await.unwrap();
+    let [payer, payee, _] = banks(&cluster);
+    assert!(own_uses(&payer, recent.id).await.is_empty());
+    assert_eq!(
+        outcome(&payer, recent.clone()).await,
+        Outcome::AccountNotFound
+    );
+    payer.pay(pay(9, 2, 1)).await.unwrap();
+    payee.pay(pay(2, 3, 1).with_id(recent.id)).await.unwrap();
+
+    forget(&cluster).await;
+    cluster.kill([0]).start([0]).settle().await;
+    for sender in [cluster.client_as("certs/bank-1"), cluster.client()] {
+        assert_eq!(
+            outcome(&sender, dated_now(&old)).await,
+            Outcome::AccountNotFound
+        );
+    }
+    assert_eq!(balance(&cluster, 9).await, 99);
+}
+
+#[tokio::test]
+async fn an_old_open_hold_keeps_an_id_whose_date_is_far_ahead() {
+    let mut cluster = at_level(3).await;
+    let id = id_dated(SystemTime::now() + Duration::from_secs(1 << 30));
+    let held = hold(1, 2, 5).with_id(id);
+    let first = cluster.client().pay(held.clone()).await.unwrap();
+    forget(&cluster).await;
+    raise(&mut cluster, 4).await;
+    raise(&mut cluster, 5).await;
+    cluster.client().pay(held.post(5)).await.unwrap();
+    assert_eq!(cluster.client().pay(held).await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near() {
+    let mut cluster = at_level(4).await;
+    let near_at = SystemTime::now() + Duration::from_secs(5);
+    let payment = pay(1, 2, 5).with_id(id_dated(near_at + Duration::from_secs(3600)));
+    let first = cluster.client().pay(payment.clone()).await.unwrap();
+    raise(&mut cluster, 5).await;
+    tokio::time::sleep(
+        near_at
+            .duration_since(SystemTime::now())
+            .unwrap_or_default(),
+    )
+    .await;
+    forget(&cluster).await;
+    assert_eq!(banks(&cluster)[0].pay(payment).await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn the_receipt_of_a_shared_id_is_accepted_whichever_sender_is_named() {
+    let cluster = at_level(5).await;
+    let senders = [cluster.client(), cluster.client_as("certs/bank-1")];
+    for (first, named) in [(0, "1"), (1, "operator")] {
+        let payment = pay(1, 2, 5);
+        senders[first].pay(payment.clone()).await.unwrap();
+        senders[1 - first].pay(payment.clone()).await.unwrap();
+        std::fs::write(
+            cluster.root().join("keys"),
+            operate(&cluster, "receipt keys --cluster-of-one"),
+        )
+        .unwrap();
+        operate(
+            &cluster,
+            &format!("receipt get {} --sender {named} --keys keys", payment.id),
+        );
+    }
+}
