@@ -10,6 +10,6 @@
 
 **Fix.** There is a repeat key for each bank, and all three clients choose among an ID's entries by the transfer. [The design](../shared-ids.md) has the options.
 
-**Test.** `the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on`
+**Test.** `the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on`, `the_operators_late_repeat_of_a_second_leg_is_no_conflict`, and a conformance case.
 
 **Cost.** A Python or Java client of an earlier release still calls the second leg a conflict.

@@ -55,6 +55,7 @@ impl StateMachine {
         };
         let window = horizon.epochs..u32::MAX;
         let mut lost = Vec::new();
+        let mut answered = BTreeSet::new();
         let mut not_own = Vec::new();
         let mut candidates = Vec::new();
         let in_use = |sender, ids: &[TransferId]| {
@@ -70,16 +71,30 @@ impl StateMachine {
         let duplicates = self.duplicates_among(position, own.iter().flatten().copied())?;
         for (&id, own) in ids.iter().zip(own) {
             match own {
-                Some(own) if !duplicates.contains(&own) => candidates.push(own),
+                Some(own) if !duplicates.contains(&own) => {
+                    candidates.push(own);
+                    answered.insert(id);
+                }
                 duplicate => {
                     lost.extend(duplicate);
                     not_own.push(id);
                 }
             }
         }
+        let mut unanswered = Vec::new();
         for &(bank, id) in &repeats {
-            candidates.extend(in_use(bank, &[id])?[0]);
+            if let Some(owner) = in_use(bank, &[id])?[0] {
+                candidates.push(owner);
+                answered.insert(id);
+            } else {
+                unanswered.push((bank, id));
+            }
             not_own.push(id);
+        }
+        // A client searches the archive only for an ID with no entry, so one leg would hide another.
+        unanswered.retain(|(_, id)| include_kept && answered.contains(id));
+        for (bank, id) in unanswered {
+            candidates.extend(self.forgotten_uses(position, bank, id, horizon.time)?);
         }
         let mut visible = Vec::new();
         if owner != Caller::Operator {

@@ -113,6 +113,19 @@ async fn the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on() {
 }
 
 #[tokio::test]
+async fn the_operators_late_repeat_of_a_second_leg_is_no_conflict() {
+    let cluster = at_level(5).await;
+    let [payer, payee, _] = banks(&cluster);
+    let first = pay(1, 2, 5);
+    let second = pay(2, 3, 5).with_id(first.id);
+    payer.pay(first.clone()).await.unwrap();
+    let position = payee.pay(second.clone()).await.unwrap();
+    forget(&cluster).await;
+    assert_eq!(outcome(&cluster.client(), first).await, Outcome::TooOld);
+    assert_eq!(cluster.client().pay(second).await.unwrap(), position);
+}
+
+#[tokio::test]
 async fn a_look_up_tells_a_bank_of_its_own_standing_and_not_of_the_payees() {
     let mut cluster = at_level(4).await;
     let payments = [pay(1, 4, 5), pay(1, 4, 5), pay(1, 2, 5), pay(1, 4, 5)];

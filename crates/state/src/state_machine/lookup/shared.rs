@@ -159,6 +159,30 @@ impl StateMachine {
         self.shown_to_payer(position, bank, shown)
     }
 
+    /// The entries from before the ID window that decided `bank`'s use of `id`, up to `until`.
+    pub(super) fn forgotten_uses(
+        &self,
+        position: Position,
+        bank: Caller,
+        id: TransferId,
+        until: Timestamp,
+    ) -> Result<Vec<Position>, Damage> {
+        let mut found = Vec::new();
+        for epoch in self.epochs_that_forgot(position, bank, id, until)? {
+            found.extend(
+                self.read(position, |it| {
+                    owners(it, epoch..epoch + 1, false, bank, &[id])
+                })?[0],
+            );
+        }
+        let entries = self.entries_in_order(position, found)?;
+        Ok(entries
+            .into_iter()
+            .filter(is_decided)
+            .map(|it| it.position)
+            .collect())
+    }
+
     /// The epochs before the ID window that may have a forgotten use of `id` for `bank`, up to `until`.
     fn epochs_that_forgot(
         &self,
