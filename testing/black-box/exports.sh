@@ -12,13 +12,13 @@ export_for() {
     [[ " 0 5 124 137 " == *" $code "* ]] || echo "error: an export ended with $code" | tee -a "$home/errors"
 }
 
-follow_exports() { while ((SECONDS < end)); do export_for "$((5 + RANDOM % 90)).$((RANDOM % 100))" --follow --every 1s; done; }
+follow_exports() { while ((SECONDS < end)); do export_for "$((1 + RANDOM % 15)).$((RANDOM % 100))" --follow --every 1s; done; }
 
-# Exports the last closed cycle every few seconds. A third of the runs are killed within 7 s.
+# Exports the last closed cycle every few seconds. A third of the runs are killed within 0.2 s.
 export_cycles() {
     local limits
     while sleep 5 && ((SECONDS < end)); do
-        limits=(90 90 "$((1 + RANDOM % 6)).$((RANDOM % 10))")
+        limits=(20 20 "0.$((RANDOM % 2))$((1 + RANDOM % 9))")
         ! "$MENDLOG" cycle show 1 --addresses "$addresses" --deadline 3s >/dev/null 2>&1 || export_for "${limits[RANDOM % 3]}"
     done
 }

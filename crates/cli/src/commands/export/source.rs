@@ -1,5 +1,6 @@
 //! Reads the whole log and all the accounts, from the backups where it can.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -7,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use mendlog_client::{AccountState, Client, Entry, MAX_LIST_ITEMS, Period, api};
+use mendlog_client::{AccountId, AccountState, Client, Entry, MAX_LIST_ITEMS, Period, api};
 use tokio::sync::Semaphore;
 
 use crate::connect::Cluster;
@@ -79,7 +80,35 @@ impl Source {
 
     /// Calls `visit` with every account that had been opened before this call, and with the position at
     /// which it was read.
+    ///
+    /// The banks' lists can be read side by side, but each costs a call, however short it is. So the one
+    /// list of all accounts is read first, for as long as those calls would take.
     pub async fn each_account(&self, mut visit: impl FnMut(u64, AccountState)) -> Result {
+        let banks = self.client().positions(None).await?.banks;
+        let mut last_listed = BTreeMap::from_iter(banks.iter().map(|it| (it.bank, None)));
+        let mut after = None;
+        for _ in 0..last_listed.len().div_ceil(READERS) {
+            let page = self.client().list_accounts_at(None, after, MAX_LIST_ITEMS);
+            let (position, accounts) = page.await?;
+            let is_last = accounts.len() < MAX_LIST_ITEMS as usize;
+            for state in accounts {
+                after = Some(state.account.id);
+                last_listed.insert(state.account.bank, after);
+                visit(position, state);
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+        self.each_later_account(last_listed, visit).await
+    }
+
+    /// Visits each bank's accounts after the one that was last listed.
+    async fn each_later_account(
+        &self,
+        last_listed: BTreeMap<u32, Option<AccountId>>,
+        mut visit: impl FnMut(u64, AccountState),
+    ) -> Result {
         let read = |client: &Client, bank, after| {
             let client = client.clone();
             tokio::spawn(async move {
@@ -89,16 +118,16 @@ impl Source {
                 (client, bank, page)
             })
         };
-        let banks = self.client().positions(None).await?.banks;
-        let mut banks = banks.iter().map(|it| it.bank);
+        let mut banks = last_listed.into_iter();
         let first = self.clients.iter().cycle().take(READERS).zip(&mut banks);
-        let mut reads =
-            FuturesUnordered::from_iter(first.map(|(client, bank)| read(client, bank, None)));
+        let mut reads = FuturesUnordered::from_iter(
+            first.map(|(client, (bank, after))| read(client, bank, after)),
+        );
         while let Some((client, bank, page)) = reads.try_next().await? {
             let (position, accounts) = page?;
             let next = match accounts.get(MAX_LIST_ITEMS as usize - 1) {
                 Some(last) => Some((bank, Some(last.account.id))),
-                None => banks.next().map(|it| (it, None)),
+                None => banks.next(),
             };
             reads.extend(next.map(|(bank, after)| read(&client, bank, after)));
             accounts.into_iter().for_each(|it| visit(position, it));

@@ -5,11 +5,14 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
 
+use mendlog_client::{Account, AccountId};
 use serde_json::Value;
 
 use crate::after_restore::{archiving, restore};
 use crate::cluster::Cluster;
 use crate::load::Load;
+use crate::metrics::scrape;
+use crate::operating::sample;
 use crate::payments::json_of;
 use crate::roles::{run_as, with_holders};
 
@@ -194,4 +197,34 @@ async fn balances_and_sums_at_the_ends_of_their_ranges_are_exact() {
     );
     assert_eq!(column(&file("balances.csv"), "balance"), [most, -most]);
     assert_eq!(column(&file("totals.csv"), "sent"), [2 * most, 4 * most]);
+}
+
+/// Exports a cycle that opens `count` accounts, spread over `banks`. Returns how many reads that took.
+async fn reads_to_export(count: u64, banks: u64) -> f64 {
+    let cluster = Cluster::of(1).await;
+    let accounts =
+        (1..=count).map(|id| Account::new(AccountId(id), (1 + id % banks) as u32, "GBP"));
+    let created = cluster.client().create_accounts(accounts.collect()).await;
+    created.unwrap().all_accepted().unwrap();
+    cluster.run("cycle close 1").assert_ok();
+    cluster.run("export --to books --format csv").assert_ok();
+
+    let mut listed = column(
+        &cluster.root().join("books/cycle-1/balances.csv"),
+        "account",
+    );
+    listed.sort();
+    assert_eq!(listed, Vec::from_iter(1..=i128::from(count)));
+    sample(&scrape(&cluster, 0), "call_duration_seconds_count", "read")
+}
+
+#[tokio::test]
+async fn many_small_banks_are_listed_in_a_few_calls() {
+    let reads = reads_to_export(3_000, 900).await;
+    assert!((4.0..100.0).contains(&reads), "{reads} reads");
+}
+
+#[tokio::test]
+async fn each_account_of_a_few_large_banks_is_listed_once() {
+    reads_to_export(5_000, 3).await;
 }
