@@ -101,7 +101,10 @@ detour() {
 
 choke() { tc qdisc add dev "to-$1" root tbf rate 8mbit burst 64k latency 100ms; }
 unchoke() { tc qdisc del dev "to-$1" root; }
-stall() { fsfreeze --freeze "$home/disk-$1" && sleep "$2" && fsfreeze --unfreeze "$home/disk-$1"; }
+
+# A directory with nothing mounted on it belongs to the machine's own file system, which must never be frozen.
+is_plugged() { mountpoint -q "$home/disk-$1" || { echo "error: disk $1 is not mounted" && false; }; }
+stall() { is_plugged "$1" && fsfreeze --freeze "$home/disk-$1" && sleep "$2" && fsfreeze --unfreeze "$home/disk-$1"; }
 crawl() { for _ in $(seq $(($2 * 8))); do stall "$1" 0.1; done; }
 
 # set_clock REPLICA SECONDS: makes a replica's clock wrong by that much, until it is set again.
@@ -348,6 +351,13 @@ relay() {
 # fault. Another gets every `wipe`.
 fault() {
     local kind=$1 who=$2 time=$3 others
+    # A long fault lasts 14 to 24 s, so a cluster that only waited for its end would break the limit on a pause.
+    case $kind in
+    long-power) time=$((36 + 6 * time)) ;;
+    long-kill) time=$((24 + 4 * time)) ;;
+    long-*) time=$((12 + 2 * time)) ;;
+    esac
+    kind=${kind#long-}
     case $kind in
     wipe) who=$((seed % 6)) ;;
     old) who=$(((seed + 3) % 6)) ;;
@@ -460,7 +470,7 @@ replay_archive() { MENDLOG_ARCHIVE=file://$home/disk-$sound_store/store "$MENDLO
 
 clean_up() {
     kill $(jobs -p) 2>/dev/null
-    for disk in "$home"/disk-?; do fsfreeze --unfreeze "$disk" 2>/dev/null; done
+    for disk in "$home"/disk-?; do mountpoint -q "$disk" && fsfreeze --unfreeze "$disk" 2>/dev/null; done
     each "$all" act kill
     umount "$home"/disk-? "$home"/net-?
     rm -rf "$home"/image-? "$home"/notes-?/old-copy "$home/staging"
@@ -502,7 +512,7 @@ if [ -n "${TLS:-}" ]; then
 fi
 each "0 1 2 3 4 5" act found 6 && sync -f "$home"/disk-? || exit 2
 each "$standbys" tell unseated
-if [ -n "${PREVIOUS:-}" ]; then each "$standbys" tell behind; else open_membership || exit 2; fi
+if [ -n "${PREVIOUS:-}" ]; then each "$standbys" tell struck; else open_membership || exit 2; fi
 
 # The checker's controls would hit the banks of `mendlog bench`, unless it is given others.
 [[ $singles = 0 || ${BENCH:-} = *--first-bank* ]] && controls=true || controls=false
@@ -528,7 +538,8 @@ for client in ${CLIENTS:-}; do
     work+=($!)
 done
 sleep 3
-[ -z "${PREVIOUS:-}" ] || { upgrade && open_membership; } || echo "error: the upgrade failed" | tee -a "$home/errors"
+[ -z "${PREVIOUS:-}" ] || { upgrade && open_membership && each "$standbys" tell behind && each "$standbys" tell spared; } ||
+    echo "error: the upgrade failed" | tee -a "$home/errors"
 for exporter in ${EXPORTS:+follow_exports export_cycles}; do
     $exporter &
     work+=($!)

@@ -50,6 +50,10 @@ var pairModel = porcupine.Model{
 		if gain == 0 {
 			return output == balance, balance
 		}
+		// A long run reaches this limit, which does not depend on the balance. The replay judges it.
+		if output == tooManyUndated {
+			return true, balance
+		}
 		if after := balance + gain; -pairLimit <= after && after <= pairLimit {
 			return output == nil || output == accepted, after
 		}

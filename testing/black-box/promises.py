@@ -163,6 +163,13 @@ def runs(new, old, rate):
             MACHINE="mislead strand",
             NETWORK="shun",
         ),
+        lab(
+            "lab-lasting",
+            WITH_ARCHIVE,
+            DURATION=300,
+            FIRST="long-kill long-power long-freeze long-stall long-fill long-isolate long-deafen long-mute",
+            MACHINE="long-kill long-power long-freeze long-stall long-fill long-isolate long-deafen long-mute",
+        ),
         lab("lab-searches", WITH_ARCHIVE, STORE_DELAY="20ms", FIRST="skew", MACHINE="skew kill freeze"),
         lab(
             "lab-restore",

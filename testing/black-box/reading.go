@@ -110,7 +110,7 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 	refusals := map[string]int{} // those that nothing excuses, by the second
 	for replica := range h.replicas {
 		where := fmt.Sprintf(" at replica %d", replica)
-		isServing := func(s ClusterState) bool { return s.hasMajority(ReplicaState.isPrompt) && s[replica].isPrompt() }
+		isServing := func(s ClusterState) bool { return s.mustWrite() && s[replica].isPrompt() }
 		hasArchive := func(s ClusterState) bool { return isServing(s) && s[replica].offline == 0 }
 		check(Reading, "reads", where, func(call *Call) bool { return call.Replica == replica && call.Method == GetAccounts }, isServing)
 		for what, method := range map[string]Method{"late retries": CreateTransfers, "reads of old entries": ReadLog} {

@@ -95,3 +95,24 @@ func TestAGrayFailureExcusesNoPauseOfTheCluster(t *testing.T) {
 		t.Error("six slow replicas need not serve")
 	}
 }
+
+func TestSlowPeersExcuseNoRefusal(t *testing.T) {
+	at := int64(time.Minute)
+	slowed := Faults{{kind: "slowed", replica: 0}, {kind: "slowed", replica: 1}, {kind: "slowed", replica: 2}}
+	refused := &Call{Method: ReadLog, Old: true, Replica: 5, Sent: at, Done: at + 1, Code: codes.Unavailable}
+	verdict := NewVerdict()
+	if checkReadsServed(NewHistory([]*Call{refused}), Given{faults: slowed}, verdict); verdict.broken[OldReads] != 1 {
+		t.Error("a replica may refuse calls because three others are slow")
+	}
+}
+
+func TestAReplicaThatIsBehindMustComeToServe(t *testing.T) {
+	for servesAt, broken := range map[time.Duration]int{catchUpLimit / 2: 0, catchUpLimit * 2: 1} {
+		calls := []*Call{statusOf(5, 1, api.Role_ROLE_RECOVERING), statusOf(5, int64(servesAt), api.Role_ROLE_BACKUP)}
+		verdict := NewVerdict()
+		checkServing(NewHistory(calls), Given{faults: Faults{{kind: "behind", replica: 5}}}, verdict)
+		if verdict.broken[Serving] != broken {
+			t.Errorf("catching up for %v breaks serving %d times", servesAt, verdict.broken[Serving])
+		}
+	}
+}

@@ -19,6 +19,8 @@ import (
 
 const (
 	servingLimit = 10 * time.Second
+	// How long a new standby, or a replica with an old or empty disk, may take to serve while the others do.
+	catchUpLimit = 30 * time.Second
 	// Clocks that are wrong by this much may put the cluster's time in doubt. It is also the most that the log's time
 	// may be ahead.
 	doubt = 2 * time.Second
@@ -64,7 +66,7 @@ var catchUps = map[string]struct {
 	end      string
 	hasEnded func(*api.GetStatusResponse) bool
 }{
-	"behind":   {"spared", serves},
+	"behind":   {"level", serves},
 	"starting": {"started", isPastStart},
 	"emptied":  {"refilled", serves},
 	"lacking":  {"whole", func(s *api.GetStatusResponse) bool { return serves(s) && s.DamagedBlocks == 0 && s.MissingBlocks == 0 }},
@@ -95,6 +97,7 @@ func (f Faults) withCatchingUp(h *History) Faults {
 // A ReplicaState has the faults of one replica that are in effect at one moment.
 type ReplicaState struct {
 	faults     int
+	behind     int  // those of its faults that last only until it has caught up
 	full       int  // faults that fill its disk, which excuse writes and not reads
 	offline    int  // faults that keep it from every sound store
 	lost       int  // faults that may have left it no intact copy of some entry in reach
@@ -122,7 +125,13 @@ type ClusterState []ReplicaState
 
 func (s ClusterState) apply(change Change) {
 	switch replica := &s[change.replica]; change.kind {
-	case "struck", "behind":
+	case "behind":
+		replica.faults++
+		replica.behind++
+	case "level":
+		replica.faults--
+		replica.behind--
+	case "struck":
 		replica.faults++
 	case "spared":
 		replica.faults--
@@ -274,5 +283,20 @@ func checkServing(h *History, given Given, v *Verdict) {
 			}
 		}
 	}
+	checkCatchingUp(h, faults, v)
 	slices.Sort(v.notes)
+}
+
+// checkCatchingUp checks that being behind, which excuses a replica until it serves, comes to an end.
+func checkCatchingUp(h *History, faults Faults, v *Verdict) {
+	for replica := range h.replicas {
+		mustCatchUp := func(s ClusterState) bool {
+			own := s[replica]
+			return own.behind > 0 && own.faults == own.behind && own.full+own.slowed+own.severed == 0 && s.mustWrite()
+		}
+		took := faults.longest(h.replicas, Pause{h.calls[0].Sent, h.calls[len(h.calls)-1].Done}, mustCatchUp)
+		if v.Peak("ms that a replica took to catch up, at most", int(took.Milliseconds())); took > catchUpLimit {
+			v.Break(Serving, "replica %d is behind for %.1f s on end, with no other fault", replica, took.Seconds())
+		}
+	}
 }
