@@ -164,8 +164,11 @@ impl Archive {
 
     /// The objects that reads by hash have found unreadable since the last call, by key. Each
     /// comes with a block that was wanted from it.
+    ///
+    /// This does not block. If a read holds the lock, the objects are left for a later call.
     pub fn take_unreadable(&self) -> BTreeMap<String, (Address, Outage)> {
-        std::mem::take(&mut self.cache.lock().unreadable)
+        let cache = self.cache.try_lock();
+        cache.map_or_else(BTreeMap::new, |mut it| std::mem::take(&mut it.unreadable))
     }
 
     /// Whether one of this incarnation's own log objects ends with a block that was written in a

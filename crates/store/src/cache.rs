@@ -43,6 +43,8 @@ struct Shard {
 /// A sharded block cache that threads can share.
 pub(crate) struct Cache {
     shards: [Mutex<Shard>; SHARDS],
+    /// How many blocks each shard had when it was last counted.
+    counts: [AtomicUsize; SHARDS],
     generation: AtomicUsize,
 }
 
@@ -51,6 +53,7 @@ impl Cache {
     pub(crate) fn new(blocks: usize) -> Self {
         let cache = Self {
             shards: Default::default(),
+            counts: Default::default(),
             generation: 0.into(),
         };
         cache.resize(blocks);
@@ -63,12 +66,18 @@ impl Cache {
         self.generation.store(blocks / SHARDS / 2, Relaxed);
     }
 
-    /// Returns the number of cached blocks.
+    /// Returns about how many blocks are cached. It does not block, since a thread of low priority may
+    /// hold a shard for longer than the backups wait for a silent primary.
     pub(crate) fn blocks(&self) -> usize {
-        let shards = self.shards.iter().map(Mutex::lock);
-        shards
-            .map(|shard| shard.young.len() + shard.old.len() + shard.pinned.len())
-            .sum()
+        for (shard, count) in self.shards.iter().zip(&self.counts) {
+            if let Some(shard) = shard.try_lock() {
+                count.store(
+                    shard.young.len() + shard.old.len() + shard.pinned.len(),
+                    Relaxed,
+                );
+            }
+        }
+        self.counts.iter().map(|it| it.load(Relaxed)).sum()
     }
 
     fn shard(&self, hash: Hash) -> &Mutex<Shard> {
@@ -134,5 +143,17 @@ impl Cache {
             .lock()
             .pinned
             .remove(&block.hash().short());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counting_waits_for_no_thread_that_holds_a_shard() {
+        let cache = Cache::new(1000);
+        let _held = cache.shards[0].lock();
+        assert_eq!(cache.blocks(), 0);
     }
 }

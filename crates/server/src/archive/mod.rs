@@ -6,6 +6,7 @@
 
 mod directory;
 mod exclusive;
+mod helpers;
 mod http;
 mod proxy;
 mod response;
@@ -21,11 +22,11 @@ use mendlog_archive::{Bucket, BucketError, Outage, OutageCause};
 use parking_lot::Mutex;
 pub use retrying::with_retries;
 use tokio::runtime;
-use tokio::sync::Semaphore;
 pub use url::{ArchiveUrl, ArchiveUrlError};
 
 use crate::threads::{ThreadPriority, spawn_runtime_that_blocks};
 use directory::DirectoryBucket;
+use helpers::run_on_threads;
 use s3::S3Bucket;
 use url::Location;
 
@@ -36,10 +37,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slowest transfer rate that a call's timeout allows for: the timeout grows by one second for
 /// every this many bytes. The largest object therefore gets 26 s.
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
-
-/// A permit for each temporary thread that overlaps a large read's round trips. Every old read may
-/// want 32 of them, each with a connection to the store.
-static HELPER_THREADS: Semaphore = Semaphore::const_new(512);
 
 /// What to do if the directory of a `file://` store does not exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +88,7 @@ struct Caller {
 
 impl Caller {
     fn start() -> io::Result<Self> {
+        helpers::start();
         Ok(Self {
             runtime: spawn_runtime_that_blocks("archive-io".into(), ThreadPriority::Archive)?,
             answered_at: Mutex::default(),
@@ -133,30 +131,4 @@ enum Call {
 
 fn unreachable(detail: impl Into<String>) -> BucketError {
     Outage::new(OutageCause::Unreachable, detail).into()
-}
-
-/// Runs `tasks` concurrently, on this thread and on temporary threads. Starting a thread for each
-/// task is affordable, because a round trip to a store takes far longer. If a thread cannot be
-/// started, the other threads share its work.
-fn run_on_threads(tasks: Vec<mendlog_archive::Task<'_>>) {
-    let helpers = tasks.len().saturating_sub(1);
-    let queue = Mutex::new(tasks);
-    let next = || queue.lock().pop();
-    let work = || std::iter::from_fn(next).for_each(|task| task());
-    std::thread::scope(|scope| {
-        for _ in 0..helpers {
-            let Ok(permit) = HELPER_THREADS.try_acquire() else {
-                break;
-            };
-            let work = move || {
-                let _permit = permit;
-                work();
-            };
-            let thread = std::thread::Builder::new().name("old read".into());
-            if queue.lock().is_empty() || thread.spawn_scoped(scope, work).is_err() {
-                break;
-            }
-        }
-        work();
-    });
 }
