@@ -318,7 +318,8 @@ impl FailureDetector {
     /// Whether this replica has lost contact with so many peers that those peers are a majority by
     /// themselves, and so may be serving clients without it.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
-        let heard = self.heard_within(cx, cx.tuning.gossip_overdue() + self.extra_timeout(cx));
+        // Backups hear little but gossip from each other, and on busy machines one round is often late.
+        let heard = self.heard_within(cx, cx.tuning.peer_timeout() + self.extra_timeout(cx));
         // A process that has just resumed from a stall of its own has not read its peers' messages
         // yet, so their silence says nothing about the network.
         let has_listened = cx.now - self.resumed_at >= cx.tuning.gossip_overdue();
@@ -410,7 +411,7 @@ pub fn is_recent(cx: &Context, heard_at: Instant) -> bool {
 }
 
 /// The nth longest span, counting from 1, or zero if there are too few.
-fn nth_longest(nth: usize, spans: impl Iterator<Item = Duration>) -> Duration {
+pub(crate) fn nth_longest(nth: usize, spans: impl Iterator<Item = Duration>) -> Duration {
     let mut spans: Vec<_> = spans.collect();
     spans.sort_unstable();
     spans.into_iter().nth_back(nth - 1).unwrap_or_default()

@@ -2,8 +2,11 @@
 //!
 //! A replica's *distance* is its round trip to the nearest majority, which is what each step of a
 //! commit would take if it led. It is timed with gossip, on the thread that would run the commit, so
-//! a replica that is starved of processor time is distant too. Backups report theirs to the primary,
-//! which hands over if another is much nearer, or is preferred and not much farther. It also hands over
+//! a replica that is starved of processor time is distant too. A commit waits for the processor far more
+//! often than gossip does, so the replica's own lateness is added.
+//!
+//! Backups report their distances to the primary, which hands over
+//! if another is much nearer, or is preferred and not much farther. It also hands over
 //! to one that has links to more replicas, so that a site which is cut off only from it is fed again.
 //!
 //! Safety never depends on the choice. See `docs/design/failure-detection.md`.
@@ -24,6 +27,10 @@ use crate::message::{Body, Place};
 /// one for this many periods in a row.
 const PERIODS: usize = 10;
 
+/// A commit changes threads about twenty times, and together those waits for a processor are taken to
+/// be this many times the longest one of a gossip period.
+const LATENESS_WEIGHT: u32 = 3;
+
 /// The least tenure of a primary, in timeouts. It doubles with each recent view.
 const LEAST_TENURE: u32 = 8;
 const MAX_TENURE_DOUBLINGS: u32 = 9;
@@ -35,7 +42,10 @@ const PERIODS_FOR_PREFERENCE: usize = 100;
 /// Measures this replica's place, and on the primary compares it with the backups'.
 #[derive(Default)]
 pub struct Placement {
-    distances: VecDeque<Duration>,
+    /// Each recent period's round trip to a majority, and what its lateness adds.
+    distances: VecDeque<(Duration, Duration)>,
+    /// The longest that this replica has been kept from running in this period.
+    lateness: Duration,
     backups: [Option<(Place, Instant)>; ReplicaId::LIMIT as usize],
     /// For how many periods in a row some backup has been better placed.
     outplaced_for: usize,
@@ -51,6 +61,11 @@ impl Placement {
         self.backups[from.index()] = Some((place, cx.now));
     }
 
+    /// Notes that this replica is running, and had asked to at `due`.
+    pub fn on_tick(&mut self, cx: &Context, due: Instant) {
+        self.lateness = self.lateness.max(cx.now - due);
+    }
+
     /// Ends a gossip period, given the latest round trip to each reachable peer.
     pub fn end_period(
         &mut self,
@@ -61,8 +76,9 @@ impl Placement {
     ) {
         round_trips.push(Duration::ZERO);
         round_trips.sort_unstable();
+        let waits = std::mem::take(&mut self.lateness) * LATENESS_WEIGHT;
         match round_trips.get(cx.members.quorums().majority() - 1) {
-            Some(&distance) => self.distances.push_front(distance),
+            Some(&distance) => self.distances.push_front((distance, waits)),
             None => self.distances.clear(),
         }
         self.distances.truncate(PERIODS);
@@ -112,7 +128,15 @@ impl Placement {
         };
         // One backup with a bad link must disturb nobody.
         let better_linked = able().filter(|it| links(cx, peers, it.0).len() > own_links.len() + 1);
-        let nearer = able().filter(|it| own.is_farther(it.1, margin));
+        // When all are short of processor time, some backup is always less late than the primary.
+        let backups = || self.fit_backups(cx, peers).map(|it| it.1.distance_micros);
+        let much_nearer = backups().filter(|&it| it < own.distance_micros / 5 * 2);
+        let is_crowded_alone = much_nearer.count() * 2 > backups().count();
+        let judged = Place {
+            distance_micros: self.median_micros(is_crowded_alone),
+            ..own
+        };
+        let nearer = able().filter(|it| judged.is_farther(it.1, margin));
         // The smaller margin keeps a preferred replica from being given the lead only to hand it back.
         let preferred = able().filter(|(_, it)| {
             it.is_preferred && !own.is_preferred && !it.is_farther(own, margin / 2)
@@ -135,11 +159,18 @@ impl Placement {
         })
     }
 
-    fn own(&self, cx: &Context, peers: &Peers) -> Option<Place> {
-        let mut distances = Vec::from(self.distances.clone());
+    fn median_micros(&self, adds_waits: bool) -> u64 {
+        let total = |&(round_trip, waits): &(Duration, Duration)| {
+            round_trip + waits * u32::from(adds_waits)
+        };
+        let mut distances = Vec::from_iter(self.distances.iter().map(total));
         distances.sort_unstable();
-        (distances.len() == PERIODS).then(|| Place {
-            distance_micros: distances[PERIODS / 2].as_micros() as u64,
+        distances[PERIODS / 2].as_micros() as u64
+    }
+
+    fn own(&self, cx: &Context, peers: &Peers) -> Option<Place> {
+        (self.distances.len() == PERIODS).then(|| Place {
+            distance_micros: self.median_micros(true),
             is_preferred: cx.tuning.is_preferred_primary,
             neighbours: peers.sites.neighbours(cx),
         })

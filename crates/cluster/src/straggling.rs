@@ -6,8 +6,10 @@
 //! A write needs only the link to the primary, which answers it. So writes are judged by how much of
 //! the log has arrived, and reads by how much has been applied.
 //!
-//! Calls are refused while a lag is older than one and a half gossip periods. A lag of one period
-//! counts only if gossip keeps showing it, and the refusals then outlive it a little.
+//! Every replica on a busy machine lags now and then, and its calls simply wait for that. They are
+//! refused only if the lag has lasted half a call's time, or if its cause shows: nothing arrives from
+//! the primary, everything arrives late, nothing is applied, or the replica has yet to draw level since
+//! it started.
 
 use std::time::Duration;
 
@@ -15,15 +17,17 @@ use mendlog_base::{Instant, Position, ReplicaId};
 
 use crate::Role;
 use crate::context::Context;
+use crate::failure_detector::{is_recent, nth_longest};
 use crate::message::Gossip;
+
+const PEERS: usize = ReplicaId::LIMIT as usize;
 
 /// The fewest peers that must be doing better. One is not enough, since that may be the primary, and
 /// every caller would then be sent there.
 const BETTER_PEERS: usize = 2;
 
-/// A peer's gossip scores two if this replica is a period behind, and takes one off if it is not. So
-/// this score takes three such signs running, or more that come in over a third of the rounds.
-const LASTING_SCORE: u8 = 5;
+/// The log is steadily late if it keeps arriving, a round of gossip behind, this many times running.
+const LATE_ROUNDS: u32 = 7;
 
 /// Which calls other replicas would serve much better than this one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,100 +45,129 @@ pub struct OwnProgress {
     pub applied: Position,
 }
 
-impl OwnProgress {
-    /// How far it has got for the purpose of writes. Without a state machine it cannot check them
-    /// against the denials, so it serves none.
-    fn received(self) -> Position {
-        if self.applied > Position(0) {
-            self.commit
-        } else {
-            self.applied
-        }
-    }
-}
-
-/// How long this replica may take to reach a position that a peer has gossiped.
-fn allowed_lag(cx: &Context) -> Duration {
-    cx.tuning.gossip_period() * 3 / 2
-}
-
 /// Compares this replica's progress with what its peers gossip.
 #[derive(Default)]
 pub struct Straggling {
+    /// The clock by which lags are timed. It barely advances while this process is stalled, since what
+    /// ends the lag is then probably waiting to be read.
+    awake: Instant,
+    observed_at: Instant,
+    /// When a batch, an answer or the like last arrived.
+    delivered_at: Instant,
+    /// When the state machine last advanced, or had nothing to apply.
+    applied_at: Instant,
     receiving: Race,
     applying: Race,
+    /// For each peer that has a primary while this replica has none: since when, and when it last
+    /// said so by the real clock.
+    served: [Option<(Instant, Instant)>; PEERS],
 }
 
 /// The comparison by one measure of progress.
 #[derive(Default)]
 struct Race {
-    peers: [Peer; ReplicaId::LIMIT as usize],
-    lost_until: Instant,
+    own: Position,
+    peers: [Peer; PEERS],
+    /// Whether this replica has been level with the primary since it started, and since it last lost.
+    has_drawn_level: bool,
 }
 
 #[derive(Default)]
 struct Peer {
     /// A position that the peer has reached and this replica had not, and when it said so.
     lead: Option<(Position, Instant)>,
-    /// When it last said that it was serving, and had gone beyond that position.
+    /// When it last said that it was serving and had gone beyond that position, by the real clock.
     went_on_at: Option<Instant>,
-    /// When the peer last showed that it serves callers better than this replica does.
-    outdid_at: Option<Instant>,
-    /// The position in its last scored gossip, and when that arrived.
-    scored: Option<(Position, Instant)>,
-    score: u8,
-}
-
-impl Peer {
-    /// Scores the peer's latest position. Returns whether it shows a lag that has kept recurring.
-    fn lags_again(&mut self, cx: &Context, theirs: Position, own: Position) -> bool {
-        let Some((position, heard_at)) = self.scored.filter(|it| own < it.0) else {
-            self.scored = Some((theirs, cx.now));
-            self.score = self.score.saturating_sub(1);
-            return false;
-        };
-        if position >= theirs || cx.now - heard_at < cx.tuning.gossip_period() * 3 / 4 {
-            return false;
-        }
-        self.scored = Some((theirs, cx.now));
-        self.score = (self.score + 2).min(LASTING_SCORE);
-        self.score == LASTING_SCORE
-    }
+    /// The last position that it has reached, and when it first said so.
+    latest: (Position, Instant),
+    /// This replica's position at that time.
+    own_then: Position,
+    /// In how many rounds running this replica has advanced, yet not to the peer's last position.
+    late_rounds: u32,
 }
 
 impl Straggling {
-    /// Takes a peer's gossip. This replica may have been without a primary for some time.
-    pub fn on_gossip(
-        &mut self,
-        cx: &Context,
-        from: ReplicaId,
-        gossip: &Gossip,
-        own: OwnProgress,
-        viewless_since: Option<Instant>,
-    ) {
-        let lacks_log = self.receiving.trails(cx, from, gossip, own.received());
-        let lacks_state = self.applying.trails(cx, from, gossip, own.applied);
-        if !is_serving(gossip) {
-            return;
+    /// Takes this replica's progress. Call it at every poll.
+    pub fn observe(&mut self, cx: &Context, own: OwnProgress) {
+        self.awake = self.awake + (cx.now - self.observed_at).min(cx.tuning.heartbeat * 2);
+        self.observed_at = cx.now;
+        if own.applied != self.applying.own || own.applied >= own.commit {
+            self.applied_at = self.awake;
         }
-        let is_cut_off = viewless_since.is_some_and(|it| cx.now - it > cx.tuning.peer_timeout());
-        if lacks_log || is_cut_off {
-            self.receiving.on_outdone(cx, from, BETTER_PEERS);
-        }
-        if lacks_state {
-            self.applying.on_outdone(cx, from, better_readers(cx));
-        }
+        // Without a state machine, writes cannot be checked against the denials.
+        let is_loaded = own.applied > Position(0);
+        self.receiving.own = if is_loaded { own.commit } else { own.applied };
+        self.applying.own = own.applied;
+
+        let is_silent = self.has_line_stalled(cx);
+        let unapplied = own.commit.0.saturating_sub(own.applied.0);
+        let is_stuck = self.awake - self.applied_at >= cx.tuning.stalled_reads_timeout(unapplied);
+        self.receiving
+            .judge(cx, self.awake, BETTER_PEERS, is_silent || !is_loaded);
+        self.applying
+            .judge(cx, self.awake, better_readers(cx), is_stuck || !is_loaded);
     }
 
-    /// The calls that other replicas have lately been serving much better than this one, if any.
-    pub fn left_behind(&self, cx: &Context, own: OwnProgress) -> Option<LeftBehind> {
-        if self.receiving.is_lost(cx, own.received(), BETTER_PEERS) {
+    /// Whether the primary has gone on feeding the peers, but not this replica.
+    fn has_line_stalled(&self, cx: &Context) -> bool {
+        let peers = self.receiving.peers.iter();
+        let fed = peers.filter(|it| it.latest.1 >= self.delivered_at + usual_lag(cx));
+        self.awake - self.delivered_at >= cx.tuning.stalled_line_timeout()
+            && fed.count() >= BETTER_PEERS
+    }
+
+    /// Notes that the connection which brings this replica its batches and answers has brought something.
+    pub fn on_delivery(&mut self) {
+        self.delivered_at = self.awake;
+    }
+
+    /// Forgets the lags of the last view. In a view change all stop, and not at the same position.
+    pub fn on_view_active(&mut self) {
+        self.receiving.peers = Default::default();
+        self.applying.peers = Default::default();
+        self.served = Default::default();
+        self.on_delivery();
+    }
+
+    /// Takes a peer's gossip.
+    pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: &Gossip, has_view: bool) {
+        self.receiving.on_gossip(cx, self.awake, from, gossip);
+        self.applying.on_gossip(cx, self.awake, from, gossip);
+        let served = &mut self.served[from.index()];
+        let since = served.map_or(self.awake, |(since, _)| since);
+        *served = (!has_view && is_serving(gossip)).then_some((since, cx.now));
+    }
+
+    /// The calls that other replicas are serving much better than this one, if any.
+    pub fn left_behind(&self, cx: &Context) -> Option<LeftBehind> {
+        let served = self.served.iter().flatten().filter(|&&(since, heard_at)| {
+            self.awake - since >= cx.tuning.stalled_line_timeout() && is_recent(cx, heard_at)
+        });
+        let earlier = self
+            .receiving
+            .peers
+            .iter()
+            .filter(|it| it.late_rounds == LATE_ROUNDS && self.receiving.own < it.latest.0);
+        if served.count() >= BETTER_PEERS
+            || earlier.count() >= BETTER_PEERS
+            || self.receiving.is_lost(cx, self.awake, BETTER_PEERS)
+        {
             return Some(LeftBehind::AllCalls);
         }
         self.applying
-            .is_lost(cx, own.applied, better_readers(cx))
+            .is_lost(cx, self.awake, better_readers(cx))
             .then_some(LeftBehind::Reads)
     }
+
+    /// Whether the state machine lags the peers' at all, even if too little to refuse a call.
+    pub fn lags(&self, cx: &Context) -> bool {
+        self.applying.lag(cx, self.awake, BETTER_PEERS) >= usual_lag(cx)
+    }
+}
+
+/// How long any replica may take to reach a position that a peer has gossiped.
+fn usual_lag(cx: &Context) -> Duration {
+    cx.tuning.gossip_period() * 3 / 2
 }
 
 /// The fewest peers that must have applied more. When all are short of processor time, some two are
@@ -148,39 +181,48 @@ fn is_serving(gossip: &Gossip) -> bool {
 }
 
 impl Race {
-    /// Whether `needed` peers are doing better than this replica, or a lasting lag has only just ended.
-    fn is_lost(&self, cx: &Context, own: Position, needed: usize) -> bool {
-        let does_better = |peer: &&Peer| {
-            peer.lead.is_some_and(|(position, heard_at)| {
-                own < position && cx.now - heard_at >= allowed_lag(cx)
-            }) && peer
-                .went_on_at
-                .is_some_and(|at| cx.now - at < cx.tuning.gossip_overdue())
+    /// For how long `needed` peers have been ahead of where this replica is now.
+    fn lag(&self, cx: &Context, awake: Instant, needed: usize) -> Duration {
+        let lags = self.peers.iter().filter_map(|peer| {
+            let (position, heard_at) = peer.lead?;
+            let goes_on = cx.now - peer.went_on_at? < cx.tuning.gossip_overdue();
+            (self.own < position && goes_on).then(|| awake - heard_at)
+        });
+        nth_longest(needed, lags)
+    }
+
+    fn judge(&mut self, cx: &Context, awake: Instant, needed: usize, has_stalled: bool) {
+        let allowed = if has_stalled {
+            usual_lag(cx)
+        } else {
+            cx.tuning.longest_awaited_lag()
         };
-        cx.now < self.lost_until || self.peers.iter().filter(does_better).count() >= needed
+        self.has_drawn_level &= self.lag(cx, awake, needed) < allowed;
     }
 
-    /// Notes a peer's position. Returns whether this replica keeps lagging it.
-    fn trails(&mut self, cx: &Context, peer: ReplicaId, gossip: &Gossip, own: Position) -> bool {
-        let theirs = gossip.applied;
-        let Peer {
-            lead, went_on_at, ..
-        } = &mut self.peers[peer.index()];
-        lead.take_if(|(position, _)| own >= *position);
-        // The peer must have gone on since. In a view change all stop, and not at the same position.
-        let passed = lead.filter(|&(position, _)| position < theirs);
-        *went_on_at = (passed.is_some() && is_serving(gossip)).then_some(cx.now);
-        lead.get_or_insert((theirs, cx.now));
-        self.peers[peer.index()].lags_again(cx, theirs, own)
+    fn is_lost(&self, cx: &Context, awake: Instant, needed: usize) -> bool {
+        !self.has_drawn_level && self.lag(cx, awake, needed) >= usual_lag(cx)
     }
 
-    /// Notes that a peer does better. The race is lost for a while if `needed` peers have lately.
-    fn on_outdone(&mut self, cx: &Context, peer: ReplicaId, needed: usize) {
-        self.peers[peer.index()].outdid_at = Some(cx.now);
-        let is_fresh = |at: &Instant| cx.now - *at < cx.tuning.gossip_overdue();
-        let better = self.peers.iter().filter_map(|it| it.outdid_at);
-        if better.filter(is_fresh).count() >= needed {
-            self.lost_until = cx.now + cx.tuning.lag_timeout();
+    fn on_gossip(&mut self, cx: &Context, awake: Instant, from: ReplicaId, gossip: &Gossip) {
+        let peer = &mut self.peers[from.index()];
+        if let Some((_, heard_at)) = peer.lead.take_if(|(position, _)| self.own >= *position) {
+            self.has_drawn_level |=
+                gossip.role == Role::Primary && awake - heard_at < usual_lag(cx);
         }
+        let has_gone_on = peer.lead.is_some_and(|it| it.0 < gossip.applied);
+        peer.went_on_at = (has_gone_on && is_serving(gossip)).then_some(cx.now);
+        if self.own >= peer.latest.0 {
+            peer.late_rounds = 0;
+        } else if self.own > peer.own_then
+            && awake - peer.latest.1 >= cx.tuning.gossip_period() * 3 / 4
+        {
+            peer.late_rounds = LATE_ROUNDS.min(peer.late_rounds + 1);
+        }
+        if peer.latest.0 != gossip.applied {
+            peer.own_then = self.own;
+            peer.latest = (gossip.applied, awake);
+        }
+        peer.lead.get_or_insert((gossip.applied, awake));
     }
 }

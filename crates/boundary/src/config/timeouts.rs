@@ -356,6 +356,31 @@ impl Tuning {
         base * 2 * (1 + failures.min(4))
     }
 
+    /// How long a replica that is catching up waits for a working bucket, before it reports that no
+    /// replica has the block.
+    pub fn archive_wait_for_alarm(&self) -> Duration {
+        self.log_loss_timeout() * 8
+    }
+
+    /// How long a replica may get nothing from a primary that serves its peers, before it turns its
+    /// callers away.
+    pub fn stalled_line_timeout(&self) -> Duration {
+        self.gossip_period() * 5 / 2
+    }
+
+    /// How long a state machine may apply nothing while its peers go on, before reads are refused. A large
+    /// batch is applied in one step, so each of the `unapplied` entries adds some time.
+    pub fn stalled_reads_timeout(&self, unapplied: u64) -> Duration {
+        self.lag_timeout()
+            + self.gossip_period()
+            + Duration::from_micros(unapplied.saturating_mul(200))
+    }
+
+    /// How far a working replica may lag its peers before it refuses calls instead of holding them.
+    pub fn longest_awaited_lag(&self) -> Duration {
+        self.call_timeout / 2
+    }
+
     /// How long to wait before the next pull, when a peer has answered that it has nothing.
     pub fn empty_pull_backoff(&self, failures: u32) -> Duration {
         self.heartbeat / 4 * failures.min(16)

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::fencing::Fencing;
 use crate::job::Finished;
 use crate::log::Log;
-use crate::message::{Alarms, Body};
+use crate::message::{Alarms, Body, LinkClass};
 use crate::permits::Permits;
 use crate::repair::Repairer;
 use crate::superblock_writer::SuperblockWriter;
@@ -36,8 +36,6 @@ pub(super) struct Cluster {
     fitness: Fitness,
     placement: Placement,
     straggling: Straggling,
-    /// How far the log and the state machine had got at the last poll.
-    progress: OwnProgress,
     acks: AckMonitor,
     alarms: Alarms,
     /// The active view as of the last poll, or `None` if no view was active.
@@ -59,7 +57,6 @@ impl Cluster {
             fitness: Fitness::default(),
             placement: Placement::default(),
             straggling: Straggling::default(),
-            progress: OwnProgress::default(),
             acks: AckMonitor::default(),
             alarms: Alarms::default(),
             active: None,
@@ -130,12 +127,18 @@ impl Cluster {
             wall,
         });
         self.peers.detector.tick(cx, due, active);
+        self.placement.on_tick(cx, due);
     }
 
     /// Notes that a peer is alive.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
         self.peers
             .hear(cx, from, message.levels.offered, message.stamp);
+        let primary = self.active.map(|view| cx.members.primary_of(view));
+        // A standby gets its batches from a backup.
+        if message.link() == LinkClass::Live && (primary == Some(from) || !cx.is_voter()) {
+            self.straggling.on_delivery();
+        }
     }
 
     /// Marks a peer as unreachable, so that its gossip is no longer used.
@@ -150,10 +153,9 @@ impl Cluster {
         match body {
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
-                let viewless_since = self.active.is_none().then_some(self.active_since);
                 if cx.peers().contains(from) {
                     self.straggling
-                        .on_gossip(cx, from, &gossip, self.progress, viewless_since);
+                        .on_gossip(cx, from, &gossip, self.active.is_some());
                 }
                 self.peers.on_gossip(cx, from, *gossip);
             }
@@ -218,10 +220,11 @@ impl Cluster {
         applied: Head,
         is_saturated: bool,
     ) {
-        self.progress = OwnProgress {
+        let progress = OwnProgress {
             commit: commit.position,
             applied: applied.position,
         };
+        self.straggling.observe(cx, progress);
         self.fitness.observe_progress(cx, commit, durable, applied);
         self.fitness.observe_backups(cx, &self.peers);
         if is_saturated {
@@ -236,7 +239,7 @@ impl Cluster {
             self.active_since = cx.now;
             if self.active.is_some() {
                 self.fitness.on_view_active();
-                self.straggling = Straggling::default();
+                self.straggling.on_view_active();
             }
         }
     }
@@ -470,9 +473,12 @@ impl Cluster {
         let leads = self
             .active
             .is_some_and(|view| cx.members.primary_of(view) == cx.me);
-        self.straggling
-            .left_behind(cx, self.progress)
-            .filter(|_| !leads)
+        self.straggling.left_behind(cx).filter(|_| !leads)
+    }
+
+    /// Whether the state machine is known to be out of date.
+    pub fn lags(&self, cx: &Context) -> bool {
+        self.straggling.lags(cx)
     }
 
     /// Measures how well this replica is placed to lead. Call it once in each gossip period.

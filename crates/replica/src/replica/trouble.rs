@@ -54,7 +54,8 @@ impl Replica {
         let why = match self.why_halted() {
             Some(why) => why,
             None if let Some(block) =
-                awaited.or(self.support.apply.reload_actions().awaiting_archive) =>
+                awaited.or(self.support.apply.reload_actions().awaiting_archive)
+                && !self.support.upkeep.repairer().may_yet_arrive(&block) =>
             {
                 let what = self.describe(block, None);
                 return Some(format!(

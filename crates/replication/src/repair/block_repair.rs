@@ -2,6 +2,7 @@
 //! describes.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
@@ -64,6 +65,8 @@ pub(super) struct BlockRepair {
     /// When the block was declared lost, because no reachable replica has it. A bucket that is not
     /// answering may still have it.
     pub lost_at: Option<Instant>,
+    /// Whether that loss has yet to be reported.
+    pub owes_alarm: bool,
     pub archive: ArchiveSearch,
     /// The position of the first entry in the block that is damaged in every copy, if known.
     pub first_lost: Option<Position>,
@@ -176,6 +179,7 @@ impl BlockRepair {
             rounds: 0,
             inconclusive_since: None,
             lost_at: None,
+            owes_alarm: false,
             archive: ArchiveSearch::NEW,
             first_lost: None,
             spliced: false,
@@ -407,14 +411,36 @@ impl BlockRepair {
             && (self.rounds > 1 || cx.peers().minus(self.denied).is_empty());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);
-            let is_in_doubt =
-                matches!(block.address, Address::Log(_)) && !self.archive.has_failed();
-            cx.event(if is_in_doubt {
+            self.owes_alarm = true;
+        }
+        self.stage = Stage::Paused(cx.now + cx.tuning.repair_backoff(self.rounds));
+    }
+
+    /// Reports a loss, once. While a replica catches up, its peers go on pruning and replacing their
+    /// checkpoints. So a block that it never had is first given time to come from a working bucket,
+    /// or to be left out of a newer checkpoint.
+    pub fn raise_alarm(&mut self, cx: &mut Context, block: BlockRef, buckets: &[BucketSource]) {
+        let Some(lost_at) = self.lost_at.filter(|_| self.owes_alarm) else {
+            return;
+        };
+        let is_log = matches!(block.address, Address::Log(_));
+        let mut answers = buckets.iter().zip(self.archive.undecided);
+        let patience = if self.cause == Cause::Damage {
+            Duration::ZERO
+        } else if answers.any(|(bucket, is_undecided)| bucket.is_healthy && is_undecided) {
+            cx.tuning.archive_wait_for_alarm()
+        } else if is_log {
+            Duration::ZERO
+        } else {
+            cx.tuning.peer_timeout()
+        };
+        if cx.now - lost_at >= patience {
+            self.owes_alarm = false;
+            cx.event(if is_log && !self.archive.has_failed() {
                 Event::AwaitingArchive(block.address)
             } else {
                 Event::Lost(block.address)
             });
         }
-        self.stage = Stage::Paused(cx.now + cx.tuning.repair_backoff(self.rounds));
     }
 }

@@ -291,6 +291,11 @@ impl Repairer {
             .is_some_and(|repair| repair.lost_at.is_some())
     }
 
+    /// Whether no peer has a block that this replica is catching up on, and it is too soon to say so.
+    pub fn may_yet_arrive(&self, block: &BlockRef) -> bool {
+        self.wants.get(block).is_some_and(|it| it.owes_alarm)
+    }
+
     /// Whether no reachable replica and no bucket has the block, so that a read of it must fail
     /// with data loss.
     pub fn is_lost_everywhere(&self, block: &BlockRef) -> bool {
@@ -384,6 +389,7 @@ impl Repairer {
         let overdue = peers.detector.slow_for(cx, cx.tuning.table_loss_timeout());
         for (&block, repair) in &mut self.wants {
             repair.advance(cx, block, reachable, overdue, &buckets);
+            repair.raise_alarm(cx, block, &buckets);
             if matches!(repair.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
                 repair.stage = Stage::Examining;
                 self.examining += 1;
@@ -481,7 +487,7 @@ impl Repairer {
         if let Some(block) = self
             .summary
             .awaiting_archive
-            .filter(|block| self.is_lost_everywhere(block))
+            .filter(|block| self.is_lost_everywhere(block) && !self.may_yet_arrive(block))
         {
             cx.event(Event::Lost(block.address));
         }

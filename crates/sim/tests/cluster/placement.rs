@@ -84,6 +84,30 @@ fn a_site_that_is_cut_off_only_from_the_primary_is_fed_by_the_third_within_three
     }
 }
 
+/// Lets these replicas run for only 5 ms in every 20, for three seconds.
+fn crowd(cluster: &mut Cluster, whom: &[u8]) {
+    for _ in 0..150 {
+        cluster.submit(B, transfer(1, 2, 1));
+        cluster.pause(whom.to_vec()).run_for(millis(15));
+        cluster.resume(whom.to_vec()).run_for(millis(5));
+    }
+}
+
+#[test]
+fn a_primary_that_keeps_waiting_for_a_processor_hands_over_within_three_seconds() {
+    let mut cluster = three_sites();
+    crowd(&mut cluster, &[A]);
+    assert_ne!(cluster.leader().unwrap(), A);
+}
+
+#[test]
+fn replicas_that_all_wait_for_their_processors_keep_their_primary() {
+    let mut cluster = three_sites();
+    let view = cluster.status(A).view;
+    crowd(&mut cluster, &[A, B, C, D, E, F]);
+    assert_eq!(cluster.status(A).view, view);
+}
+
 #[test]
 fn a_replica_that_hears_nobody_moves_no_lead() {
     let mut cluster = three_sites();
@@ -185,6 +209,55 @@ fn a_replica_that_is_behind_only_in_applying_turns_reads_away_and_serves_payment
 
     let payment = cluster.submit(E, transfer(1, 2, 1));
     assert!(cluster.response(payment).is_ok());
+}
+
+#[test]
+fn a_replica_that_waits_a_second_for_one_batch_refuses_nothing() {
+    let mut cluster = three_sites();
+    pay_for(&mut cluster, A, seconds(1));
+    cluster.hold(Messages::of("pull").from([B]));
+    pay_for(cluster.lose(Messages::of("prepare").to([B])), A, millis(30));
+    cluster.allow(Messages::of("prepare").to([B]));
+    let read = read_during_payments(&mut cluster, B);
+    let payment = cluster.submit(B, transfer(1, 2, 1));
+    pay_for(&mut cluster, A, millis(700));
+    assert!(cluster.status(B).commit + 50 < cluster.status(A).commit);
+    assert!(cluster.is_answered(payment));
+    cluster.response(payment).unwrap();
+
+    cluster.heal().release(Messages::all());
+    cluster.response(read).unwrap();
+}
+
+#[test]
+fn a_replica_whose_lag_lasts_refuses_calls_before_their_deadline() {
+    let mut cluster = three_sites();
+    cluster.hold(Messages::of("pull").from([B]));
+    pay_for(cluster.lose(Messages::of("prepare").to([B])), A, millis(30));
+    cluster.allow(Messages::of("prepare").to([B]));
+    let read = read_during_payments(&mut cluster, B);
+    pay_for(&mut cluster, A, seconds(2));
+    assert!(cluster.is_answered(read));
+    assert_eq!(cluster.response(read).unwrap_err(), LEFT_BEHIND);
+}
+
+#[test]
+fn a_replica_whose_applying_keeps_stalling_briefly_refuses_nothing() {
+    let mut cluster = three_sites();
+    for _ in 0..5 {
+        pay_for(cluster.stall([E], Lane::Apply), A, millis(100));
+        let read = read_during_payments(&mut cluster, E);
+        pay_for(cluster.unstall([E], Lane::Apply), A, millis(50));
+        cluster.response(read).unwrap();
+    }
+}
+
+#[test]
+fn peers_that_stall_for_a_moment_do_not_make_a_replica_refuse_calls() {
+    let mut cluster = three_sites();
+    let call = cluster.pause([A, B, C, D]).submit(E, transfer(1, 2, 1));
+    cluster.run_for(millis(300)).resume([A, B, C, D]);
+    cluster.response(call).unwrap();
 }
 
 #[test]

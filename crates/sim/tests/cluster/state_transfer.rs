@@ -585,3 +585,32 @@ fn small_segments_that_come_from_one_distant_peer_do_not_cost_a_round_trip_each(
         cluster.assert_converges().assert_verifies(C);
     }
 }
+
+#[test]
+fn a_replica_that_the_others_outrun_as_it_catches_up_raises_no_alarm() {
+    for (latency, epochs) in [(1, 5), (300, 1), (300, 5), (600, 5)] {
+        let mut cluster = Cluster::led_by(A, crate::pruning::archived(6, millis(0)));
+        crate::pruning::pass_epochs(cluster.crash([F]), 6)
+            .commit_blocks(5)
+            .run_for(seconds(1));
+        let requests = Messages::of("request-blocks").from([F]);
+        crate::pruning::pass_epochs(cluster.lose(requests).start([F]), epochs);
+        for bucket in &cluster.world.buckets {
+            bucket.service().latency = millis(latency);
+        }
+        cluster.heal().release(Messages::all());
+        for _ in 0..500 {
+            let trouble = cluster.run_for(millis(20)).status(F).trouble;
+            assert!(!trouble.contains("intact copy"), "{trouble}");
+        }
+        cluster.assert_converges();
+        let is_alarm = |it: &&Event| {
+            matches!(
+                it,
+                Event::Lost(_) | Event::AwaitingArchive(_) | Event::Recomputing(_)
+            )
+        };
+        let alarms = Vec::from_iter(cluster.replica_events(F).filter(is_alarm));
+        assert!(alarms.is_empty(), "{alarms:?}");
+    }
+}

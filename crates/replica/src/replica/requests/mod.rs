@@ -106,8 +106,11 @@ impl Requests {
     ) {
         match call {
             Call::Write(request) => {
+                // A replica that lags may have missed a denial, so it leaves retries to the primary.
                 let state_machine = support.apply.state_machine().filter(|_| {
-                    replication.node().is_caught_up() && support.permits.forwarding.is_ok()
+                    replication.node().is_caught_up()
+                        && support.permits.forwarding.is_ok()
+                        && !support.cluster.lags(cx)
                 });
                 if let Some(retry) =
                     self.frontend
