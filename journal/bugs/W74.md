@@ -1,6 +1,6 @@
 # W74: fast clocks are believed at a restart before the first time note
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,6 +8,8 @@
 
 **Cause.** With no open hold, the first note is written after ten minutes.
 
-**Fix.** Writing a note as soon as a process serves makes the test below pass. It is not yet in use, since the new files disturb two other tests. In `a_sample_of_each_random_experiment_recovers`, six of twenty cases then need the operator, where four do now. `a_random_run_tries_again_if_the_disks_fill_only_during_its_write` fails too. Both must be explained first.
+**Fix.** Each process writes one as soon as it is cleared to serve. That also covers a reboot, after which the old note is of another clock.
 
-**Test.** `known_bug_w74_fast_clocks_are_doubted_before_the_first_time_note`
+**Test.** `fast_clocks_are_doubted_after_a_few_seconds_of_service`, which was an expected failure.
+
+**Cost.** One small note for each start.

@@ -92,10 +92,11 @@ impl TimeNote {
         let bound = clocks.accepted_memory(cx, logged);
         let on_disk = self.contents.earliest.max(logged);
         let follows_gap = bound.is_some_and(|it| it - on_disk > TIME_NOTE_PERIOD);
-        let is_due = match self.noted_at {
-            Some(at) if has_open_holds => cx.now - at >= TIME_NOTE_PERIOD_WITH_HOLDS,
-            at => has_open_holds || cx.now - at.unwrap_or(cx.started) >= TIME_NOTE_PERIOD,
+        let period = match has_open_holds {
+            true => TIME_NOTE_PERIOD_WITH_HOLDS,
+            false => TIME_NOTE_PERIOD,
         };
+        let is_due = self.noted_at.is_none_or(|at| cx.now - at >= period);
         if let Some(earliest) = bound.filter(|_| is_due || follows_gap) {
             self.contents = Contents {
                 earliest,

@@ -540,8 +540,7 @@ fn clocks_that_have_outrun_the_uptime_expire_no_hold_however_often_the_replicas_
 }
 
 #[test]
-#[should_panic(expected = "the fast clocks were believed")]
-fn known_bug_w74_fast_clocks_are_doubted_before_the_first_time_note() {
+fn fast_clocks_are_doubted_after_a_few_seconds_of_service() {
     let mut cluster = six();
     let before = cluster.run_for(seconds(10)).read_log().pop().unwrap().time;
     cluster.stop(ALL).jump_clock(ALL, 23 * 3600).start(ALL);
