@@ -30,6 +30,7 @@ tests:
       - {series: 'mendlog_view_changes_total{cluster="h",replica="0"}', values: 1 1 1 2x27}
       - {series: 'mendlog_certificate_expiry_timestamp_seconds{cluster="h",replica="0"}', values: 3e7x30}
       - {series: 'mendlog_tls_files_usable{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_certificate_fits_clients{cluster="h",replica="0"}', values: 1x30}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -352,11 +353,13 @@ tests:
       - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
       - {series: 'mendlog_certificate_expiry_timestamp_seconds{cluster="h",replica="0"}', values: 864000x30}
       - {series: 'mendlog_tls_files_usable{cluster="h",replica="0"}', values: 0x30}
+      - {series: 'mendlog_certificate_fits_clients{cluster="h",replica="0"}', values: 0x30}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="MendlogCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="MendlogCertificateUnfitForClients"}', value: 1}
           - {labels: '{alertname="MendlogTlsFileUnusable"}', value: 1}
 
   - name: One store that refuses every replica, and one that only replica 1 cannot reach

@@ -326,6 +326,14 @@ groups:
           summary: "A certificate in the chain of replica {{ $labels.replica }} expires within 30 days."
           runbook: docs/keys.md#renewing-a-certificate
 
+      - alert: MendlogCertificateUnfitForClients
+        expr: mendlog_certificate_fits_clients == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some clients would refuse the certificate of replica {{ $labels.replica }}. The status says why. Renew no other until it is fixed."
+          runbook: docs/keys.md#renewing-a-certificate
+
       - alert: MendlogTlsFileUnusable
         expr: mendlog_tls_files_usable == 0
         for: 2m

@@ -52,7 +52,7 @@ fn main() -> ExitCode {
     raise_open_file_limit();
     signals::ignore_file_size_limit();
     let cli = settings::parse::<Cli>();
-    match cli.and_then(|cli| cli.command.run()) {
+    match cli.and_then(|cli| times::check_clock().and_then(|()| cli.command.run())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }

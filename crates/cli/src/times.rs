@@ -55,6 +55,20 @@ fn clock_format(clock: &str) -> Option<&'static str> {
     }
 }
 
+/// Fails if this machine's clock reads a time that no timestamp can hold. TLS panics on one before 1970.
+pub fn check_clock() -> crate::error::Result {
+    let nanoseconds = UNIX_EPOCH.elapsed().map(|it| u64::try_from(it.as_nanos()));
+    let when = match nanoseconds {
+        Ok(Ok(_)) => return Ok(()),
+        Ok(Err(_)) => "after 2554",
+        Err(_) => "before 1970",
+    };
+    Err(
+        crate::error::Error::new(format!("this machine's clock is {when}"))
+            .help("correct the clock"),
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -110,16 +110,39 @@ pub(crate) enum Command {
     Resolve(Box<Unresolved>, Caller),
 }
 
+/// Which of a client's pipelines sends a call. A request that must wait holds up its stream, so
+/// those that wait for different things share neither.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    /// It needs only a quorum.
+    Plain,
+    /// A post waits while the replicas' clocks disagree on whether it is late.
+    Posts,
+    /// A hold waits while the replicas' clocks disagree.
+    Holds,
+    /// A return may wait for the archive.
+    Returns,
+}
+
+impl Lane {
+    /// How many there are.
+    pub const COUNT: usize = Self::Returns as usize + 1;
+}
+
 impl Command {
-    /// Whether the request that this command sends has a return.
-    pub fn has_returns(&self) -> bool {
+    /// The lane of the request that this command sends.
+    pub fn lane(&self) -> Lane {
         let transfers = match self {
             Self::Pay(payment) => &payment.transfers,
             Self::Resolve(write, _) => write.request.transfers().unwrap_or_default(),
         };
-        transfers
-            .iter()
-            .any(|it| matches!(it.kind, TransferKind::Return { .. }))
+        let lanes = transfers.iter().map(|it| match it.kind {
+            TransferKind::Return { .. } => Lane::Returns,
+            TransferKind::Hold { .. } => Lane::Holds,
+            TransferKind::Post { .. } => Lane::Posts,
+            _ => Lane::Plain,
+        });
+        lanes.max().unwrap_or(Lane::Plain)
     }
 }
 
@@ -183,8 +206,8 @@ impl InflightRequest {
 
     /// Gives each caller its part of the answer. If `answer` is an error that does not rule out
     /// every attempt, each caller is told that its outcome is unknown.
-    pub fn complete(self, answer: Result<Receipts>) {
-        for (items, caller) in self.shares {
+    pub fn complete(mut self, answer: Result<Receipts>) {
+        for (items, caller) in std::mem::take(&mut self.shares) {
             let never_ran = !self.may_have_run && !caller.is_resolving;
             caller.respond(match &answer {
                 Ok(receipts) => Ok(Answered {
@@ -197,6 +220,20 @@ impl InflightRequest {
             });
         }
     }
+}
+
+/// A request is dropped with callers still waiting only if its task's runtime shuts down.
+impl Drop for InflightRequest {
+    fn drop(&mut self) {
+        for (items, caller) in self.shares.drain(..) {
+            caller.respond(Err(self.request.in_doubt(items, runtime_gone())));
+        }
+    }
+}
+
+/// The error for a call whose pipeline has ended.
+pub(crate) fn runtime_gone() -> Error {
+    Error::Unavailable("the client's runtime has shut down".to_owned())
 }
 
 /// The queues of one client's stream of transfers.
@@ -421,7 +458,7 @@ impl Batcher {
             return;
         }
         let unread = self.in_flight.extract_if(.., |_, it| it.is_first_attempt);
-        for (_, caller) in unread.flat_map(|(_, inflight)| inflight.shares) {
+        for (_, caller) in unread.flat_map(|(_, mut it)| std::mem::take(&mut it.shares)) {
             caller.respond(Err(error.clone()));
         }
     }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use self::find::{MAX_DATE_LEAD_NANOS, Scope};
-use crate::batcher::{Caller, Command, Payment};
+use crate::batcher::{Caller, Command, Lane, Payment, runtime_gone};
 use crate::error::require;
 use crate::idempotency::{Owners, duplicate_ids};
 use crate::link::{Address, Failure, Services};
@@ -42,10 +42,8 @@ const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 pub struct Client {
     route: Arc<Route>,
     numbering: Arc<Numbering>,
-    pipeline: mpsc::UnboundedSender<Command>,
-    /// A second pipeline, for calls with returns. A return may wait for the archive, so other
-    /// payments must share neither its request nor its stream.
-    return_pipeline: mpsc::UnboundedSender<Command>,
+    /// One for each [`Lane`].
+    pipelines: Arc<[mpsc::UnboundedSender<Command>; Lane::COUNT]>,
     deadline: Duration,
     /// Without TLS every caller is the operator, so there is only one sender.
     has_tls: bool,
@@ -129,7 +127,7 @@ impl Client {
     ///
     /// If called outside a Tokio runtime. That runtime must keep running while the client is used,
     /// since it sends the payments and enforces their deadlines. If it is shut down, a payment that
-    /// is in flight panics in its caller, and may have run.
+    /// is in flight gets [`Error::Unknown`], which another client can resolve.
     pub fn new(
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
         options: Options,
@@ -142,8 +140,9 @@ impl Client {
         let route = Route::new(addresses.collect::<Result<_>>()?, options)?;
         let numbering = Arc::new(Numbering::new());
         Ok(Self {
-            pipeline: Pipeline::spawn(route.clone(), numbering.clone()),
-            return_pipeline: Pipeline::spawn(route.clone(), numbering.clone()),
+            pipelines: Arc::new(std::array::from_fn(|_| {
+                Pipeline::spawn(route.clone(), numbering.clone())
+            })),
             route,
             numbering,
             deadline,
@@ -483,16 +482,10 @@ impl Client {
     async fn command(&self, command: impl FnOnce(Caller) -> Command) -> Result<Answered> {
         let (reply, answer) = oneshot::channel();
         let command = command(Caller::new(self.deadline, reply));
-        let pipeline = match command.has_returns() {
-            true => &self.return_pipeline,
-            false => &self.pipeline,
-        };
-        pipeline
-            .send(command)
-            .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
-        answer
-            .await
-            .expect("the runtime that made the client was shut down with a payment in flight")
+        let pipeline = &self.pipelines[command.lane() as usize];
+        pipeline.send(command).map_err(|_| runtime_gone())?;
+        // A caller whose payment is in a request always gets an answer, so this one was not sent.
+        answer.await.map_err(|_| runtime_gone())?
     }
 
     pub(crate) async fn read<T, F>(

@@ -38,8 +38,7 @@ impl Drop for Skewed {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replica panicked")]
-async fn known_bug_k66_a_replica_whose_clock_is_before_1970_serves_or_says_why_not() {
+async fn a_replica_whose_clock_is_before_1970_serves_or_says_why_not() {
     let cluster = Cluster::certified(1);
     let mut replica = Skewed::start(&cluster, 0, "@1960-01-01 00:00:00");
     eventually(async || {
@@ -50,11 +49,11 @@ async fn known_bug_k66_a_replica_whose_clock_is_before_1970_serves_or_says_why_n
     .await;
     let log = cluster.log(0);
     assert!(!log.contains("panicked"), "the replica panicked: {log}");
+    assert!(log.contains("clock is before 1970"), "{log}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the payment waited behind the hold")]
-async fn known_bug_k60_a_hold_that_two_wrong_clocks_refuse_delays_no_payment_of_its_client() {
+async fn a_hold_that_two_wrong_clocks_refuse_delays_no_payment_of_its_client() {
     let mut cluster = Cluster::of(6).await;
     open_accounts(&cluster.client()).await;
     cluster.assert_converges().await;

@@ -41,8 +41,7 @@ async fn known_bug_k45_a_client_refuses_a_replicas_certificate_that_has_been_den
 }
 
 #[tokio::test]
-#[should_panic(expected = "the status does not name the host")]
-async fn known_bug_k62_the_status_says_that_a_renewal_has_dropped_a_host() {
+async fn the_status_says_that_a_renewal_has_dropped_a_host() {
     let cluster = Cluster::certified(1);
     let issue = format!("certs --cluster {NAME} --dir certs --issue replica-0");
     cluster
@@ -64,4 +63,5 @@ async fn known_bug_k62_the_status_says_that_a_renewal_has_dropped_a_host() {
         status.contains("old.test"),
         "the status does not name the host"
     );
+    assert_ne!(operate(&cluster, "status --wait --deadline 2s").code, Some(0));
 }

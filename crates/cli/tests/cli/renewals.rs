@@ -187,6 +187,13 @@ async fn a_renewal_that_drops_a_host_is_taken_with_a_warning_that_names_it() {
     assert_logs(&cluster, "CertificatesChanged", 2).await;
     assert_logs(&cluster, "clients that dial old.test or ::1 will", 1).await;
     assert_a_bank_connects(&cluster);
+
+    root.install(&cluster, &params, &p256());
+    assert_logs(&cluster, "clients that dial old.test or ::1 will", 2).await;
+    assert_metric(&cluster, "certificate_fits_clients", 0).await;
+    let every_host = for_hosts(&[&own, "*.ledger.test", "old.test", "::1"]);
+    root.install(&cluster, &every_host, &p256());
+    assert_metric(&cluster, "certificate_fits_clients", 1).await;
 }
 
 #[tokio::test]
@@ -199,6 +206,7 @@ async fn a_flaw_in_the_certificate_in_use_stops_no_start_renewal_or_change_of_ca
     cluster.start([0]);
     assert_logs(&cluster, "CertificateUnfitForClients", 1).await;
     assert_logs(&cluster, "without serverAuth, and it has no valid DNS", 1).await;
+    assert_metric(&cluster, "certificate_fits_clients", 0).await;
 
     let both = read(&cluster, "certs/ca.pem") + &read(&cluster, "next/ca.pem");
     write(&cluster, "certs/ca.pem", &both);

@@ -463,8 +463,7 @@ async fn a_quiet_log_is_followed_past_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "was shut down with a payment in flight")]
-fn known_bug_k65_a_payment_is_unknown_if_its_clients_runtime_shuts_down() {
+fn a_payment_is_unknown_if_its_clients_runtime_shuts_down() {
     let [callers, clients] = [(); 2].map(|()| tokio::runtime::Runtime::new().unwrap());
     let fake = callers.block_on(Fake::start(&[&[Step::Swallow]]));
     let client = clients.block_on(async { fake.client(long_timeouts()) });

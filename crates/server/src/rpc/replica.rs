@@ -71,6 +71,7 @@ impl api::ReplicaService for Replica {
             let unusable =
                 unusable.map(|why| format!("{why}; what it could not read is not in force, so fix it now, and before this replica restarts"));
             fresh.warnings.extend(unusable);
+            fresh.warnings.extend(self.shared.security.unfitness());
             fresh.warnings.extend(self.shared.directory.warning());
             fresh.notices.extend(self.shared.directory.notice());
         }

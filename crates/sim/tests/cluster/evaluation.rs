@@ -51,7 +51,7 @@ fn a_sample_of_each_random_experiment_recovers() {
         let verdicts = (0..20).map(|case| (case, experiment.run(case)));
         let others = Vec::from_iter(verdicts.filter(|it| it.1 != Verdict::Recovered));
         let asking: &[u64] = match experiment {
-            Experiment::CrashedAndLagging => &[2, 7, 12, 19],
+            Experiment::CrashedAndLagging => &[0, 1, 2, 6, 7, 19],
             _ => &[],
         };
         let expected = Vec::from_iter(asking.iter().map(|&case| (case, Verdict::Asked)));

@@ -187,7 +187,11 @@ fn a_random_run_tries_again_if_the_disks_fill_only_during_its_write() {
     let mut setup = Setup::of(6);
     setup.tuning.reserve_bytes = 1 << 20;
     let mut cluster = Cluster::led_by(A, setup);
-    cluster.settle().leave_room(ALL, 1 << 20);
+    // The first note of the time must not be what fills them.
+    cluster
+        .run_for(seconds(1))
+        .settle()
+        .leave_room(ALL, 1 << 20);
 
     // The disks have room when this write is admitted, and are full when it is answered.
     let payment = Operation::Transfer(transfer(1, 2, 1));

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
 
-use super::client_view::{self, ClientView};
+use super::client_view::{self, ClientView, Unfitness};
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{CertRejection, Keys, Trust};
@@ -67,6 +67,8 @@ pub struct CertStats {
     pub expires: SystemTime,
     /// False while a changed file is being ignored because it is invalid.
     pub files_usable: bool,
+    /// False while some clients would refuse the certificate in use.
+    pub fits_clients: bool,
     /// The number of entries in the deny list.
     pub deny_list: usize,
 }
@@ -84,6 +86,7 @@ pub struct CertReloader {
     changing: Mutex<()>,
     /// Why a file is being ignored, if one is.
     problem: Mutex<Option<String>>,
+    unfitness: Mutex<Unfitness>,
 }
 
 impl CertReloader {
@@ -120,10 +123,12 @@ impl CertReloader {
         let pems = read_all(&reader.pem_paths())?;
         let (keys, _) = reader.keys(&pems)?;
         let view = reader.client_view(&keys)?;
-        reader.warn_of_flaws(&view);
+        let mut unfitness = Unfitness::default();
+        let fits_clients = reader.take_into_use(&view, &mut unfitness);
         let cert_stats = CertStats {
             expires: view.expires,
             files_usable: problem.is_none(),
+            fits_clients,
             deny_list: deny_list.entries().len(),
         };
         let current = Mutex::new((Arc::new(Trust::new(keys, Arc::new(deny_list))), cert_stats));
@@ -135,6 +140,7 @@ impl CertReloader {
             logged,
             changing: Mutex::default(),
             problem: Mutex::new(problem),
+            unfitness: Mutex::new(unfitness),
         });
 
         let reloader = cert_reloader.clone();
@@ -164,6 +170,11 @@ impl CertReloader {
     /// Why one of the files is unusable, if one is.
     pub fn problem(&self) -> Option<String> {
         self.problem.lock().clone()
+    }
+
+    /// Why some clients would refuse the certificate in use.
+    pub fn unfitness(&self) -> Vec<String> {
+        self.unfitness.lock().reasons.clone()
     }
 
     /// Fails unless the deny list's file has been usable at some time. If its first read hung,
@@ -311,11 +322,13 @@ impl CertReloader {
         if pems != *in_use {
             let (keys, mine) = reader.keys(&pems)?;
             let view = reader.check_renewal(&self.trust().keys, &keys)?;
+            let fits_clients = reader.take_into_use(&view, &mut self.unfitness.lock());
             let _changing = self.changing.lock();
             let trust = Trust::new(keys, self.trust().deny_list.clone());
             let mut current = self.current.lock();
             current.0 = Arc::new(trust);
             current.1.expires = view.expires;
+            current.1.fits_clients = fits_clients;
             *in_use = pems;
             tracing::info!(
                 event = "CertificatesChanged",
@@ -415,27 +428,16 @@ impl Reader {
         if let Some(why) = client_view::describe(added) {
             return Err(TlsError::about(&self.files.cert)(why));
         }
-        self.warn_of_flaws(&new);
-        let dropped = old.hosts_dropped_by(&new);
-        if !dropped.is_empty() {
-            tracing::warn!(
-                event = "CertificateUnfitForClients",
-                "clients that dial {} will refuse the new {}; if any still do, issue it again with every host",
-                dropped.join(" or "),
-                self.files.cert.display()
-            );
-        }
         Ok(new)
     }
 
-    fn warn_of_flaws(&self, view: &ClientView) {
-        if let Some(why) = client_view::describe(&view.flaws) {
-            tracing::warn!(
-                event = "CertificateUnfitForClients",
-                "using {}, although {why}",
-                self.files.cert.display()
-            );
+    /// Records and logs why clients would refuse a certificate. Returns whether none would.
+    fn take_into_use(&self, view: &ClientView, unfitness: &mut Unfitness) -> bool {
+        unfitness.update(view, &self.files.cert);
+        for why in &unfitness.reasons {
+            tracing::warn!(event = "CertificateUnfitForClients", "{why}");
         }
+        unfitness.reasons.is_empty()
     }
 
     fn deny_list(&self, read: &Contents, list: &mut DenyList) -> Result<(), TlsError> {

@@ -2,6 +2,7 @@
 //! only as the certificate of a caller.
 
 use std::net::IpAddr;
+use std::path::Path;
 use std::time::SystemTime;
 
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
@@ -68,13 +69,33 @@ impl ClientView {
             hosts,
         })
     }
+}
 
-    /// The hosts for which this certificate is valid, and `renewal` is not.
-    pub fn hosts_dropped_by(&self, renewal: &Self) -> Vec<&str> {
-        let hosts = self.hosts.iter().map(String::as_str);
-        hosts
-            .filter(|host| !is_valid_for(&renewal.leaf, host))
-            .collect()
+/// Why some clients would refuse the certificate in use.
+#[derive(Default)]
+pub struct Unfitness {
+    /// The hosts of every certificate that this process has used, so that a second renewal
+    /// does not hide what the first left out.
+    hosts: Vec<String>,
+    /// Each cause, with what to do about it.
+    pub reasons: Vec<String>,
+}
+
+impl Unfitness {
+    /// Judges the certificate that is now in use, from the file at `path`.
+    pub fn update(&mut self, view: &ClientView, path: &Path) {
+        let path = path.display();
+        self.hosts.retain(|host| !is_valid_for(&view.leaf, host));
+        let dropped = (!self.hosts.is_empty()).then(|| {
+            format!(
+                "clients that dial {} will refuse the new {path}; issue it again with every host, or restart this replica if none still do",
+                self.hosts.join(" or ")
+            )
+        });
+        self.hosts.extend(view.hosts.iter().cloned());
+        let flawed = describe(&view.flaws)
+            .map(|why| format!("using {path}, although {why}; issue it again"));
+        self.reasons = flawed.into_iter().chain(dropped).collect();
     }
 }
 

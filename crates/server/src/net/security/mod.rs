@@ -99,6 +99,11 @@ impl Security {
         self.0.as_ref()?.problem()
     }
 
+    /// Why some clients would refuse this replica's certificate.
+    pub fn unfitness(&self) -> Vec<String> {
+        Vec::from_iter(self.0.iter().flat_map(|it| it.unfitness()))
+    }
+
     /// Fails if there is a `--deny-list`, and it has not been usable since the start.
     pub(crate) async fn require_deny_list(&self) -> Result<(), TlsError> {
         match &self.0 {

@@ -47,6 +47,11 @@ pub(super) fn connections(page: &mut Page, monitor: &Monitor) {
             cert_stats.files_usable,
         );
         page.level(
+            "certificate_fits_clients",
+            "0 if some clients would refuse the certificate in use",
+            cert_stats.fits_clients,
+        );
+        page.level(
             "deny_list_entries",
             "Holders and certificates on the deny list",
             cert_stats.deny_list as u64,
