@@ -57,6 +57,56 @@ fn kill_between(cluster: &Cluster, flags: &str, head: &str, tail: &str) -> Resul
 const TAKE_OVER: &str = "--take-over 999999999";
 
 #[tokio::test]
+async fn a_rewritten_reference_does_not_revive_a_refused_line() {
+    let cluster = with_accounts(1).await;
+    let run = |references: &[&str]| {
+        let lines = references.iter().map(|it| format!(",1,9,500,pay,{it}\n"));
+        import(&cluster, "--name may", &String::from_iter(lines))
+    };
+    run(&["a", "b", "c", "000417"]).assert_fails(3, "4 of 4 lines were refused");
+    let opened = mendlog_client::Account {
+        id: AccountId(9),
+        ..cluster
+            .client()
+            .account(AccountId(2))
+            .await
+            .unwrap()
+            .unwrap()
+            .account
+    };
+    cluster
+        .client()
+        .create_accounts(vec![opened])
+        .await
+        .unwrap();
+
+    run(&["a", "b", "c", "417"]).assert_fails(2, "line 5: only its reference differs");
+    assert_eq!(balance(&cluster, 9).await, 0);
+    run(&["a", "b", "c", "000417", "418"]).assert_fails(7, "4 of 5 lines were refused");
+    import(&cluster, "--name may", ",1,9,20,pay,000417\n").assert_ok();
+    assert_eq!(balance(&cluster, 9).await, 520);
+}
+
+#[tokio::test]
+async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
+    let cluster = with_accounts(1).await;
+    let limit = |ids: u32| {
+        cluster
+            .run(&format!("limits set --default --undated-ids {ids}"))
+            .assert_ok();
+    };
+    limit(1);
+    let line = || format!("{},1,2,5,pay,\n", Uuid::new_v4());
+    let lines = line() + &line();
+    let ran = import(&cluster, "", &lines);
+    assert!(!ran.stderr.contains("is final"), "{}", ran.stderr);
+    ran.assert_fails(5, "have not used their IDs");
+    limit(9);
+    import(&cluster, "", &lines).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 10);
+}
+
+#[tokio::test]
 async fn a_fund_line_does_not_take_the_id_of_a_paid_line() {
     let cluster = with_accounts(1).await;
     let [pay, fund] = [",1,2,500,pay,\n", ",1,2,500,fund,\n"];

@@ -63,5 +63,8 @@ async fn the_status_says_that_a_renewal_has_dropped_a_host() {
         status.contains("old.test"),
         "the status does not name the host"
     );
-    assert_ne!(operate(&cluster, "status --wait --deadline 2s").code, Some(0));
+    assert_ne!(
+        operate(&cluster, "status --wait --deadline 2s").code,
+        Some(0)
+    );
 }

@@ -13,7 +13,7 @@ use std::fs::{self, DirBuilder, File, Permissions};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -195,7 +195,11 @@ impl Files {
 
     fn put(&self, path: &Path, bytes: &[u8], mode: PutMode) -> io::Result<Stored> {
         if !self.check_root()? {
-            self.create_root()?;
+            let mut builder = DirBuilder::new();
+            builder
+                .recursive(true)
+                .mode(DIRECTORY_MODE)
+                .create(&self.root)?;
         }
         let directory = path.parent().unwrap_or(&self.root);
         self.create_durable_directory(directory)?;
@@ -215,21 +219,22 @@ impl Files {
         Ok(stored)
     }
 
-    fn create_root(&self) -> io::Result<()> {
-        let absent = self
-            .root
-            .ancestors()
-            .take_while(|path| !path.exists())
-            .count();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(DIRECTORY_MODE)
-            .create(&self.root)?;
-        self.root
-            .ancestors()
-            .skip(1)
-            .take(absent)
-            .try_for_each(flush_directory)
+    /// Flushes the names that lead to the root on its file system. Whoever made them may have died or
+    /// failed before its flush.
+    fn flush_above_root(&self) -> io::Result<()> {
+        let root = fs::canonicalize(&self.root)?;
+        let device = fs::metadata(&root)?.dev();
+        for parent in root.ancestors().skip(1) {
+            if fs::metadata(parent)?.dev() != device {
+                break;
+            }
+            match (self.flush)(parent) {
+                // The operator made what is in a directory that this user may not read.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     fn create_durable_directory(&self, directory: &Path) -> io::Result<()> {
@@ -242,6 +247,8 @@ impl Files {
             self.create_durable_directory(parent)?;
             self.create_directory(directory)?;
             flush_directory(parent)?;
+        } else {
+            self.flush_above_root()?;
         }
         let mut flushed = self.flushed.lock();
         if flushed.len() >= MAX_FLUSHED_DIRECTORIES {
@@ -301,12 +308,13 @@ impl Files {
             return Ok(());
         }
         match (self.flush)(directory) {
-            // Read-only media cannot be flushed, and need not be.
-            Err(error)
-                if matches!(
-                    Errno::from_io_error(&error),
-                    Some(Errno::ROFS | Errno::INVAL)
-                ) => {}
+            // Media that can never be written have no flush, and need none.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {}
+            // A read-only mount flushes without error, unless a failure made it read-only.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => {
+                let detail = "its file system has failed and gone read-only, and may list objects that it never stored; mount it again";
+                return Err(io::Error::new(error.kind(), detail));
+            }
             result => result?,
         }
         let mut listed = self.listed.lock();
@@ -555,7 +563,10 @@ mod tests {
             flush,
             ..Files::new(root.path().into(), IfAbsent::Fail)
         };
-        let failing = |_: &Path| Err(Errno::IO.into());
+        let failing = |path: &Path| match path.ends_with("log") {
+            true => Err(Errno::IO.into()),
+            false => Ok(()),
+        };
         let list = |files: &Files| {
             let mut keys = Vec::new();
             files.list("log/", "", 9, &mut keys).ok().map(|()| keys)
@@ -564,8 +575,9 @@ mod tests {
         assert!(put("log/a").is_err());
 
         assert_eq!(list(&process(failing)), None);
+        assert_eq!(list(&process(|_| Err(Errno::ROFS.into()))), None);
         assert_eq!(
-            list(&process(|_| Err(Errno::ROFS.into()))).unwrap(),
+            list(&process(|_| Err(Errno::INVAL.into()))).unwrap(),
             ["log/a"]
         );
         let mut reader = process(flush_directory);
@@ -574,6 +586,24 @@ mod tests {
         assert_eq!(list(&reader).unwrap(), ["log/a"]);
         assert!(put("log/b").is_err());
         assert_eq!(list(&reader), None);
+    }
+
+    #[test]
+    fn nothing_is_stored_until_the_roots_own_name_has_been_flushed() {
+        let scratch = tempfile::tempdir().unwrap();
+        let root = scratch.path().join("volume/stores/a");
+        let mut files = Files::new(root.clone(), IfAbsent::Create);
+        files.flush = |path| match path.ends_with("volume") {
+            true => Err(Errno::IO.into()),
+            false => Ok(()),
+        };
+        let object = root.join("log/a");
+        for _ in 0..2 {
+            assert!(files.put(&object, b"", PutMode::Create).is_err());
+            assert!(root.exists() && !object.exists());
+        }
+        files.flush = flush_directory;
+        assert!(files.put(&object, b"", PutMode::Create).is_ok());
     }
 
     #[test]

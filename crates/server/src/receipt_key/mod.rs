@@ -151,7 +151,16 @@ impl ReceiptKeyFile {
             }
             read => read.map_err(about(path))?,
         };
-        loaded.from_pem = Some(seed);
+        // Any 32 bytes are a key, so this may be damage. Only a restart takes another.
+        if *loaded.from_pem.get_or_insert(seed) != seed {
+            let cure = match is_managed {
+                true => "delete the file, and this replica writes its key again",
+                false => "put the right file back before this replica restarts",
+            };
+            return Err(about(path)(io::Error::other(format!(
+                "it has another key than the one in use; if you changed it, restart this replica, and otherwise {cure}"
+            ))));
+        }
         Ok(seed)
     }
 }
@@ -292,6 +301,31 @@ mod tests {
             replacement
         );
         assert!(!data.join(RECEIPT_KEY_FILE).exists());
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_pem_file_is_never_taken_for_a_new_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("key.pem");
+        let start = || started(KeyPlace::Managed(path.clone()), directory.path(), HOME);
+        let running = start();
+        let seed = running.load().unwrap();
+        let intact = std::fs::read(&path).unwrap();
+        for bit in 0..8 * intact.len() {
+            let mut damaged = intact.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, damaged).unwrap();
+            for keys in [&running, &start()] {
+                assert_eq!(keys.load().unwrap_or(seed), seed, "bit {bit}");
+            }
+        }
+
+        pem_file::write(&path, &[7; 32]).unwrap();
+        assert!(running.load().is_err());
+        assert_eq!(start().load().unwrap(), [7; 32]);
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(running.load().unwrap(), seed);
+        assert_eq!(start().load().unwrap(), seed);
     }
 
     #[test]

@@ -12,12 +12,33 @@ use super::Seed;
 /// The bytes that precede the seed in the PKCS #8 encoding of an Ed25519 key (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// Begins the line before the key in a file that a replica made. Readers of PEM skip such text.
+const CHECKSUM_LABEL: &str = "mendlog checksum ";
+
+fn checksum_line(seed: &Seed) -> String {
+    let checksum = blake3::derive_key("mendlog receipt key checksum", seed);
+    format!(
+        "{CHECKSUM_LABEL}{}",
+        BASE64_STANDARD.encode(&checksum[..12])
+    )
+}
+
 /// Reads the key at `path`.
 pub fn read(path: &Path) -> io::Result<Seed> {
-    let key = mendlog_text::pem::private_key(&fs::read(path)?).map_err(io::Error::other)?;
+    let text = fs::read(path)?;
+    let key = mendlog_text::pem::private_key(&text).map_err(io::Error::other)?;
     let seed = key.secret_der().strip_prefix(PKCS8_PREFIX);
-    seed.and_then(|seed| seed.try_into().ok())
-        .ok_or_else(|| io::Error::other("it is not an Ed25519 private key in PKCS #8 PEM"))
+    let seed = seed
+        .and_then(|seed| seed.try_into().ok())
+        .ok_or_else(|| io::Error::other("it is not an Ed25519 private key in PKCS #8 PEM"))?;
+    if text.starts_with(CHECKSUM_LABEL.as_bytes())
+        && !text.starts_with(checksum_line(&seed).as_bytes())
+    {
+        return Err(io::Error::other(
+            "it is damaged; put back a copy, or delete it, and the replica writes the key in use or makes a new one",
+        ));
+    }
+    Ok(seed)
 }
 
 /// Writes a key at `path`, atomically and durably, for its owner's eyes only.
@@ -29,6 +50,7 @@ pub fn write(path: &Path, seed: &Seed) -> io::Result<()> {
     let mut file = options.open(&new)?;
     let label = "PRIVATE KEY";
     let body = BASE64_STANDARD.encode([PKCS8_PREFIX, seed].concat());
+    writeln!(file, "{}", checksum_line(seed))?;
     writeln!(
         file,
         "-----BEGIN {label}-----\n{body}\n-----END {label}-----"

@@ -208,7 +208,7 @@ async fn remembered(
 }
 
 /// Logs those of `entries` that the ledger does not remember.
-async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
+pub async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
     let logged = remembered(client, Sender::Own, entries).await?;
     let mut missing = entries.to_vec();
     missing.retain(|it| !logged.contains_key(&it.id));

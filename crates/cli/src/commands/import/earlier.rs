@@ -12,6 +12,7 @@ use mendlog_client::{Client, Period, Sender, Transfer};
 
 use super::derived_id::DerivedId;
 use super::records::Fault;
+use super::refused::Refused;
 use super::repeats::{self, Repeats};
 use super::resemblance::{self, History, Suspects};
 use super::sheet::{Lines, report};
@@ -55,7 +56,7 @@ fn unchecked(cause: mendlog_client::Error) -> Error {
 impl Comparison<'_> {
     /// Finds what has run. Fails if running the rest could pay a line twice, or report another
     /// line's outcome for it.
-    pub async fn check(&self, client: &Client, uses: &mut Uses) -> Result<Repeats> {
+    pub async fn check(&self, client: &Client, uses: &mut Uses) -> Result<(Repeats, Refused)> {
         let lines = &self.lines.items;
         uses.find(lines, None).await.map_err(unchecked)?;
         let mut began = None;
@@ -82,7 +83,7 @@ impl Comparison<'_> {
         client: &Client,
         uses: &mut Uses,
         mut history: History,
-    ) -> Result<Repeats> {
+    ) -> Result<(Repeats, Refused)> {
         let lines = &self.lines.items;
         let mut began = history.began;
         let suspects = self.suspects(client, uses, history);
@@ -135,6 +136,13 @@ impl Comparison<'_> {
                     .help("if it really is another payment, put only that line in a new file, under a new --name"));
             }
         }
+        let refused = Refused::read(uses, self, period).await.map_err(unchecked)?;
+        let revived = refused.revived(uses, self);
+        if !revived.is_empty() {
+            return Err(report(&revived)
+                .help("a spreadsheet may have rewritten the refused line, which may since have been paid from another file; put it back as it was, or take it out")
+                .help("if it is still to be paid, put only that line in a new file, under a new --name"));
+        }
         // An altered line also mixes its chain. This check comes last, because its advice would then
         // pay the chain again.
         let mixed = self.mixed_chains(uses);
@@ -151,7 +159,7 @@ impl Comparison<'_> {
                 .help("put back all the lines that say the same: those that have run will not run again")
                 .help("or take them all out, and put those that are still to be paid in a new file, under a new --name"));
         }
-        Ok(repeats)
+        Ok((repeats, refused))
     }
 
     /// The line at `index`, as it is sent. A derived ID is dated, so that the ledger need not keep

@@ -38,6 +38,12 @@ pub fn count_of_repeats(last: DerivedId, earlier_records: u64) -> Transfer {
     }
 }
 
+/// Says, by its hold, that the line with the ID `line` was refused. See [`refused`](super::refused).
+pub fn of_refusal(likeness: blake3::Hash, earlier_records: usize, line: Uuid) -> Transfer {
+    let id = marker(&format!("refusal {earlier_records},{likeness}")).id;
+    refused_void(line, "marker of mendlog import").with_id(id)
+}
+
 /// Tries a date on the ledger, under a new ID that nothing else needs.
 pub fn trial_of_date(date: SystemTime) -> Transfer {
     marker("trial of a date").with_id_and_date(new_transfer_id(), date)

@@ -10,6 +10,7 @@ mod derived_id;
 mod earlier;
 mod markers;
 mod records;
+mod refused;
 mod repeats;
 mod resemblance;
 mod senders;
@@ -17,6 +18,7 @@ mod sheet;
 mod turns;
 mod uses;
 
+use std::cell::RefCell;
 use std::io::Read;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -125,7 +127,8 @@ pub async fn run(args: Args) -> Result {
         Sheet::Transfers(lines, _) if args.dry_run => report_form(&args, lines.items.len()),
         Sheet::Accounts(lines) => {
             let client = connect(&args).await?;
-            let write = async |range: Range<usize>| Item::write(&client, &lines.items[range]).await;
+            let write =
+                async |range: Range<usize>| Ok(Item::write(&client, &lines.items[range]).await?);
             import(&args, &lines, write, async { Ok(()) }).await
         }
         Sheet::Transfers(mut lines, derived) => {
@@ -165,11 +168,12 @@ pub async fn run(args: Args) -> Result {
                 turns.take_over(position).await?;
             }
             let mut uses = Uses::new(&client, senders);
-            let repeats = file.check(&client, &mut uses).await?;
+            let (repeats, refused) = file.check(&client, &mut uses).await?;
             announce::announce(&client, &file, &uses).await?;
             turns.take(&uses).await?;
             announce::count_repeats(&client, &file, &repeats).await?;
-            let write = async |range| write_transfers(&client, &file, &uses, range).await;
+            let refused = RefCell::new(refused);
+            let write = async |range| write_transfers(&client, &file, &uses, &refused, range).await;
             import(&args, &lines, write, turns.end()).await
         }
     }
@@ -199,13 +203,14 @@ fn report_form(args: &Args, lines: usize) -> Result {
 }
 
 /// The results of the lines of one request.
-type Written = mendlog_client::Result<Vec<WriteResult>>;
+type Written = Result<Vec<WriteResult>>;
 
 /// Sends the chains in `range` that have not run, and returns a result for every line in it.
 async fn write_transfers(
     client: &Client,
     file: &Comparison<'_>,
     uses: &Uses,
+    refused: &RefCell<refused::Refused>,
     range: Range<usize>,
 ) -> Written {
     let mut earlier = Vec::new();
@@ -215,7 +220,10 @@ async fn write_transfers(
             None => earlier.extend(chain.iter().map(|_| None)),
         }
     }
-    let unsent = range.zip(&earlier).filter(|(_, receipt)| receipt.is_none());
+    let unsent = range
+        .clone()
+        .zip(&earlier)
+        .filter(|(_, receipt)| receipt.is_none());
     let unsent: Vec<_> = unsent.map(|(index, _)| file.to_send(index)).collect();
     let mut sent = Vec::new();
     if !unsent.is_empty() {
@@ -223,9 +231,25 @@ async fn write_transfers(
     }
     let mut sent = sent.into_iter();
     let receipts = earlier.into_iter().map(|it| it.or_else(|| sent.next()));
-    Ok(receipts
+    let results: Vec<WriteResult> = receipts
         .map(|it| it.expect("each line was found or sent").into())
-        .collect())
+        .collect();
+    let is_final_refusal =
+        |it: Outcome| !matches!(it, Outcome::Accepted | Outcome::TooManyUndatedIds);
+    let refusals = range
+        .zip(&results)
+        .filter(|it| is_final_refusal(it.1.outcome));
+    let records = refused
+        .borrow_mut()
+        .new_records(file, refusals.map(|it| it.0));
+    for records in records.chunks(LINES_PER_REQUEST) {
+        let logged = announce::log_once(client, records).await;
+        logged.map_err(|it| {
+            it.during("lines have run, but their refusals could not be recorded")
+                .exit(Exit::NoAnswer)
+        })?;
+    }
+    Ok(results)
 }
 
 /// Runs the lines through `write`, which takes a range of their indexes, and reports the results.
@@ -255,22 +279,17 @@ async fn import<T: Item>(
         accepted_earlier,
         ref refused,
     } = summary;
-    let conflicts = refused
-        .iter()
-        .filter(|refusal| refusal.result.outcome == Outcome::DuplicateId)
-        .count();
-    let too_old = refused
-        .iter()
-        .filter(|refusal| refusal.result.outcome == Outcome::TooOld)
-        .count();
-    if refused
-        .iter()
-        .any(|it| it.result.outcome == Outcome::TooManyUndatedIds)
-    {
-        eprintln!(
-            "note: the lines that met the limit of undated IDs have not used their IDs: ask the operator for a higher limit, and run this again"
-        );
-    }
+    let [conflicts, too_old, over_limit] = [
+        Outcome::DuplicateId,
+        Outcome::TooOld,
+        Outcome::TooManyUndatedIds,
+    ]
+    .map(|outcome| {
+        refused
+            .iter()
+            .filter(|it| it.result.outcome == outcome)
+            .count()
+    });
     let refused = refused.len();
     let has_accepted = accepted + accepted_earlier > 0;
     args.format.print_one_written(&summary, || {
@@ -278,6 +297,14 @@ async fn import<T: Item>(
             "of {lines} lines: {accepted} accepted, {accepted_earlier} accepted earlier, {refused} refused"
         )
     })?;
+    if over_limit > 0 {
+        return Err(Error::new(format!(
+            "{over_limit} of {lines} lines met the limit of undated IDs, and have not used their IDs"
+        ))
+        .help("do not pay them under new IDs: this file can still pay them")
+        .help("ask the operator for a higher limit, and run the same command again to finish: no line runs twice")
+        .exit(Exit::NoAnswer));
+    }
     if let Err(error) = ended {
         // The error's own exit code may say that nothing ran, which is true only of the last request.
         let error = if has_accepted {

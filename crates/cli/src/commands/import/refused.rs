@@ -1,0 +1,97 @@
+//! Records which lines were refused, since no statement shows them.
+//!
+//! A refused line may since have been paid from another file. If a spreadsheet then rewrites its
+//! reference, it has a new derived ID, and would be paid again. No new reference cures a refusal,
+//! so a new line is suspect if only its reference differs from a refused one that the file lacks.
+
+use std::collections::{HashMap, HashSet};
+
+use mendlog_client::{Period, Result, Transfer, Uuid};
+
+use super::derived_id::DerivedId;
+use super::earlier::Comparison;
+use super::markers;
+use super::records::Fault;
+use super::uses::Uses;
+
+/// The IDs of the refused lines that have records, by all that they say but their references.
+#[derive(Default)]
+pub struct Refused(HashMap<blake3::Hash, Vec<Uuid>>);
+
+impl Refused {
+    /// Reads the records, from `period`, that bear on the lines of `file` which have not been paid.
+    pub async fn read(
+        uses: &mut Uses,
+        file: &Comparison<'_>,
+        period: Option<Period>,
+    ) -> Result<Self> {
+        let lines = &file.lines.items;
+        let mut records = Self::default();
+        let has_run = period.is_some() || lines.iter().any(|it| uses.of(it.id).is_some());
+        let Some(name) = file.name.filter(|_| has_run) else {
+            return Ok(records);
+        };
+        let unpaid = lines.iter().filter(|it| !uses.is_accepted(it.id));
+        let mut unread: HashMap<_, _> = unpaid.map(|it| (likeness(name, it), it.debit)).collect();
+        // Each round asks for twice as many records of each likeness as the last.
+        let mut slots = 0..1;
+        while !unread.is_empty() {
+            let ids = |likeness| {
+                let id = move |slot| markers::of_refusal(likeness, slot, Uuid::max()).id;
+                slots.clone().map(id)
+            };
+            let wanted = unread
+                .iter()
+                .flat_map(|(&it, &debit)| ids(it).map(move |id| (debit, id)));
+            let found = uses.find_markers(wanted.collect(), period).await?;
+            unread.retain(|&likeness, _| {
+                let lines = records.0.entry(likeness).or_default();
+                lines.extend(ids(likeness).map_while(|it| found.get(&it)?.kind.hold_id()));
+                lines.len() == slots.end
+            });
+            slots = slots.end..2 * slots.end + 1;
+        }
+        Ok(records)
+    }
+
+    /// The lines that have not run, and may be refused ones under rewritten references.
+    pub fn revived(&self, uses: &Uses, file: &Comparison<'_>) -> Vec<(u64, Fault)> {
+        let in_file: HashSet<Uuid> = file.lines.items.iter().map(|it| it.id).collect();
+        let missing = self.0.iter();
+        let missing = missing.filter(|(_, ids)| ids.iter().any(|it| !in_file.contains(it)));
+        let missing: HashSet<&blake3::Hash> = missing.map(|it| it.0).collect();
+        let Some(name) = file.name.filter(|_| !missing.is_empty()) else {
+            return Vec::new();
+        };
+        let fault = "only its reference differs from a refused line that the file no longer has";
+        let lines = file.lines.items.iter().zip(&file.lines.numbers);
+        lines
+            .filter(|(it, _)| uses.of(it.id).is_none() && missing.contains(&likeness(name, it)))
+            .map(|(_, &number)| (number, fault.into()))
+            .collect()
+    }
+
+    /// The records to log before saying that the lines at `indexes` were refused.
+    pub fn new_records(
+        &mut self,
+        file: &Comparison<'_>,
+        indexes: impl Iterator<Item = usize>,
+    ) -> Vec<Transfer> {
+        let record = |index: usize| {
+            let line = &file.lines.items[index];
+            file.derived[index].filter(|_| !line.reference.is_empty())?;
+            let likeness = likeness(file.name?, line);
+            let ids = self.0.entry(likeness).or_default();
+            (!ids.contains(&line.id)).then(|| {
+                let record = markers::of_refusal(likeness, ids.len(), line.id);
+                ids.push(line.id);
+                record.clone().with_id_and_date(record.id, file.started)
+            })
+        };
+        indexes.filter_map(record).collect()
+    }
+}
+
+fn likeness(name: &str, line: &Transfer) -> blake3::Hash {
+    DerivedId::first(name, &line.clone().with_reference("")).contents
+}
