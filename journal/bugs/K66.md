@@ -1,13 +1,15 @@
 # K66: a clock before 1970 aborts a replica that has TLS
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
-**How it shows.** With TLS and a clock that is faked to 1960, a replica panics as it starts. Without TLS, a lone replica started in 1927, 1960 and 99,961. Linux refuses to set such a clock.
+**How it showed.** With TLS and a clock that was faked to 1960, a replica panicked as it started.
 
 **Cause.** `rustls-pki-types` panics when it reads a time before 1970.
 
-**A fix, not yet tried.** Give TLS a clamped time, or refuse to start and say why.
+**Fix.** Every command first checks that the clock fits a timestamp, and otherwise says to correct it. A clamped time would only have made every certificate invalid. A running process is not covered, since Linux refuses to set such a clock.
 
-**Test.** `known_bug_k66_a_replica_whose_clock_is_before_1970_serves_or_says_why_not`
+**Test.** `a_replica_whose_clock_is_before_1970_serves_or_says_why_not`, which was an expected failure.
+
+**Cost.** None.

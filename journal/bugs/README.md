@@ -463,11 +463,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K55](K55.md) | A member that missed replacements cannot find the successors | fixed |
 | [K56](K56.md) | An empty successor cannot be the fourth voter | fixed |
 | [K57](K57.md) | A copy's disk on a standby holds up a cold start | fixed |
-| [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | open |
+| [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | fixed |
 | [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | open |
-| [K62](K62.md) | A renewal that drops a host raises no alert | open |
-| [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | open |
-| [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | open |
+| [K62](K62.md) | A renewal that drops a host raises no alert | fixed |
+| [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | fixed |
+| [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | fixed |
 | [K69](K69.md) | A disk that a recovery left out is written to | fixed |
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
@@ -605,7 +605,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W65](W65.md) | Two sites with one plan both start if their only store is new | open |
 | [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | fixed |
 | [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
-| [W74](W74.md) | Fast clocks are believed at a restart before the first time note | open |
+| [W74](W74.md) | Fast clocks are believed at a restart before the first time note | fixed |
 | [W80](W80.md) | One lost object of a branch that was given up halts a cold start | fixed |
 | [W81](W81.md) | A zeroed `watermark-path` stops every plan | fixed |
 | [W82](W82.md) | Entries that `open` gave up at level 3 halt the ledger after the raise | fixed |
