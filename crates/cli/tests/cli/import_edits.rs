@@ -33,7 +33,8 @@ fn import_as(cluster: &Cluster, holder: &str, flags: &str, lines: &str) -> Ran {
 /// Kills an import when it has sent `head`, and not `tail`. Between them is a request's worth of new
 /// lines whose refusals fill the pipe. Returns the import's message if it stopped by itself.
 fn kill_between(cluster: &Cluster, flags: &str, head: &str, tail: &str) -> Result<(), String> {
-    let refused = format!(",1,99,1,pay,x{}\n", Uuid::new_v4().simple()).repeat(2000);
+    let amount = 1 + Uuid::new_v4().as_u64_pair().1 % 1_000_000_000_000;
+    let refused = format!(",1,99,{amount},pay,x\n").repeat(2000);
     let text = format!("{HEADER}{head}{refused}{tail}");
     fs::write(cluster.root().join("pay.csv"), text).unwrap();
     let mut command = cluster.command();
@@ -78,6 +79,8 @@ async fn a_rewritten_reference_does_not_revive_a_refused_line() {
         .client()
         .create_accounts(vec![opened])
         .await
+        .unwrap()
+        .all_accepted()
         .unwrap();
 
     run(&["a", "b", "c", "417"]).assert_fails(2, "line 5: only its reference differs");
@@ -95,7 +98,7 @@ async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
             .run(&format!("limits set --default --undated-ids {ids}"))
             .assert_ok();
     };
-    limit(1);
+    limit(0);
     let line = || format!("{},1,2,5,pay,\n", Uuid::new_v4());
     let lines = line() + &line();
     let ran = import(&cluster, "", &lines);

@@ -206,13 +206,13 @@ async fn a_flaw_in_the_certificate_in_use_stops_no_start_renewal_or_change_of_ca
     cluster.start([0]);
     assert_logs(&cluster, "CertificateUnfitForClients", 1).await;
     assert_logs(&cluster, "without serverAuth, and it has no valid DNS", 1).await;
-    assert_metric(&cluster, "certificate_fits_clients", 0).await;
 
     let both = read(&cluster, "certs/ca.pem") + &read(&cluster, "next/ca.pem");
     write(&cluster, "certs/ca.pem", &both);
     assert_logs(&cluster, "CertificatesChanged", 1).await;
     root.install(&cluster, &flawed, &p256());
     assert_logs(&cluster, "CertificatesChanged", 2).await;
+    assert_metric(&cluster, "certificate_fits_clients", 0).await;
     root.install(&cluster, &sound(), &p256());
     assert_logs(&cluster, "CertificatesChanged", 3).await;
     cluster.settle().await;
