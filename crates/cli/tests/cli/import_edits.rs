@@ -92,21 +92,25 @@ async fn a_rewritten_reference_does_not_revive_a_refused_line() {
 
 #[tokio::test]
 async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
-    let cluster = with_accounts(1).await;
+    let cluster = with_short_window_and_banks().await;
+    forget(&cluster).await;
     let limit = |ids: u32| {
-        cluster
-            .run(&format!("limits set --default --undated-ids {ids}"))
-            .assert_ok();
+        run_as(
+            &cluster,
+            "operator",
+            &format!("limits set --bank 1 --undated-ids {ids}"),
+        )
+        .assert_ok();
     };
-    limit(0);
-    let line = || format!("{},1,2,5,pay,\n", Uuid::new_v4());
-    let lines = line() + &line();
-    let ran = import(&cluster, "", &lines);
+    limit(1);
+    let line = format!("{},1,2,5,pay,\n", Uuid::new_v4());
+    let ran = import_as(&cluster, "bank-1", "--json", &line);
     assert!(!ran.stderr.contains("is final"), "{}", ran.stderr);
     ran.assert_fails(5, "have not used their IDs");
     limit(9);
-    import(&cluster, "", &lines).assert_ok();
-    assert_eq!(balance(&cluster, 2).await, 10);
+    let before = balance(&cluster, 2).await;
+    import_as(&cluster, "bank-1", "--json", &line).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, before + 5);
 }
 
 #[tokio::test]
