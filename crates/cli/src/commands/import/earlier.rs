@@ -136,8 +136,10 @@ impl Comparison<'_> {
                     .help("if it really is another payment, put only that line in a new file, under a new --name"));
             }
         }
-        let refused = Refused::read(uses, self, period).await.map_err(unchecked)?;
-        let revived = refused.revived(uses, self);
+        let refused = Refused::read(uses, lines, self.name, period)
+            .await
+            .map_err(unchecked)?;
+        let revived = refused.revived(uses, self.lines, self.name);
         if !revived.is_empty() {
             return Err(report(&revived)
                 .help("a spreadsheet may have rewritten the refused line, which may since have been paid from another file; put it back as it was, or take it out")

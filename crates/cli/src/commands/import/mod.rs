@@ -239,9 +239,14 @@ async fn write_transfers(
     let refusals = range
         .zip(&results)
         .filter(|it| is_final_refusal(it.1.outcome));
-    let records = refused
-        .borrow_mut()
-        .new_records(file, refusals.map(|it| it.0));
+    let record_of = |(index, _): (usize, _)| {
+        let name = file.derived[index].and(file.name)?;
+        let record = refused
+            .borrow_mut()
+            .new_record(name, &file.lines.items[index])?;
+        Some(record.clone().with_id_and_date(record.id, file.started))
+    };
+    let records = Vec::from_iter(refusals.filter_map(record_of));
     for records in records.chunks(LINES_PER_REQUEST) {
         let logged = announce::log_once(client, records).await;
         logged.map_err(|it| {

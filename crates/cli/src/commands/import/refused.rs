@@ -9,26 +9,26 @@ use std::collections::{HashMap, HashSet};
 use mendlog_client::{Period, Result, Transfer, Uuid};
 
 use super::derived_id::DerivedId;
-use super::earlier::Comparison;
 use super::markers;
 use super::records::Fault;
+use super::sheet::Lines;
 use super::uses::Uses;
 
 /// The IDs of the refused lines that have records, by all that they say but their references.
 #[derive(Default)]
-pub struct Refused(HashMap<blake3::Hash, Vec<Uuid>>);
+pub struct Refused(HashMap<blake3::Hash, HashSet<Uuid>>);
 
 impl Refused {
     /// Reads the records, from `period`, that bear on the lines of `file` which have not been paid.
     pub async fn read(
         uses: &mut Uses,
-        file: &Comparison<'_>,
+        lines: &[Transfer],
+        name: Option<&str>,
         period: Option<Period>,
     ) -> Result<Self> {
-        let lines = &file.lines.items;
         let mut records = Self::default();
         let has_run = period.is_some() || lines.iter().any(|it| uses.of(it.id).is_some());
-        let Some(name) = file.name.filter(|_| has_run) else {
+        let Some(name) = name.filter(|_| has_run) else {
             return Ok(records);
         };
         let unpaid = lines.iter().filter(|it| !uses.is_accepted(it.id));
@@ -55,40 +55,34 @@ impl Refused {
     }
 
     /// The lines that have not run, and may be refused ones under rewritten references.
-    pub fn revived(&self, uses: &Uses, file: &Comparison<'_>) -> Vec<(u64, Fault)> {
-        let in_file: HashSet<Uuid> = file.lines.items.iter().map(|it| it.id).collect();
+    pub fn revived(
+        &self,
+        uses: &Uses,
+        lines: &Lines<Transfer>,
+        name: Option<&str>,
+    ) -> Vec<(u64, Fault)> {
+        let in_file: HashSet<Uuid> = lines.items.iter().map(|it| it.id).collect();
         let missing = self.0.iter();
         let missing = missing.filter(|(_, ids)| ids.iter().any(|it| !in_file.contains(it)));
         let missing: HashSet<&blake3::Hash> = missing.map(|it| it.0).collect();
-        let Some(name) = file.name.filter(|_| !missing.is_empty()) else {
+        let Some(name) = name.filter(|_| !missing.is_empty()) else {
             return Vec::new();
         };
         let fault = "only its reference differs from a refused line that the file no longer has";
-        let lines = file.lines.items.iter().zip(&file.lines.numbers);
+        let lines = lines.items.iter().zip(&lines.numbers);
         lines
             .filter(|(it, _)| uses.of(it.id).is_none() && missing.contains(&likeness(name, it)))
             .map(|(_, &number)| (number, fault.into()))
             .collect()
     }
 
-    /// The records to log before saying that the lines at `indexes` were refused.
-    pub fn new_records(
-        &mut self,
-        file: &Comparison<'_>,
-        indexes: impl Iterator<Item = usize>,
-    ) -> Vec<Transfer> {
-        let record = |index: usize| {
-            let line = &file.lines.items[index];
-            file.derived[index].filter(|_| !line.reference.is_empty())?;
-            let likeness = likeness(file.name?, line);
-            let ids = self.0.entry(likeness).or_default();
-            (!ids.contains(&line.id)).then(|| {
-                let record = markers::of_refusal(likeness, ids.len(), line.id);
-                ids.push(line.id);
-                record.clone().with_id_and_date(record.id, file.started)
-            })
-        };
-        indexes.filter_map(record).collect()
+    /// The record to log before saying that `line`, whose ID is derived, was refused.
+    pub fn new_record(&mut self, name: &str, line: &Transfer) -> Option<Transfer> {
+        let likeness = likeness(name, line);
+        let ids = self.0.entry(likeness).or_default();
+        let earlier = ids.len();
+        let is_new = !line.reference.is_empty() && ids.insert(line.id);
+        is_new.then(|| markers::of_refusal(likeness, earlier, line.id))
     }
 }
 
