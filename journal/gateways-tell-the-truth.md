@@ -55,6 +55,9 @@ Comparing position and reason in `told/` was a wrong guess too, since a restore 
 | Have the bank forget the names that it undid | Leaves the loss to a runbook |
 | **Compare the entry's position and time** | Chosen. Both belong to the entry, so they survive a replay. Names stay as they were, unless one is taken |
 
+That still failed when a restore was undone, since the very entry came back ([W113](bugs/W113.md)). Retiring every name after a cursor that has been moved back is simplest, but a bank that
+moves it too far would then credit twice. Retiring a name as soon as its entry is gone credits twice if the restore is undone before the bank has reconciled. So a name is retired only when both have happened.
+
 ## Signing off
 
 | Option | Verdict |

@@ -142,10 +142,13 @@ class Ledger:
 
     def restore(self, position: int) -> None:
         """Gives up every entry after a position, and opens the ledger again."""
+        self.restore_with(f"--to-position={position}")
+
+    def restore_with(self, choice: str) -> None:
         self.stop()
         disks = [f"replica-{replica}" for replica in range(6)]
         old = [(self.home / disk).rename(self.home / uuid.uuid4().hex).name for disk in disks]
-        restore = f"restore {self.archive} --to-position={position} --gone=0,1,2,3,4,5 --salvage {' '.join(old)}"
+        restore = f"restore {self.archive} {choice} --gone=0,1,2,3,4,5 --salvage {' '.join(old)}"
         token = json.loads(self.run(f"{restore} --json"))["token"]
         self.run(f"{restore} --confirm={token} --data {' '.join(disks)}")
         self.start()

@@ -14,7 +14,7 @@ from pathlib import Path
 from unittest import mock
 from xml.etree import ElementTree
 
-from local_scheme import PATIENCE_SECONDS, STRANGER, Bank, Message, message, running
+from local_scheme import CUSTOMER, PATIENCE_SECONDS, STRANGER, Bank, Message, message, running
 
 # No payment times out because the machine is slow. One that must time out is dated in the past.
 TIMEOUT = 1000
@@ -322,6 +322,57 @@ class Gateways(unittest.TestCase):
         ids = {ElementTree.parse(it).findtext(".//{*}MsgId") or "" for it in payer.files("pacs.002")}
         self.assertEqual(len(ids), 5)
         self.assertLessEqual(max(map(len, ids)), 35)
+
+    def test_an_entry_that_the_bank_has_undone_comes_back_under_a_new_name(self) -> None:
+        payee = self.payee
+        standing = self.settle()
+        kept = self.last_position()
+        undone = self.settle(500)
+        self.payer.stop()
+        payee.stop()
+        last = self.last_position()
+        plan = f"restore {self.command.archive} --json"
+        payee.wait_for("the archive", lambda: json.loads(self.command.run(plan))["kept_position"] >= last)
+        self.command.restore(kept)
+        self.assert_stops(payee, "StaleCursor")
+        (payee.home / "cursor").write_text("0 0")
+        mistaken = json.loads(self.command.run(plan))["parent_incarnation"]
+        gone = ",".join(f"{replica}@{mistaken}" for replica in range(6))
+        self.command.restore_with(f"--from-incarnation=0 --gone={gone}")
+        payee.start()
+        self.payer.start()
+        self.settle()
+        self.assertEqual([len(payee.files("pacs.008", it)) for it in (standing, undone)], [1, 2])
+
+    def test_a_hold_whose_answer_was_given_up_gets_the_same_answer(self) -> None:
+        payer, payee = self.payer, self.payee
+        payee.stop()
+        uetrs = [payer.pay(100), payer.pay(20, STRANGER)]
+        payer.wait_for("both holds", lambda: not list(payer.home.glob("in/*")))
+        kept = self.last_position()
+        payee.start()
+        self.assertEqual([self.result(it) for it in uetrs], ["ACSC", "RJCT AC01"])
+        payer.stop()
+        payee.stop()
+        self.command.restore(kept)
+        (payee.home / "customers.txt").write_text(f"{CUSTOMER}\n{STRANGER}\n")
+        for bank in (payer, payee):
+            (bank.home / "cursor").write_text(f"{kept} 0")
+            bank.start()
+        self.settle()
+        results = [[Message.read(it).result for it in payer.files("pacs.002", uetr)] for uetr in uetrs]
+        self.assertEqual(results, [["ACSC"] * 2, ["RJCT AC01"] * 2])
+        self.assertEqual(self.balance(2), 101)
+
+    def test_only_a_whole_line_names_a_customer(self) -> None:
+        customers = self.payee.home / "customers.txt"
+        self.payee.stop()
+        customers.write_text(f"{CUSTOMER}\nclosed: {STRANGER}\n")
+        self.assert_stops(self.payee, f"but has: closed: {STRANGER}")
+        customers.write_text(f"{CUSTOMER[:4]} {CUSTOMER[4:]} # Ann\r\n\r\n# {STRANGER}\r\n", encoding="utf-8-sig")
+        self.payee.start()
+        self.settle()
+        self.assertEqual(self.result(self.payer.pay(9, STRANGER)), "RJCT AC01")
 
     def test_a_gateway_with_a_stale_cursor_does_not_sign_on(self) -> None:
         self.payee.stop(kill=False)

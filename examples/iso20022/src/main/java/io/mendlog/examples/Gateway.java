@@ -20,7 +20,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -82,7 +81,11 @@ abstract class Gateway {
     }
     ledger = scheme.connect();
     in = Spool.open(home.path("in"));
-    out = new Outbox(Spool.open(home.path("out")), Spool.open(home.path("told")));
+    out =
+        new Outbox(
+            Spool.open(home.path("out")),
+            Spool.open(home.path("told")),
+            Spool.open(home.path("given-up")));
     bad = new Rejects(Spool.open(home.path("bad")));
     sent = Spool.open(home.path("sent"));
     progress = new Progress(home, ledger);
@@ -101,6 +104,9 @@ abstract class Gateway {
   /** Is called when the feed shows that an account of the bank has been opened. */
   void onAccountOpened() {}
 
+  /** Is called after a restore, before the feed goes on. It may be called more than once. */
+  void onRestore() throws IOException {}
+
   /** Runs until the process ends. */
   final void run() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(
@@ -112,8 +118,8 @@ abstract class Gateway {
     persist(() -> scheme.checkAgainst(ledger));
     start();
     System.out.println("ready");
-    persist(progress::check);
-    new Thread(() -> persist(this::follow)).start();
+    persistUnlessStale(progress::check);
+    new Thread(() -> persistUnlessStale(this::follow)).start();
 
     var senders = Executors.newFixedThreadPool(SENDERS);
     Set<Path> inProgress = ConcurrentHashMap.newKeySet();
@@ -145,6 +151,20 @@ abstract class Gateway {
       }
     } catch (IOException | InterruptedException fatal) {
       throw new IllegalStateException(fatal);
+    }
+  }
+
+  /** Like {@link #persist}, and records what a restore has given up if that stops the gateway. */
+  final void persistUnlessStale(Step step) {
+    try {
+      persist(step);
+    } catch (MendlogException.StaleCursor stale) {
+      try {
+        persist(() -> out.noteGivenUp(0, this::stands));
+      } catch (RuntimeException unrecorded) {
+        stale.addSuppressed(unrecorded);
+      }
+      throw stale;
     }
   }
 
@@ -208,7 +228,7 @@ abstract class Gateway {
     }
   }
 
-  private Optional<Entry> entryAt(long position, long incarnation) {
+  final Optional<Entry> entryAt(long position, long incarnation) {
     var before = new Feed.Cursor(position - 1, incarnation);
     try (Feed feed = ledger.feed(Feed.Query.after(before).through(position))) {
       for (Feed.Page page : feed) {
@@ -220,13 +240,21 @@ abstract class Gateway {
     return Optional.empty();
   }
 
-  /**
-   * Identifies an entry, briefly enough for a {@code MsgId}. Its position alone does not, because a
-   * restore gives the positions that it gave up to later entries.
-   */
+  /** Whether the ledger's present log has an entry. */
+  private boolean stands(Label label) {
+    var query = Feed.Query.after(Feed.Cursor.START).since(label.time()).until(label.time());
+    try (Feed feed = ledger.feed(query)) {
+      for (Feed.Page page : feed) {
+        if (page.entries().stream().map(Label::of).anyMatch(label::equals)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   static String label(Entry entry) {
-    long nanos = ChronoUnit.NANOS.between(Instant.EPOCH, entry.time());
-    return entry.position() + "-" + Long.toString(nanos, Character.MAX_RADIX);
+    return Label.of(entry).toString();
   }
 
   /** Gives the bank the pacs.002 for one of its own messages, which the labelled entry decided. */
@@ -308,6 +336,12 @@ abstract class Gateway {
   private void follow() throws IOException, InterruptedException {
     try (Feed feed = ledger.feed(Feed.Query.after(progress.finished()).follow())) {
       for (Feed.Page page : feed) {
+        if (page.cursor().incarnation() != progress.begun().incarnation()) {
+          progress.check();
+          out.noteGivenUp(progress.begun().position(), this::stands);
+          out.retireGivenUp(progress.begun().position());
+          onRestore();
+        }
         progress.begin(page.cursor());
         if (page.entries().stream().anyMatch(entry -> entry.account().isPresent())) {
           onAccountOpened();

@@ -1,27 +1,34 @@
 package io.mendlog.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.mendlog.client.Client;
 import io.mendlog.client.Entry;
+import io.mendlog.client.Feed;
+import io.mendlog.client.Hold;
 import io.mendlog.client.Sender;
 import io.mendlog.client.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The payee's gateway. It answers each pacs.008, and gives it to its bank once it has settled. A
  * pacs.004 that goes in is paid back, and a pacs.002 comes out.
  */
 public final class Payee extends Gateway {
-  private static final Pattern IBAN = Pattern.compile("[A-Z]{2}\\d{2}[A-Z0-9 ]+");
+  private static final int HOLDS_PER_PAGE = 100;
+  private static final Pattern IBAN = Pattern.compile("[A-Z]{2}\\d{2}[A-Z0-9]{1,30}");
+
+  /** What an editor or a spreadsheet may put around an IBAN, or between its groups. */
+  private static final Pattern PADDING = Pattern.compile("[\\h\\uFEFF\"]|[,;]+$");
 
   /** The IBANs of the bank's open accounts. */
   private final Set<String> customers;
@@ -31,12 +38,21 @@ public final class Payee extends Gateway {
   private Payee(Path directory) throws IOException {
     super(directory);
     presence = new Presence(ledger, scheme.self.account(), Spool.open(home.path("sign-offs")));
-    customers =
-        IBAN.matcher(Files.readString(home.path("customers.txt")))
-            .results()
-            .map(MatchResult::group)
-            .map(iban -> iban.replace(" ", ""))
-            .collect(Collectors.toSet());
+    customers = readCustomers(home.path("customers.txt"));
+  }
+
+  private static Set<String> readCustomers(Path file) throws IOException {
+    Set<String> ibans = new HashSet<>();
+    for (String line : new String(Files.readAllBytes(file), UTF_8).lines().toList()) {
+      String iban = PADDING.matcher(line).replaceAll("").split("#", 2)[0];
+      if (IBAN.matcher(iban).matches()) {
+        ibans.add(iban);
+      } else if (!iban.isEmpty()) {
+        throw new IOException(
+            file + " must be UTF-8, with one IBAN or a # comment on each line, but has: " + line);
+      }
+    }
+    return ibans;
   }
 
   /** Runs the gateway in the directory that the one argument names. */
@@ -47,13 +63,29 @@ public final class Payee extends Gateway {
   @Override
   void start() {
     // A gateway that cannot follow its feed would answer no hold, so it must not sign on.
-    persist(progress::check);
+    persistUnlessStale(progress::check);
     presence.start();
   }
 
   @Override
   void onAccountOpened() {
     presence.readAccounts();
+  }
+
+  /** Answers the open holds that the feed has passed, since the restore gave up their answers. */
+  @Override
+  void onRestore() throws IOException {
+    Feed.Cursor passed = progress.finished();
+    var first = Hold.Query.first(HOLDS_PER_PAGE).incoming().withoutReferences();
+    List<Hold> holds = Client.await(ledger.openHolds(first));
+    while (!holds.isEmpty()) {
+      receive(
+          holds.stream()
+              .filter(hold -> hold.firm() && hold.position() <= passed.position())
+              .flatMap(hold -> entryAt(hold.position(), passed.incarnation()).stream())
+              .toList());
+      holds = Client.await(ledger.openHolds(first.after(holds.get(holds.size() - 1))));
+    }
   }
 
   @Override
@@ -81,12 +113,17 @@ public final class Payee extends Gateway {
   }
 
   /** The post or the void that answers a hold, with a pacs.002. */
-  private Transfer answer(Entry entry, Transfer hold) {
+  private Transfer answer(Entry entry, Transfer hold) throws IOException {
     Transfer answer;
     try {
       Messages.Payment payment =
           Messages.readPayment(hold.attachment().toByteArray(), scheme).describing(hold);
-      String reason = screen(payment);
+      // A rejection is final, even if a restore gives it up: the payer may have paid again since.
+      String rejection = label(entry) + ".rejected";
+      String reason = payments.text(rejection).orElse(screen(payment));
+      if (!reason.isEmpty()) {
+        payments.putOnce(rejection, reason.getBytes(UTF_8));
+      }
       answer =
           (reason.isEmpty() ? hold.post() : hold.voidHold().withReason(reason))
               .withAttachment(

@@ -62,11 +62,11 @@ final class Progress {
     }
   }
 
-  /** Records the end of a page, before anything is done about its entries. */
-  void begin(Feed.Cursor end) throws IOException, InterruptedException {
-    if (end.incarnation() != begun().incarnation()) {
-      check();
-    }
+  /**
+   * Records the end of a page, before anything is done about its entries. A page of another
+   * incarnation needs a {@link #check} first.
+   */
+  void begin(Feed.Cursor end) throws IOException {
     long position = Math.max(end.position(), begun().position());
     storeBegun(new Feed.Cursor(position, end.incarnation()));
   }
