@@ -13,12 +13,25 @@
 | **Replay, and log the refused transfers again** | The plan must load a state, and a feed shows the refusal twice |
 
 No primary logs a transfer while the ledger is closed, so a transfer there can only be the plan's, and no bank can forge one. The request's client ID carries the outcome, so no entry has a new layout,
-and existing clients report the first refusal. A chain's members have different outcomes, and so are logged unlinked. A retry of that chain is told of a conflict, and is not paid.
-The entries have the time of the last kept one. So a transfer that was dated over an hour after that gets `TOO_OLD` instead, which also uses up its ID.
+and existing clients report the first refusal. The client ID also says which member of each chain failed.
+The entries have the time of the last kept one. So a version 7 ID from over an hour after that counts as undated, and is kept for good.
 
 The first build had a bad fault, which three of the simulator's seeds found. After a restore to before the operator's first request, the ledger derived its secret key from the plan's request, which is public.
 
 A restore may be meant to get rid of an entry that stops the state machine, or of an intruder's attachments. So `--forget-refusals` skips the replay, and a missing block ends it without failing the plan.
+
+## What the first version got wrong
+
+It assumed that every refusal could be logged again by itself, and that the restored ledger would judge its ID as the old one had. Independent tests broke both within an hour. Nothing below was timed.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Unlinked chains were conflicts, and stopped imports ([U22](bugs/U22.md)) | Have clients ignore links, which hides real conflicts. Give every member the failed one's outcome, which is false | The failed member's number is in the client ID. A member whose ID was another entry's is left out, so such a chain can still be called a conflict |
+| The restored limit of undated IDs left the ID unused ([V15](bugs/V15.md)) | Have the plan raise the limit and lower it again: more controls, under the two-person rule | No limit while the ledger is closed |
+| A transfer dated over an hour after the target got `TOO_OLD`, so its retry was told that its outcome was unknown | Give the entries a later time, which would bring back a wrong clock that the restore was meant to undo | No date is too far ahead while the ledger is closed |
+| A late retry took an accepted payment's ID ([W114](bugs/W114.md)) | Keep no `TOO_OLD`: the restored window is older, so it would pay those that were never paid. Remember every accepted ID: hundreds of MB | A second pass, for the IDs that got `TOO_OLD` |
+| A plan outgrew one answer of a store ([V21](bugs/V21.md)) | Keep fewer refusals, which pays more of them. Allow larger answers, which lets a faulty store take more of every replica's memory | Read only plans in ranges |
+| A paid line took the ID of an identical, refused one ([U22](bugs/U22.md)) | Keep every count of identical lines: a restore that undoes a doubled line would then advise putting it back | Keep a count only with a refused line that has its accounts and amount |
 
 ## What cannot be kept
 

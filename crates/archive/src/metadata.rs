@@ -16,6 +16,10 @@ use crate::{Bucket, BucketError, Outage, OutageCause, PutMode, unreadable};
 const MAGIC: &[u8] = b"mendlog";
 /// How many reads must agree before a metadata object is taken to be absent or damaged.
 const READS_TO_CONFIRM: usize = 4;
+/// How much of a [large](Size::Large) object one call reads. A store's answer may be twice that.
+const RANGE_BYTES: u64 = 4 << 20;
+/// The most bytes that are read of a large object, in case a faulty store's answers never end.
+const MAX_LARGE_BYTES: u64 = 128 << 20;
 /// How many keys are listed to find one that names a ledger, in case stray ones come first.
 const KEYS_TO_IDENTIFY: usize = 100;
 
@@ -238,6 +242,31 @@ impl From<MetadataError> for Outage {
     }
 }
 
+/// Whether an object always fits in one answer of a store's.
+#[derive(Clone, Copy)]
+pub(crate) enum Size {
+    Small,
+    /// It is read a range at a time.
+    Large,
+}
+
+impl Size {
+    fn get(self, bucket: &dyn Bucket, key: &str) -> Result<Bytes, BucketError> {
+        if let Self::Small = self {
+            return unreadable::get(bucket, key, None);
+        }
+        let mut bytes = Vec::new();
+        for start in (0..MAX_LARGE_BYTES).step_by(RANGE_BYTES as usize) {
+            let range = unreadable::get(bucket, key, Some(start..start + RANGE_BYTES))?;
+            bytes.extend_from_slice(&range);
+            if range.len() as u64 != RANGE_BYTES {
+                break;
+            }
+        }
+        Ok(bytes.into())
+    }
+}
+
 /// Reads a metadata object. The object is reported as absent or damaged only if several reads give
 /// the same answer. A single bad read is not enough, because the caller may then overwrite an
 /// object that was really intact.
@@ -245,9 +274,18 @@ pub(crate) fn read<T: BorshDeserialize>(
     bucket: &dyn Bucket,
     key: &str,
 ) -> Result<T, MetadataError> {
+    read_sized(bucket, key, Size::Small)
+}
+
+/// Like [`read`], for an object of any size.
+pub(crate) fn read_sized<T: BorshDeserialize>(
+    bucket: &dyn Bucket,
+    key: &str,
+    size: Size,
+) -> Result<T, MetadataError> {
     let mut answers: Vec<Option<Bytes>> = Vec::new();
     while answers.len() < READS_TO_CONFIRM {
-        match unreadable::get(bucket, key, None) {
+        match size.get(bucket, key) {
             Ok(bytes) => match decode(&bytes) {
                 Err(MetadataError::Damaged) => answers.push(Some(bytes)),
                 other => return other,
@@ -277,15 +315,28 @@ pub(crate) fn write<T>(bucket: &dyn Bucket, key: &str, value: &T) -> Result<T, O
 where
     T: BorshSerialize + BorshDeserialize,
 {
+    write_sized(bucket, key, value, Size::Small)
+}
+
+/// Like [`write()`], for an object of any size.
+pub(crate) fn write_sized<T>(
+    bucket: &dyn Bucket,
+    key: &str,
+    value: &T,
+    size: Size,
+) -> Result<T, Outage>
+where
+    T: BorshSerialize + BorshDeserialize,
+{
     if let Err(BucketError::Unavailable(outage)) = bucket.put(key, encode(value), PutMode::Create) {
         return Err(outage);
     }
-    match read(bucket, key) {
+    match read_sized(bucket, key, size) {
         Err(MetadataError::Damaged) => {
             bucket
                 .put(key, encode(value), PutMode::Overwrite)
                 .map_err(BucketError::into_outage)?;
-            Ok(read(bucket, key)?)
+            Ok(read_sized(bucket, key, size)?)
         }
         other => Ok(other?),
     }

@@ -64,6 +64,7 @@ pub use expiry::{ExpiryCursor, QueueId};
 pub use holder::{Holder, Name};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
+pub use kept_refusals::Withheld;
 pub use ledger::{
     Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
     UndatedIds, account_table_page, parts,

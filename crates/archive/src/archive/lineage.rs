@@ -51,12 +51,18 @@ impl Archive {
 
     /// Stores the plan of the restore that makes this incarnation, unless one is stored already.
     pub fn put_plan<P: BorshSerialize + BorshDeserialize>(&self, plan: &P) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.prefix.plan(), plan).map(drop)
+        metadata::write_sized(
+            self.bucket(),
+            &self.prefix.plan(),
+            plan,
+            metadata::Size::Large,
+        )
+        .map(drop)
     }
 
     /// Reads the plan of the restore that made this incarnation.
     pub fn plan<P: BorshDeserialize>(&self) -> Result<P, MetadataError> {
-        metadata::read(self.bucket(), &self.prefix.plan())
+        metadata::read_sized(self.bucket(), &self.prefix.plan(), metadata::Size::Large)
     }
 
     /// Tells this incarnation's cluster to stop, by writing an object which says that incarnation

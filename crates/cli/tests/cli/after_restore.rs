@@ -121,6 +121,40 @@ async fn a_restore_keeps_no_marker_of_an_import_that_it_undoes() {
 }
 
 #[tokio::test]
+async fn a_plan_whose_refusals_exceed_one_answer_of_a_store_is_carried_out() {
+    let mut cluster = archiving().await;
+    let client = cluster.client();
+    let kept = client.pay(pay(1, 2, 1)).await.unwrap();
+    let refused = Vec::from_iter((0..2500).map(|_| pay(2, 3, 5).with_attachment(vec![7; 4000])));
+    for transfers in refused.chunks(250) {
+        let _refusals = client.submit(transfers.to_vec()).await.unwrap();
+    }
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    client.pay(pay(1, 2, 10)).await.unwrap();
+    let again = client.submit(refused[2499..].to_vec()).await.unwrap();
+    assert_eq!(again.outcomes, [Outcome::InsufficientFunds]);
+}
+
+#[tokio::test]
+async fn an_import_with_refused_lines_is_finished_after_a_restore() {
+    let mut cluster = archiving().await;
+    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    let import = |cluster: &Cluster, first: &str| {
+        let rest = "1,2,500,\n2,3,500,\n1,2,7,true\n1,99,5,\n";
+        let text = format!("from,to,amount,linked\n{first}{rest}");
+        fs::write(cluster.root().join("pay.csv"), text).unwrap();
+        cluster.run("import pay.csv --name may")
+    };
+    import(&cluster, "2,3,500,\n").assert_fails(7, "3 of 5 lines were refused");
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+
+    // The line that was paid would take the ID of the identical one that was refused.
+    import(&cluster, "").assert_fails(2, "put back all the lines that say the same");
+    import(&cluster, "2,3,500,\n").assert_fails(7, "3 of 5 lines were refused");
+    assert_eq!([2, 3].map(|it| balance(&cluster, it)), [1, 500]);
+}
+
+#[tokio::test]
 async fn a_position_alone_names_no_payment_to_return_after_a_restore() {
     let mut cluster = archiving().await;
     let client = cluster.client();

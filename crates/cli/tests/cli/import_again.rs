@@ -448,6 +448,16 @@ async fn a_bank_notices_an_altered_file_that_the_operator_ran_with_the_level_3_c
 }
 
 #[tokio::test]
+async fn the_operators_own_refused_line_is_not_taken_for_its_banks() {
+    let cluster = with_short_window_and_banks().await;
+    let refused = format!("{HEADER}1,99,5,Gas\n");
+    import(&cluster, "operator", "--name may", &refused).assert_fails(3, "1 of 1 lines");
+    let longer = format!("{refused}1,2,20,Rent\n");
+    import(&cluster, "operator", "--name may", &longer).assert_fails(7, "1 of 2 lines");
+    assert_eq!(balance(&cluster, 2).await, 20);
+}
+
+#[tokio::test]
 async fn a_bank_is_shown_the_operators_markers_and_nothing_like_them() {
     let cluster = Cluster::secure(1).await;
     let other = old_marker().with_id(Uuid::new_v4()).with_reference("Rent");

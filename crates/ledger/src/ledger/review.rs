@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use mendlog_base::{Hash, Level};
 
+use super::are_linked;
 use crate::id_use::NewIds;
 use crate::{
     Annex, Applied, Approvals, Author, Credentials, EntryContext, Holder, Ledger, Outcome, Posting,
-    Prepared, PreparedBatch, Proposal, Step,
+    Prepared, PreparedBatch, Proposal, Step, Withheld,
 };
 
 /// A request that proposes or approves: its author, and a hash of its operations.
@@ -138,7 +139,7 @@ impl Ledger {
         }
     }
 
-    /// Like [`Self::apply_from`], but runs nothing, and gives each operation `outcome`. A transfer
+    /// Like [`Self::apply_from`], but runs nothing, and gives the outcomes of `withheld`. A transfer
     /// whose ID may have been used is told that instead, as with any other refusal.
     #[cold]
     pub fn withhold(
@@ -146,13 +147,18 @@ impl Ledger {
         operations: &[Prepared],
         first: EntryContext,
         taken: &[bool],
-        outcome: Outcome,
+        withheld: impl Into<Withheld>,
         mut emit: impl FnMut(Applied),
     ) {
+        let withheld = withheld.into();
+        let mut link = 0;
         let mut ids = NewIds::default();
         let unused = self.unused_ids(first.caller, operations, first.time);
         for (nth, operation) in operations.iter().enumerate() {
             let position = first.position + nth as u64;
+            let continues_chain = nth > 0 && are_linked(&operations[nth - 1], operation);
+            link = if continues_chain { link + 1 } else { 1 };
+            let outcome = withheld.outcome_of(link);
             let mut posting = Posting::from(outcome);
             if let Prepared::Transfer(transfer) = operation {
                 let doubt = self.check_is_new(first, transfer, taken[nth]).err();

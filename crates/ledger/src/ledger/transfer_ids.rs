@@ -69,7 +69,17 @@ impl Ledger {
             )?,
             Dating::InId(_) | Dating::CreatedAt | Dating::Untracked => {}
         }
-        refuse_if(self.is_far_ahead(created_at, context.time), Outcome::TooOld)
+        // A kept refusal has the time of the restore's target, which can be long before its date.
+        refuse_if(
+            self.is_far_ahead(created_at, context.time) && !self.is_keeping_refusals(),
+            Outcome::TooOld,
+        )
+    }
+
+    /// Whether a transfer can only be a [refusal that a restore keeps](crate::kept_refusals).
+    #[inline]
+    fn is_keeping_refusals(&self) -> bool {
+        self.restores.is_closed() && self.level >= Level::EVIDENCE
     }
 
     #[inline(always)]
@@ -323,7 +333,7 @@ impl Ledger {
     /// How many more undated IDs a sender may own before its undated transfers are refused.
     #[inline]
     pub fn room_for_undated_ids(&self, sender: Caller) -> u64 {
-        if !self.id_use.is_bounded {
+        if !self.id_use.is_bounded || self.is_keeping_refusals() {
             return u64::MAX;
         }
         self.limit_of(sender, Limit::UndatedIds)

@@ -16,7 +16,7 @@ use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
     Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
-    cautions, entry, in_place, refusals, undone, unless_missing,
+    cautions, entry, in_place, refusals, undone,
 };
 
 impl Plan {
@@ -107,8 +107,7 @@ impl Plan {
         let report = plan.list_losses(pool, sources, settings, &chosen, host)?;
         let refused = match settings.forgets_refusals {
             true => Vec::new(),
-            false => unless_missing(refusals::cut_off(&pool.source, &plan, &chosen, host))?
-                .unwrap_or_default(),
+            false => refusals::cut_off(walk, &plan, &chosen)?,
         };
         plan.add_entry(pool, settings, walk, &chosen, report, &refused)?;
         pool.source.expect_all_opened()?;

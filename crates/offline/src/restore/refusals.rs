@@ -1,23 +1,27 @@
 //! Keeps the refusals among the entries that a plan cuts off, so that their IDs stay used.
 //!
 //! The log has no outcomes, so the plan replays it from its checkpoint, in memory. It then logs each
-//! refused transfer again, in a request that the ledger gives the same refusal.
+//! refused chain again, in a request that the ledger gives the same refusals.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use mendlog_base::{Head, Level};
+use mendlog_base::{Head, Level, Position};
 use mendlog_datadir::Founding;
-use mendlog_ledger::{Author, ClientId, Operation, Request, RequestId, Step, Transfer};
-use mendlog_state::Entry;
+use mendlog_ledger::{
+    Author, Caller, ClientId, Operation, Outcome, Request, RequestId, Step, Transfer, TransferId,
+    Withheld,
+};
+use mendlog_state::{Entry, MAX_BATCH_WEIGHT, weight};
 use mendlog_store::{BLOCK_SIZE, Batch, MemoryDisk};
 
 use super::chain::{Chain, Target};
 use super::choice::Chosen;
 use super::extent::Extent;
 use super::replayer::Replayer;
-use super::source::Source;
-use super::{Host, Plan, RestoreError};
+use super::walk::Walk;
+use super::{Plan, RestoreError, unless_missing};
 
 /// The most blocks of a checkpoint and a log that are replayed, which all stay in memory.
 const MAX_REPLAYED_BLOCKS: u64 = (2 << 30) / BLOCK_SIZE as u64;
@@ -25,23 +29,32 @@ const MAX_REPLAYED_BLOCKS: u64 = (2 << 30) / BLOCK_SIZE as u64;
 const MAX_KEPT_BYTES: usize = 16 << 20;
 /// What a transfer counts toward that, beside its annex.
 const TRANSFER_BYTES: usize = 128;
-/// The most transfers in a request. With the longest attachments, they fit in one batch.
+/// The most transfers in a request, unless one chain has more. With the longest attachments, they fit
+/// in one batch.
 const REQUEST_TRANSFERS: usize = 200;
 
-/// The refused transfers of the chosen log that `plan` cuts off, in order, as far as the limits allow.
+/// The refused transfers of the chosen log that `plan` cuts off, in order, as far as the limits and
+/// the first missing block allow. Each is linked only if the next is of its chain.
 pub(super) fn cut_off(
-    source: &Source,
+    walk: Walk,
     plan: &Plan,
     chosen: &Chosen,
-    host: &dyn Host,
 ) -> Result<Vec<Entry>, RestoreError> {
-    let mut refused = Vec::new();
-    if plan.level < Level::EVIDENCE
-        || plan.target == Target::End
-        || plan.kept.position >= chosen.tip.position
+    let mut found = Found::default();
+    if plan.level >= Level::EVIDENCE
+        && plan.target != Target::End
+        && plan.kept.position < chosen.tip.position
     {
-        return Ok(refused);
+        unless_missing(replay(walk, plan, chosen, &mut found))?;
     }
+    found.end_chain();
+    let mut refused = found.entries;
+    remove_markers(&mut refused);
+    Ok(refused)
+}
+
+fn replay(walk: Walk, plan: &Plan, chosen: &Chosen, found: &mut Found) -> Result<(), RestoreError> {
+    let source = walk.source;
     let manifest = chosen
         .base
         .map(|it| source.manifest(it))
@@ -53,101 +66,251 @@ pub(super) fn cut_off(
     let room = MAX_REPLAYED_BLOCKS.saturating_sub(tables.map(|it| it.blocks()).sum());
     let end = chosen.chain.start().blocks + room;
     if plan.kept.blocks >= end {
-        return Ok(refused);
+        return Ok(());
     }
 
-    let mut replayer = Replayer::open(
-        source,
-        chosen.base,
-        None,
-        Arc::new(MemoryDisk::default()),
-        0,
-        host,
-    )?;
+    let scratch = Arc::new(MemoryDisk::default());
+    let mut replayer = Replayer::open(source, chosen.base, None, scratch, 0, walk.host)?;
     // The chosen chain may stop at the end of the target's epoch.
-    let whole = Chain::between(source, host, chosen.chain.start(), chosen.tip)?;
+    let rest = as_far_as_a_hole(walk, chosen.chain.end(), chosen.tip)?;
     let mut read = plan.kept.position;
-    let mut bytes = 0;
-    for run in whole.as_ref().unwrap_or(&chosen.chain).runs(0) {
-        replayer.apply(run.read(source)?)?;
-        while read < replayer.applied.position {
-            for entry in replayer.entries_after(read)? {
-                read = entry.position;
-                if client_of(&entry, 0).is_some() {
-                    bytes += TRANSFER_BYTES + entry.annex.get().size();
-                    refused.push(entry);
-                }
-            }
-        }
-        if bytes >= MAX_KEPT_BYTES || replayer.applied.blocks >= end {
+    for run in [chosen.chain.runs(0), rest.runs(0)].concat() {
+        let applied = unless_missing(run.read(source).and_then(|it| replayer.apply(it)))?;
+        read = visit_after(&replayer, read, |it| found.add(it))?;
+        if applied.is_none() || found.bytes >= MAX_KEPT_BYTES || replayer.applied.blocks >= end {
             break;
         }
         replayer.remove_tables(|name| !replayer.state.reader.needs(name))?;
     }
-    Ok(refused)
+    found.remove_late_retries(&replayer, plan.kept.position)
 }
 
-/// The client under which an entry is logged again, if it is a transfer whose refusal is final.
-fn client_of(entry: &Entry, incarnation: u64) -> Option<ClientId> {
-    let (operation, outcome) = entry.request.and(entry.result)?;
-    // The markers of `mendlog import` describe a run, and must go when its payments do.
-    let is_marker = |it: &&Transfer| it.kind.closes().is_some() && it.credit.0 == u64::MAX;
-    operation.as_transfer().filter(|it| !is_marker(it))?;
-    ClientId::for_kept_refusals(outcome, incarnation)
+/// The log from `start` toward `tip`, up to its first hole.
+fn as_far_as_a_hole(walk: Walk, start: Head, tip: Head) -> Result<Chain, RestoreError> {
+    // The earliest checkpoint that has been passed. Its index leads across the holes before it.
+    let passed = Cell::new(None);
+    let note = |checkpoint| {
+        if walk.source.manifest(checkpoint)?.is_some() {
+            passed.set(Some(checkpoint));
+        }
+        Ok(false)
+    };
+    let mut end = tip;
+    // The hole after `end`, if the index of the blocks between them is lost too.
+    let mut unindexed = None;
+    let mut chain = loop {
+        let chain = walk.back_from(end, start.blocks, note, |_| {})?.chain;
+        if chain.start().hash == start.hash {
+            break Chain { start, ..chain };
+        }
+        let Some(base) = passed.get().filter(|_| chain.start().blocks > start.blocks) else {
+            break Chain::at(start);
+        };
+        let hole = chain.start().blocks - 1;
+        let indexed = walk.indexed_before(base, hole)?;
+        unindexed = indexed.is_none().then_some(hole);
+        let epochs = walk.source.manifest(base)?.map(|it| it.epochs);
+        let mut ends = epochs.iter().flatten().map(|it| it.end);
+        end = indexed
+            .or_else(|| ends.rfind(|it| it.blocks <= hole))
+            .unwrap_or(start);
+    };
+    if let Some(hole) = unindexed {
+        match Chain::follow(walk.source, walk.host, chain.end(), Target::End, hole) {
+            Ok((rest, _)) => chain.waypoints.extend(rest.waypoints),
+            Err(RestoreError::TwoLogs(_)) => {}
+            Err(other) => return Err(other),
+        }
+    }
+    Ok(chain)
+}
+
+/// Shows `visit` the applied entries after `read`, and returns how far it has read.
+fn visit_after(
+    replayer: &Replayer,
+    mut read: Position,
+    mut visit: impl FnMut(Entry),
+) -> Result<Position, RestoreError> {
+    while read < replayer.applied.position {
+        for entry in replayer.entries_after(read)? {
+            read = entry.position;
+            visit(entry);
+        }
+    }
+    Ok(read)
+}
+
+/// The final refusals that a replay has met.
+#[derive(Default)]
+struct Found {
+    entries: Vec<Entry>,
+    bytes: usize,
+}
+
+impl Found {
+    /// Takes the log's next entry.
+    fn add(&mut self, entry: Entry) {
+        match entry.request.and(entry.result) {
+            Some((Operation::Transfer(_), outcome)) if outcome.is_final_refusal() => {
+                self.bytes += TRANSFER_BYTES + entry.annex.get().size();
+                self.entries.push(entry);
+            }
+            Some((Operation::Transfer(Transfer { linked: true, .. }), _)) => {}
+            _ => self.end_chain(),
+        }
+    }
+
+    /// Ends a chain whose last member is left out.
+    fn end_chain(&mut self) {
+        if let Some(last) = self.entries.last_mut()
+            && let Some((Operation::Transfer(transfer), _)) = &mut last.result
+        {
+            transfer.linked = false;
+        }
+    }
+
+    /// Leaves out each `TooOld` whose ID an earlier entry after `kept` had used. It would own the ID in
+    /// that entry's place, and so stop an accepted payment from being sent again.
+    fn remove_late_retries(
+        &mut self,
+        replayer: &Replayer,
+        kept: Position,
+    ) -> Result<(), RestoreError> {
+        let mut too_old = BTreeMap::<TransferId, Vec<&Entry>>::new();
+        for entry in &self.entries {
+            if let (transfer, Outcome::TooOld) = result_of(entry) {
+                too_old.entry(transfer.id).or_default().push(entry);
+            }
+        }
+        if too_old.is_empty() {
+            return Ok(());
+        }
+        let mut retries = BTreeSet::new();
+        visit_after(replayer, kept, |first| {
+            if let Some((Operation::Transfer(transfer), outcome)) = first.result
+                && (outcome == Outcome::Accepted || outcome.is_final_refusal())
+                && let Some(later) = too_old.get_mut(&transfer.id)
+            {
+                let repeats = later.extract_if(.., |it| repeats(it, &first));
+                retries.extend(repeats.map(|it| it.position));
+            }
+        })?;
+        for entry in std::mem::take(&mut self.entries) {
+            if !retries.contains(&entry.position) {
+                self.entries.push(entry);
+            } else if !result_of(&entry).0.linked {
+                self.end_chain();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether `later` means the same ID as `first`, whose ID is equal to its own.
+fn repeats(later: &Entry, first: &Entry) -> bool {
+    let is_shared = [later, first]
+        .map(Entry::sender)
+        .contains(&Some(Caller::Operator))
+        && result_of(later).0.debit == result_of(first).0.debit;
+    first.position < later.position && (later.sender() == first.sender() || is_shared)
+}
+
+fn result_of(entry: &Entry) -> (Transfer, Outcome) {
+    match entry.result {
+        Some((Operation::Transfer(transfer), outcome)) => (transfer, outcome),
+        _ => unreachable!("only transfers are kept or compared"),
+    }
+}
+
+/// Leaves out the markers of `mendlog import`, which describe a run and must go when its payments do.
+/// A count of identical lines stays with a refused one. Without it, a line that was paid could take
+/// the refused line's ID unnoticed.
+fn remove_markers(refused: &mut Vec<Entry>) {
+    let transfers = refused.iter().map(|it| result_of(it).0);
+    let counted: BTreeSet<TransferId> = transfers
+        .filter(|it| it.id.is_derived())
+        .map(|it| TransferId::of_identical_lines(it.debit, it.credit, it.amount))
+        .collect();
+    let mut is_in_chain = false;
+    refused.retain(|entry| {
+        let (transfer, _) = result_of(entry);
+        let is_marker = transfer.credit.0 == u64::MAX && !transfer.linked && !is_in_chain;
+        is_in_chain = transfer.linked;
+        !is_marker
+            || transfer
+                .kind
+                .closes()
+                .is_none_or(|it| counted.contains(&it))
+    });
+}
+
+/// What gives a chain's members their outcomes again.
+fn outcomes_of(chain: &[Entry]) -> Withheld {
+    let outcomes = || chain.iter().map(|it| result_of(it).1);
+    let (outcome, link) = outcomes()
+        .zip(1..)
+        .min_by_key(|&(it, _)| (it == Outcome::ChainFailed, it == Outcome::TooOld))
+        .expect("a chain has a member");
+    match outcomes().all(|it| it == outcome) {
+        true => outcome.into(),
+        false => Withheld { outcome, link },
+    }
 }
 
 /// Builds the batches that log what [`cut_off`] found, after `head`.
 pub(super) fn seal(founding: Founding, mut head: Head, refused: &[Entry]) -> Vec<Batch> {
-    let mut by_client = BTreeMap::<_, Vec<&Entry>>::new();
-    for entry in refused {
-        let client = entry.sender().zip(client_of(entry, founding.incarnation));
-        by_client
-            .entry(client.expect("it is a client's refused transfer"))
-            .or_default()
-            .push(entry);
+    let mut by_client = BTreeMap::<_, Vec<&[Entry]>>::new();
+    for chain in refused.split_inclusive(|it| !result_of(it).0.linked) {
+        let caller = chain[0].sender().expect("it is a client's transfer");
+        let client = ClientId::for_kept_refusals(outcomes_of(chain), founding.incarnation);
+        by_client.entry((caller, client)).or_default().push(chain);
     }
-    let mut batches = Vec::new();
-    for ((caller, client), entries) in by_client {
-        let by_author = entries.chunk_by(|a, b| a.author == b.author);
-        for (entries, number) in by_author
-            .flat_map(|it| it.chunks(REQUEST_TRANSFERS))
-            .zip(1..)
-        {
-            let request = request_of(
-                RequestId {
-                    caller,
-                    client,
-                    number,
-                },
-                entries,
-            );
-            let batch = mendlog_state::seal(
-                founding.ledger,
-                head,
-                founding.first_view(),
-                head.time,
-                &[request],
-                &[],
-            );
-            head = batch.head();
-            batches.push(batch);
+    let mut requests = Vec::new();
+    for ((caller, client), chains) in by_client {
+        let by_author = chains.chunk_by(|a, b| a[0].author == b[0].author);
+        let packed = by_author.flat_map(|it| pack(it, |chain| chain.len(), REQUEST_TRANSFERS));
+        for (chains, number) in packed.zip(1..) {
+            let id = RequestId {
+                caller,
+                client,
+                number,
+            };
+            requests.push(request_of(id, &chains.concat()));
         }
+    }
+    let view = founding.first_view();
+    let mut batches = Vec::new();
+    for requests in pack(&requests, weight, MAX_BATCH_WEIGHT) {
+        let batch = mendlog_state::seal(founding.ledger, head, view, head.time, requests, &[]);
+        head = batch.head();
+        batches.push(batch);
     }
     batches
 }
 
-/// The request that has the transfers of one author's `entries`. A chain's members had different
-/// outcomes, so they are no longer linked.
-fn request_of(id: RequestId, entries: &[&Entry]) -> Request {
-    let transfers = entries
-        .iter()
-        .filter_map(|it| it.result?.0.as_transfer().copied());
-    let operations = Vec::from_iter(transfers.map(|it| {
-        Operation::Transfer(Transfer {
-            linked: false,
-            ..it
-        })
-    }));
+/// Splits `items` into runs whose sizes come to at most `limit`, or that have only one item.
+fn pack<T>(
+    mut items: &[T],
+    size: impl Fn(&T) -> usize,
+    limit: usize,
+) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let mut total = 0;
+        let fitting = items.iter().take_while(|it| {
+            total += size(it);
+            total <= limit
+        });
+        items.split_off(..fitting.count().max(1))
+    })
+}
+
+/// The request that has the transfers of one author's `entries`.
+fn request_of(id: RequestId, entries: &[Entry]) -> Request {
+    let operations = Vec::from_iter(
+        entries
+            .iter()
+            .map(|it| Operation::Transfer(result_of(it).0)),
+    );
     let mut request =
         Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()));
     if let Some(author) = &entries[0].author {

@@ -556,9 +556,13 @@ impl Replay<'_> {
             .filter_map(|it| it.as_transfer().copied());
         let operations = Vec::from_iter(entries.iter().filter_map(|it| Some(it.result?.0)));
         let mut unsent = operations.clone();
-        for mut transfer in sent {
-            transfer.linked = false;
-            unsent.retain(|it| it.as_transfer() != Some(&transfer));
+        for transfer in sent {
+            // A chain ends early if its last member's ID was another entry's.
+            let last = mendlog_ledger::Transfer {
+                linked: false,
+                ..transfer
+            };
+            unsent.retain(|it| ![transfer, last].map(Operation::Transfer).contains(it));
         }
         let mut request =
             Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()));

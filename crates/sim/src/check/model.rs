@@ -155,7 +155,7 @@ impl Model {
     fn refusal_kept_by(&self, id: RequestId) -> Option<Outcome> {
         let client = id.client.0.to_be_bytes();
         let is_plans = self.is_closed()
-            && client.starts_with(b"refused")
+            && client.starts_with(b"again")
             && client.ends_with(&self.money.incarnation.to_be_bytes());
         Outcome::from_number(client[7]).filter(|&it| is_plans && it != Outcome::Accepted)
     }
@@ -437,7 +437,16 @@ impl Model {
         let author = entry.author.as_deref().copied();
         let kept_refusal = self.kept_refusal(entry);
         let withheld = match entry.sender() {
-            _ if kept_refusal.is_some() => vec![kept_refusal; operations.len()],
+            _ if kept_refusal.is_some() => {
+                let culprit = entry.request.map_or(0, |it| (it.client.0 >> 72) as u16);
+                let chains =
+                    operations.split_inclusive(|it| it.as_transfer().is_none_or(|it| !it.linked));
+                let links = chains.flat_map(|chain| 1..=chain.len() as u16);
+                Vec::from_iter(links.map(|link| match [0, link].contains(&culprit) {
+                    true => kept_refusal,
+                    false => Some(Outcome::ChainFailed),
+                }))
+            }
             Some(Caller::Operator) => {
                 self.approvals
                     .review(author, (first, time), operations, self.level())
@@ -463,6 +472,7 @@ impl Model {
             Caller::Operator => None,
         };
         let refuses_undated = self.window.bounds_undated
+            && kept_refusal.is_none()
             && self.undated_ids(caller) >= self.money.limit(bank, Limit::UndatedIds);
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
@@ -596,7 +606,8 @@ impl Model {
             }
             return Some(Outcome::DuplicateId);
         }
-        let is_too_old = self.window.is_too_old(transfer, time, self.level());
+        let is_too_old = self.window.is_too_old(transfer, time, self.level())
+            && (!self.is_closed() || self.window.is_before(transfer));
         let is_level_5 = self.level() >= Level::EVIDENCE;
         if is_level_5 || !is_too_old && self.level() >= Level::FINALITY {
             let by_date = !is_level_5 || self.names_by_date(sender, transfer);

@@ -19,7 +19,7 @@ const WINDOW: IdWindow = IdWindow {
 
 /// The configuration of a cluster of three replicas that has a small ID window, and that deletes
 /// local history as soon as it is archived.
-fn with_window() -> Setup {
+pub fn with_window() -> Setup {
     Setup {
         id_window: Some(WINDOW),
         ..archived(3, Duration::ZERO)
@@ -27,7 +27,7 @@ fn with_window() -> Setup {
 }
 
 /// Chooses that the operator's random IDs name payments only together with their dates.
-fn forget_dated_ids(cluster: &mut Cluster) {
+pub fn forget_dated_ids(cluster: &mut Cluster) {
     use mendlog_ledger::{Control, Limit, Operation, SetLimit};
     let choice = SetLimit {
         bank: None,
@@ -52,7 +52,7 @@ fn horizon(cluster: &Cluster, replica: u8) -> Position {
 
 /// Makes payments until every entry logged so far has left the ID window, and its index runs have
 /// been deleted from the disks.
-fn forget(cluster: &mut Cluster) {
+pub fn forget(cluster: &mut Cluster) {
     let end = cluster.world.truth.commit_position();
     for _ in 0..60 {
         let is_past = |replica: &u8| horizon(cluster, *replica) >= end;
@@ -64,12 +64,12 @@ fn forget(cluster: &mut Cluster) {
     panic!("the horizon never passed {end}\n{}", cluster.describe());
 }
 
-fn outcome(cluster: &mut Cluster, transfer: Transfer) -> Outcome {
+pub fn outcome(cluster: &mut Cluster, transfer: Transfer) -> Outcome {
     let request = cluster.request(transfer);
     cluster.write(&request).outcomes[0]
 }
 
-fn dated_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
+pub fn dated_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
     Transfer {
         created_at: Some(Clock::TRUE.wall(cluster.world.now())),
         ..transfer

@@ -49,6 +49,7 @@ mod repair;
 mod restore;
 mod restore_holes;
 mod restore_losses;
+mod restore_refusals;
 mod restore_slips;
 mod restored_files;
 mod retries;

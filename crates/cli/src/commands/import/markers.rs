@@ -6,7 +6,8 @@
 
 use std::time::SystemTime;
 
-use mendlog_client::{AccountId, Transfer, Uuid, new_transfer_id};
+use mendlog_client::{AccountId, Transfer, TransferKind, Uuid, new_transfer_id};
+use mendlog_ledger::TransferId;
 
 use super::derived_id::DerivedId;
 
@@ -29,10 +30,15 @@ pub fn of_run(name: &str, client_id: Uuid) -> Transfer {
     marker(&format!("run {client_id},{name}"))
 }
 
-/// Says, by its amount, that a file has `last.repeat` lines like `last`. See
-/// [`repeats`](super::repeats).
-pub fn count_of_repeats(last: DerivedId, earlier_records: u64) -> Transfer {
+/// Says, by its amount, that a file has `last.repeat` lines like `line`. See
+/// [`repeats`](super::repeats). Its hold tells a restore which lines it counts.
+pub fn count_of_repeats(line: &Transfer, last: DerivedId, earlier_records: u64) -> Transfer {
+    let [debit, credit] = [line.debit, line.credit].map(|it| mendlog_ledger::AccountId(it.0));
+    let lines = TransferId::of_identical_lines(debit, credit, line.amount);
     Transfer {
+        kind: TransferKind::Void {
+            hold_id: Uuid::from_u128(lines.0),
+        },
         amount: last.repeat,
         ..marker(&format!("repeats {earlier_records},{}", last.contents))
     }

@@ -1,17 +1,18 @@
 //! Records how many identical lines a run means to send, in case it does not finish.
 //!
 //! Identical lines are told apart only by their order. If the paid ones are taken out of a file whose
-//! run was killed, the unsent ones inherit their IDs, and would be reported as paid.
+//! run was killed, the unsent ones inherit their IDs, and would be reported as paid. Likewise, a restore
+//! keeps only the refused lines, and if those are taken out the others would be reported as refused.
 
 use std::collections::HashMap;
 
 use mendlog_client::{Period, Result, Transfer};
 
 use super::derived_id::DerivedId;
+use super::markers;
 use super::records::Fault;
 use super::sheet::Lines;
 use super::uses::Uses;
-use super::{LINES_PER_REQUEST, markers};
 
 /// A file's groups of identical lines, apart from lines that are single and new.
 pub struct Repeats(Vec<Group>);
@@ -21,7 +22,7 @@ struct Group {
     index: usize,
     /// That line's ID, whose `repeat` is the group's size.
     last: DerivedId,
-    /// How many such lines have run.
+    /// How many such lines have run, or 0 if none of the file's own has.
     ran: u64,
     /// The most that an earlier run has recorded.
     planned: u64,
@@ -49,11 +50,15 @@ impl Repeats {
         period: Option<Period>,
     ) -> Result<Self> {
         let group = |(index, last): (usize, DerivedId)| {
-            let ran = (1..).map_while(|repeat| uses.of(DerivedId { repeat, ..last }.id()));
+            let has_run = |&repeat: &u64| uses.of(DerivedId { repeat, ..last }.id()).is_some();
+            let mut ran = (1..=last.repeat).filter(has_run).count();
+            if has_run(&last.repeat) {
+                ran += (last.repeat + 1..).take_while(has_run).count();
+            }
             Group {
                 index,
                 last,
-                ran: ran.count() as u64,
+                ran: ran as u64,
                 planned: 0,
                 records: 0,
             }
@@ -67,10 +72,10 @@ impl Repeats {
         while !unread.is_empty() {
             let wanted = unread
                 .iter()
-                .map(|it| (lines[it.index].debit, it.next_record().id));
+                .map(|it| (lines[it.index].debit, it.next_record(lines).id));
             let found = uses.find_markers(wanted.collect(), period).await?;
             unread.retain_mut(|group| {
-                let Some(record) = found.get(&group.next_record().id) else {
+                let Some(record) = found.get(&group.next_record(lines).id) else {
                     return false;
                 };
                 group.planned = group.planned.max(record.amount);
@@ -96,18 +101,16 @@ impl Repeats {
         self.0.iter().filter(is_thinned).map(fault).collect()
     }
 
-    /// The records to log before the first of `lines`. A new group needs none if the whole file is
-    /// one request, since it cannot then be partly sent.
+    /// The records to log before the first of `lines`.
     pub fn new_records(&self, lines: &[Transfer]) -> Vec<Transfer> {
-        let can_split = |it: &&Group| it.ran > 0 || lines.len() > LINES_PER_REQUEST;
         let has_grown = |it: &&Group| it.last.repeat > it.ran.max(it.planned);
-        let groups = self.0.iter().filter(can_split).filter(has_grown);
-        groups.map(Group::next_record).collect()
+        let groups = self.0.iter().filter(has_grown);
+        groups.map(|it| it.next_record(lines)).collect()
     }
 }
 
 impl Group {
-    fn next_record(&self) -> Transfer {
-        markers::count_of_repeats(self.last, self.records)
+    fn next_record(&self, lines: &[Transfer]) -> Transfer {
+        markers::count_of_repeats(&lines[self.index], self.last, self.records)
     }
 }

@@ -177,7 +177,10 @@ impl Uses {
                     if !debits.contains(&(id, debit)) {
                         continue;
                     }
-                    self.used_by_others.insert(id);
+                    // The operator's own entries are found under their banks' IDs too.
+                    if entry.sender_bank.is_some() != self.senders.is_bank() {
+                        self.used_by_others.insert(id);
+                    }
                 }
                 let known = self
                     .entries

@@ -1,0 +1,146 @@
+//! Tests of the refusals that a restore cuts off and logs again.
+
+use mendlog_base::Position;
+use mendlog_ledger::{Control, Limit, Operation, Outcome, SetLimit, Transfer};
+use mendlog_offline::restore::{Plan, Sequential, Settings, Target};
+use mendlog_sim::{Cluster, Setup, seconds, transfer};
+
+use crate::fixtures::*;
+use crate::id_window::{dated_now, forget, forget_dated_ids, outcome, with_window};
+use crate::pruning::{archived, pass_epochs};
+
+fn with_archive() -> Cluster {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, seconds(100_000))
+    };
+    Cluster::led_by(A, setup)
+}
+
+fn to(position: Position) -> Settings {
+    Settings {
+        target: Target::Position(position),
+        ..Settings::default()
+    }
+}
+
+fn restore(cluster: &mut Cluster, position: Position) -> Plan {
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&to(position), &[]);
+    let all = cluster.all();
+    cluster.start(all).open(&plan);
+    plan
+}
+
+#[test]
+fn a_refusal_is_kept_whichever_later_object_of_the_log_is_lost() {
+    let mut cluster = with_archive();
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    pass_epochs(&mut cluster, 2);
+    outcome(&mut cluster, transfer(1, 9, 5));
+    let earlier = cluster.assert_archived().bucket(0).keys("/log/");
+    pass_epochs(&mut cluster, 3);
+    cluster.assert_archived().destroy_all_disks();
+    let mut later = cluster.bucket(0).keys("/log/");
+    later.retain(|it| !earlier.contains(it));
+    assert!(later.len() > 3);
+    // Each loss moves the first hole nearer to the refusal.
+    for key in later.iter().rev().skip(1) {
+        cluster.bucket(0).remove(key);
+        let plan = Plan::new(&cluster.restore_sources([]), &to(kept), &Sequential).unwrap();
+        assert_eq!(plan.kept_refusals(), 1, "without {key}");
+    }
+}
+
+#[test]
+fn a_refusal_is_kept_although_its_sender_is_back_at_its_limit_of_undated_ids() {
+    let limit = |value| {
+        [Operation::Control(Control::SetLimit(SetLimit {
+            bank: None,
+            limit: Limit::UndatedIds,
+            value: Some(value),
+        }))]
+    };
+    let mut cluster = with_archive();
+    pass_epochs(&mut cluster, 2);
+    cluster.assert_archived().commit_all(limit(1));
+    let request = cluster.request(transfer(1, 9, 5));
+    let refused = *request.operations().next().unwrap().as_transfer().unwrap();
+    assert_eq!(outcome(&mut cluster, refused), Outcome::TooManyUndatedIds);
+    let kept = cluster.world.truth.commit_position();
+    cluster.commit_all(limit(100_000));
+    assert!(outcome(&mut cluster, refused).is_final_refusal());
+
+    restore(&mut cluster, kept);
+
+    cluster.commit_all(limit(100_000));
+    cluster.commit_all([Operation::Account(mendlog_sim::account(9))]);
+    assert_eq!(outcome(&mut cluster, refused), Outcome::DuplicateId);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn the_late_retry_of_a_payment_that_is_given_up_does_not_take_its_id() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    forget_dated_ids(&mut cluster);
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    let paid = dated_now(&cluster, transfer(1, 2, 100));
+    let paid = cluster.commit(paid).transfer;
+    forget(&mut cluster);
+    assert_eq!(outcome(&mut cluster, paid), Outcome::TooOld);
+    let never_paid = Transfer {
+        created_at: paid.created_at,
+        ..transfer(1, 2, 7)
+    };
+    assert_eq!(outcome(&mut cluster, never_paid), Outcome::TooOld);
+
+    let plan = restore(&mut cluster, kept);
+
+    assert_eq!(outcome(&mut cluster, paid), Outcome::Accepted);
+    assert_eq!(plan.kept_refusals(), 1);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn refused_chains_are_logged_again_with_their_links_and_outcomes() {
+    let mut cluster = with_archive();
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    for credits in [[9, 2, 2], [2, 9, 2], [2, 9, 3], [2, 2, 9]] {
+        let link = |(credit, linked)| {
+            Operation::Transfer(Transfer {
+                linked,
+                ..transfer(1, credit, 5)
+            })
+        };
+        let request = cluster.request_all(credits.into_iter().zip([true, true, false]).map(link));
+        cluster.write(&request);
+    }
+    let transfers = |cluster: &mut Cluster| {
+        let results = cluster.read_log().into_iter().filter_map(|it| it.result);
+        Vec::from_iter(results.filter(|it| it.0.as_transfer().is_some()))
+    };
+    let before = transfers(&mut cluster);
+    for _ in 0..2 {
+        let plan = restore(&mut cluster, kept);
+        assert_eq!(transfers(&mut cluster), before);
+        assert_eq!(plan.kept_refusals(), 12);
+    }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_refusal_that_is_dated_over_an_hour_after_the_target_keeps_its_outcome() {
+    let mut cluster = with_archive();
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    let mut late = dated_now(cluster.run_for(seconds(20)), transfer(1, 9, 5));
+    late.created_at = late.created_at.map(|it| it + seconds(3590));
+    let first = outcome(&mut cluster, late);
+    assert_ne!(first, Outcome::TooOld);
+
+    restore(&mut cluster, kept);
+
+    let mut results = cluster.read_log().into_iter().filter_map(|it| it.result);
+    let again = results.rfind(|it| it.0.as_transfer().is_some());
+    assert_eq!(again.unwrap().1, first);
+    cluster.assert_guarantees_hold();
+}
