@@ -868,8 +868,8 @@ fn amount_held(cluster: &mut Cluster, id: u64) -> u64 {
 }
 
 /// Lets `count` holds of each of `flooders` fall due while the flushes are behind, and 2,000 of
-/// bank 2's a little later. Those must expire within a second, and leave room for a payment.
-fn check_expiries_beside_backlogs(flooders: std::ops::Range<u32>, count: usize) {
+/// bank 2's a little later. A second after that, there must be room for a payment.
+fn pay_beside_backlogs(flooders: std::ops::Range<u32>, count: usize) -> Cluster {
     let mut cluster = with_full_sized_segments();
     let due = cluster.world.now() + seconds(40);
     let hold_until = |cluster: &mut Cluster, bank, id, until: Duration, count| {
@@ -893,6 +893,12 @@ fn check_expiries_beside_backlogs(flooders: std::ops::Range<u32>, count: usize) 
 
     cluster.run_for(due + seconds(4) - cluster.world.now());
     send(&mut cluster, 2, transfer(10, 2, 1), 1).expect("no room is left for a payment");
+    cluster
+}
+
+/// The same, and bank 2's holds must have expired.
+fn check_expiries_beside_backlogs(flooders: std::ops::Range<u32>, count: usize) {
+    let mut cluster = pay_beside_backlogs(flooders, count);
     assert_eq!(amount_held(&mut cluster, 10), 0, "the holds are late");
 }
 
@@ -907,7 +913,11 @@ fn four_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind()
 }
 
 #[test]
-#[should_panic(expected = "no room is left for a payment")]
-fn known_bug_k61_ten_banks_expiries_stop_no_payment_while_the_flushes_are_behind() {
+fn ten_banks_expiries_stop_no_payment_while_the_flushes_are_behind() {
     check_expiries_beside_backlogs(20..30, 30_000);
+}
+
+#[test]
+fn seventy_banks_expiries_stop_no_payment_while_the_flushes_are_behind() {
+    pay_beside_backlogs(20..90, 10_000);
 }

@@ -30,6 +30,8 @@ const LOT_SLACK: Duration = Duration::from_millis(10);
 /// While most of a backlog is one bank's, a lot is slow if it takes this many times as long as the
 /// quickest. Any bank can make such a backlog, so it must add less to the other banks' waits.
 const ONE_BANK_SLOWDOWN: f64 = 1.25;
+/// Near a stall, no expiry takes the last one part in this many of the room, which is kept for payments.
+const PAYMENTS_RESERVE_PARTS: usize = 32;
 
 /// The primary's search for expired holds.
 #[derive(Default)]
@@ -49,6 +51,8 @@ pub(super) struct Expiry {
     cursor: Arc<Mutex<ExpiryCursor>>,
     /// How many more bytes the state machine can take, if it is about to stall.
     room_before_stall: Option<usize>,
+    /// How many it could take when it came near that stall.
+    first_room: usize,
     /// How many expiries have been found in each bank's queue since it came near that stall.
     expired_near_stall: BTreeMap<QueueId, usize>,
 }
@@ -127,27 +131,40 @@ impl Expiry {
             let cursor = self.cursor.clone();
             let state_machine = primary.state_machine.clone();
             let rationed = self.rationed_queues();
+            let limit = self.most_that_fit().min(lots * MAX_EXPIRIES);
+            let ration = if self.has_less_room_than(2) {
+                0
+            } else {
+                NEAR_STALL_EXPIRIES
+            };
             self.search = Search::Seeking {
                 since: cx.now,
                 lots,
             };
             cx.run(Lane::Read, "seek expiries", move |_| {
                 let cursor = &mut cursor.lock().expect("no search has panicked");
-                let limit = lots * MAX_EXPIRIES;
-                let found = state_machine.rationed_expiries(
-                    time,
-                    limit,
-                    cursor,
-                    &rationed,
-                    NEAR_STALL_EXPIRIES,
-                );
+                let found = state_machine.rationed_expiries(time, limit, cursor, &rationed, ration);
                 Finished::Expiries(view, found)
             });
         }
     }
 
+    /// Whether a stall is near, and less than one part in `parts` of its first room is left.
+    fn has_less_room_than(&self, parts: usize) -> bool {
+        self.room_before_stall
+            .is_some_and(|room| room < self.first_room / parts)
+    }
+
+    /// How many more expiries leave the payments their reserve.
+    fn most_that_fit(&self) -> usize {
+        self.room_before_stall.map_or(usize::MAX, |room| {
+            room.saturating_sub(self.first_room / PAYMENTS_RESERVE_PARTS) / LOGGED_EXPIRY_SIZE
+        })
+    }
+
     fn lots_to_seek(&self) -> usize {
         let allowed = match &self.backlog {
+            _ if self.most_that_fit() == 0 => 0,
             Some(backlog) if self.room_before_stall.is_none() => backlog.allowed_lots,
             _ => 1,
         };
@@ -212,6 +229,9 @@ impl Expiry {
 
     /// Records how many more bytes the state machine can take, if it is about to stall.
     pub fn set_room_before_stall(&mut self, room: Option<usize>) {
+        if self.room_before_stall.is_none() {
+            self.first_room = room.unwrap_or(0);
+        }
         self.room_before_stall = room;
         if room.is_none() {
             self.expired_near_stall.clear();
@@ -224,7 +244,11 @@ impl Expiry {
         let Some(room) = self.room_before_stall else {
             return BTreeSet::new();
         };
-        let share = room / NEAR_STALL_EXPIRY_SHARES / LOGGED_EXPIRY_SIZE;
+        let mut share = room / NEAR_STALL_EXPIRY_SHARES / LOGGED_EXPIRY_SIZE;
+        // Many backlogs' shares add up, so the second half is for banks that have had less than a lot.
+        if self.has_less_room_than(2) {
+            share = share.min(MAX_EXPIRIES - 1);
+        }
         let over = self
             .expired_near_stall
             .iter()
