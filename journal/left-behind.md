@@ -27,3 +27,28 @@ where it had been 62. So a lag of one period counts again, if it shows three tim
 The rest of the cure was [in the relays](relays-by-site.md#relaying-stopped-too-soon). These are single quick runs.
 
 In the simulator, batches that are held up for 140 ms cause no refusal, and a stalled line still does within 300 ms. A stall of over 150 ms can still cause one.
+
+## A lag is not a fault
+
+The rules above still failed the lab's *history* in most runs on busy cores ([K54](bugs/K54.md)). With eight replicas and the load on six cores, at 3,000 transfers a second,
+healthy replicas refused 133 of the calls that it judges in five minutes. At 300 a second, with six replicas, a run passed. The recorded statuses showed three kinds of lag:
+
+- The driver had stalled for up to 300 ms, mostly [on a lock](bugs/K75.md). Its peers' gossip then looked old as soon as it was read.
+- Applying one batch of 8,000 took from 200 ms to over 600.
+- A backup waited 1.1 s for a part of the log, while it answered statuses. Why that took so long was not found.
+
+Each refused call would have been answered within its 4 s.
+
+| Option | Verdict |
+|---|---|
+| Never refuse | No. On a stalled line, a caller that does not hedge would wait 4 s instead of 300 ms |
+| Forward reads to a peer | Not tried. It needs new messages, and would load the peers just when all are short of time |
+| Hold only the retries and old reads that the lab judges | No. Payments would still be refused for no reason |
+| **Refuse quickly only if the lag's cause shows, and otherwise after 2 s** | Chosen. [The design](../docs/design/failure-detection.md#a-replica-that-is-left-behind) has the rules |
+
+The first version brought 133 down to 58, and had four mistakes:
+
+- It left "cut off" alone, which needed only one round of gossip to be 25 ms late. That was 50 of the 58. It now takes 430 ms.
+- A silent line counted even if the primary was dead. The peers must now have been fed meanwhile.
+- One large batch looked like a state machine that had stopped. The allowance now grows with the entries that wait.
+- It dropped the rule for a line that is steadily late, and an old test caught that. The rule is back, but needs seven rounds running in which the log did advance.

@@ -1,13 +1,15 @@
 # K61: ten banks' overdue holds stop payments while the flushes have stopped
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
-**How it shows.** With the primary's flushes stalled, 30,000 holds of each of ten banks fall due. Another bank's payment then times out.
+**How it showed.** With a lone replica's flushes stalled, 30,000 holds of each of ten banks fell due. Another bank's payment then timed out.
 
-**Cause.** Each bank's expiries get a share of the room that is left, and ten shares use it up. See [C35](C35.md), which tried smaller shares.
+**Cause.** Each bank's expiries got a share of the room that was left, and then a ration without end. Nothing bounded their sum. See [C35](C35.md).
 
-**A fix, not yet tried.** Bound the unflushed expiries of all banks together, or resign.
+**Fix.** Once half of the room has gone, the ration stops, and only banks that have had under a batch of expiries get more. No expiry takes the last 32nd. Keeping an eighth made an eleventh bank's holds late.
 
-**Test.** `known_bug_k61_ten_banks_expiries_stop_no_payment_while_the_flushes_are_behind`
+**Test.** `ten_banks_expiries_stop_no_payment_while_the_flushes_are_behind`, `seventy_banks_expiries_stop_no_payment_while_the_flushes_are_behind`
+
+**Cost.** Those backlogs wait for the flush. If it never comes, payments too use up the room in the end.

@@ -460,20 +460,25 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K49](K49.md) | One future date lengthens the ID window for good | open |
 | [K51](K51.md) | Banks' caps are shown without a certificate | fixed |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
+| [K54](K54.md) | Replicas with no fault refuse calls | fixed |
 | [K55](K55.md) | A member that missed replacements cannot find the successors | fixed |
 | [K56](K56.md) | An empty successor cannot be the fourth voter | fixed |
 | [K57](K57.md) | A copy's disk on a standby holds up a cold start | fixed |
 | [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | fixed |
-| [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | open |
+| [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | fixed |
 | [K62](K62.md) | A renewal that drops a host raises no alert | fixed |
 | [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | fixed |
 | [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | fixed |
+| [K67](K67.md) | A crowded primary keeps the lead | fixed |
+| [K68](K68.md) | An export writes nothing during faults | fixed |
 | [K69](K69.md) | A disk that a recovery left out is written to | fixed |
+| [K75](K75.md) | Primaries lose their quorum with no fault | fixed |
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
 | [K110](K110.md) | Without watermarks, too many old disks lose payments | open |
 | [K111](K111.md) | Below level 5, a consent to a loss covers later losses | open |
+| [K130](K130.md) | A replica that is catching up reports blocks as lost | fixed |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
 | [L2](L2.md) | Three replicas drop acknowledged payments beside one old disk | fixed |
 | [L3](L3.md) | Reads stop under a primary that has a gap and a full disk | fixed |
@@ -541,6 +546,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T9](T9.md) | Objects count as archived although their flush failed | fixed |
 | [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
 | [T11](T11.md) | A standby whose disk takes no writes is called whole | fixed |
+| [T13](T13.md) | A store that has gone read-only is healthy, and lacks payments | fixed |
+| [T14](T14.md) | A failed flush of a store's root is never repeated | fixed |
+| [T16](T16.md) | One flipped bit makes a replica sign with another key | fixed |
 | [U1](U1.md) | A return by ID pays back another payment | fixed |
 | [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
 | [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |
@@ -556,6 +564,15 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U14](U14.md) | The payee's gateway cannot return a weekend's payment after the ID window | fixed |
 | [U15](U15.md) | After a restore, a gateway gives a new credit the name of one that was given up | fixed |
 | [U16](U16.md) | Level 5 forgets the ID of an old hold that was open at the raise | fixed |
+| [U17](U17.md) | A spreadsheet's save revives a refused line | fixed |
+| [U18](U18.md) | The operator's transfer from an unopened account does not share its ID | fixed |
+| [U19](U19.md) | An import calls the limit of undated IDs final | fixed |
+| [U21](U21.md) | The console shows a paid payment only as "too old", and hangs on a note | fixed |
+| [U22](U22.md) | Kept refusals block or misreport what a bank sends again | fixed |
+| [U23](U23.md) | The operator's repeat of a passed-on UETR hides its second leg | fixed |
+| [U24](U24.md) | `receipt get --keys` accuses an honest replica | fixed |
+| [U25](U25.md) | The payee's gateway settles for an IBAN that is commented out | fixed |
+| [U27](U27.md) | A bank pays again the operator's future-dated ID from before the raise | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -568,6 +585,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V10](V10.md) | `certs --issue` names one CA and signs with another | fixed |
 | [V11](V11.md) | `status` misreports the upgrade to level 5 | fixed |
 | [V12](V12.md) | `scrub` passes disks that are known to lack committed entries | fixed |
+| [V15](V15.md) | A kept refusal meets the restored limit of undated IDs | fixed |
+| [V21](V21.md) | A plan that keeps over 8 MiB of refusals cannot be stored | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
 | [W2](W2.md) | The clients cannot list open holds while the archive is down | fixed |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
@@ -618,6 +637,19 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | fixed |
 | [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
 | [W96](W96.md) | An old proof makes a retired key its seat's current one | open |
+| [W110](W110.md) | After a restore, an import that had a refused line cannot be run again | fixed |
+| [W112](W112.md) | A hole after a refusal makes a plan forget that refusal | fixed |
+| [W113](W113.md) | After a restore is undone, a gateway delivers a credit under a name that the bank has undone | fixed |
+| [W114](W114.md) | A restore keeps a late retry's `TOO_OLD`, and gives up the acceptance | fixed |
+| [W116](W116.md) | The payee's gateway never repeats a post that a restore gave up | fixed |
+| [W120](W120.md) | The operator's TOO_OLD leads to the bank's payment for only one window | fixed |
+| [W121](W121.md) | The operator's late repeat of a dated UETR is forgotten | fixed |
+| [W122](W122.md) | A blank entry hides a bank's own payment | fixed |
+| [W123](W123.md) | A look-up shows any bank when other banks paid | fixed |
+| [W124](W124.md) | A look-up shows a bank another bank's standing | fixed |
+| [W125](W125.md) | The operator's kept duplicate gives an older use's refusal | fixed |
+| [W126](W126.md) | An old open hold is not carried if its ID's date is far ahead | fixed |
+| [W127](W127.md) | A bank's own look-up misses a dated UETR that the operator paid before the raise | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |
