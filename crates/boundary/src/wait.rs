@@ -17,11 +17,19 @@ pub enum WaitKind {
     Time,
     /// No log is sure to be the right one for a new view. The subject names the latest log.
     Log,
+    /// The cluster has started on other machines than a store records, and may be a copy. There is no subject.
+    Move,
 }
 
 impl WaitKind {
     /// Every kind of wait.
-    pub const ALL: &[Self] = &[Self::Store, Self::OldDisks, Self::Time, Self::Log];
+    pub const ALL: &[Self] = &[
+        Self::Store,
+        Self::OldDisks,
+        Self::Time,
+        Self::Log,
+        Self::Move,
+    ];
 
     /// The kind's name in the API and in metrics.
     pub fn label(self) -> &'static str {
@@ -30,6 +38,7 @@ impl WaitKind {
             Self::OldDisks => "old_disks",
             Self::Time => "time",
             Self::Log => "log",
+            Self::Move => "move",
         }
     }
 
@@ -54,6 +63,7 @@ impl Decision {
         let subject = &self.subject;
         match self.kind {
             WaitKind::Store => format!("mendlog waive-store '{}'", subject.replace('\'', r"'\''")),
+            WaitKind::Move => "mendlog accept-move".into(),
             WaitKind::Time => "mendlog accept-time".into(),
             WaitKind::OldDisks => format!("mendlog recover --branch {subject}"),
             WaitKind::Log => format!("mendlog accept-log {subject}"),
@@ -74,6 +84,9 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let command = self.decision.command();
         let purpose = match self.decision.kind {
+            WaitKind::Move => {
+                "if the old machines have not run since they were copied, and never will"
+            }
             WaitKind::Log => "to start from it",
             WaitKind::OldDisks => {
                 "to plan giving those entries up, with every store in this replica's --archive"

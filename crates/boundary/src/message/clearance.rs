@@ -29,7 +29,7 @@ pub struct Clearance {
     /// Always false, and ignored. In wire version 12, an operator could accept the log in spite of that.
     pub are_disks_accepted: bool,
     /// The name of each store in the sender's settings, and its answer about the view's log. Once the
-    /// view is cleared, `Agrees` marks each store that any replica has checked since the cold start.
+    /// view is cleared, `Checked` or `Agrees` marks each store that any replica has checked since the cold start.
     pub stores: Vec<(String, Verdict)>,
     /// The names of the stores that the operator has waived for this cold start.
     pub waived: Vec<String>,
@@ -60,9 +60,21 @@ pub enum Verdict {
     Unrecorded,
     /// The replica has not moved, but cannot compare the log. Wire version 12 has `Asking` for this.
     Uncompared,
+    /// In a cleared view: the store agreed, and was given the twin object with the number `mark`. Wire
+    /// version 12 has `Agrees` for this.
+    Checked { id: BucketId, mark: u64 },
 }
 
 impl Verdict {
+    /// The nearest answer that the previous release can decode.
+    pub fn in_wire_12(self) -> Self {
+        match self {
+            Self::Uncompared => Self::Asking,
+            Self::Checked { id, .. } => Self::Agrees(id),
+            older => older,
+        }
+    }
+
     /// The ID of a store that has been compared with the log.
     pub fn id(self) -> Option<BucketId> {
         match self {

@@ -63,6 +63,25 @@ pub async fn accept_time(args: AcceptTime) -> Result {
     send(&args.cluster, WaitKind::Time, "").await
 }
 
+/// Confirm that a stopped cluster has moved to these machines
+///
+/// The archive cannot tell a move from a copy, such as a staging system, that was given the real
+/// stores. So confirm only if the old replicas were stopped before their directories were copied,
+/// and have not run since. They can never serve again.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog accept-move")]
+pub struct AcceptMove {
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog accept-move`.
+pub async fn accept_move(args: AcceptMove) -> Result {
+    send(&args.cluster, WaitKind::Move, "").await
+}
+
 /// Runs `mendlog waive-store`.
 pub async fn waive_store(args: WaiveStore) -> Result {
     send(&args.cluster, WaitKind::Store, &args.store).await

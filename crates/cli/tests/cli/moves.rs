@@ -85,15 +85,26 @@ fn copy_of(cluster: &Cluster, store: &TempDir) -> Cluster {
 
 const PAY: &str = "pay --from 1 --to 2 --amount 1";
 
-async fn assert_refuses(cluster: &Cluster, why: &str) {
-    for replica in cluster.all() {
+async fn await_trouble(cluster: &Cluster, replicas: std::ops::Range<usize>, why: &str) {
+    for replica in replicas {
         eventually(async || match cluster.replica(replica).status().await {
             Ok(status) if status.trouble.contains(why) => Ok(()),
             other => Err(format!("{other:?}")),
         })
         .await;
     }
+}
+
+async fn assert_refuses(cluster: &Cluster, why: &str) {
+    await_trouble(cluster, cluster.all(), why).await;
     assert_ne!(cluster.run(&format!("{PAY} --deadline 1s")).code, Some(0));
+}
+
+/// Confirms a move, once every replica that is running asks for that.
+pub async fn accept_move(cluster: &Cluster, replicas: std::ops::Range<usize>) -> &Cluster {
+    await_trouble(cluster, replicas, "`mendlog accept-move`").await;
+    cluster.run("accept-move").assert_ok();
+    cluster
 }
 
 /// A stopped cluster whose disks last ran at other addresses, and the store that has recorded those.
@@ -132,6 +143,7 @@ async fn a_cluster_that_has_moved_waits_until_its_store_has_recorded_that() {
     assert_waits(cluster.start([0])).await;
 
     accept_writes(&store);
+    accept_move(&cluster, 0..1).await;
     cluster.settle().await;
     assert!(is_recorded(&store, &cluster.address(0)));
 
@@ -162,9 +174,11 @@ async fn one_replica_that_reaches_the_store_does_not_clear_a_majority_that_has_m
     let (mut cluster, store) = moved(3).await;
     let unmounted = tempfile::tempdir().unwrap();
     use_store(cluster.start([0]), &unmounted).start([1, 2]);
+    accept_move(&cluster, 0..1).await;
     assert_waits(&cluster).await;
 
     use_store(cluster.stop([1]), &store).start([1]);
+    accept_move(&cluster, 1..2).await;
 
     cluster.run("account show 1").assert_ok();
     assert!((0..2).all(|it| is_recorded(&store, &cluster.address(it))));
@@ -174,7 +188,10 @@ async fn one_replica_that_reaches_the_store_does_not_clear_a_majority_that_has_m
 async fn machines_that_a_cluster_has_left_do_not_serve_until_it_moves_back() {
     let (mut old, store) = recorded(3).await;
     let mut new = copy_of(old.stop(0..3), &store);
-    new.start(0..3).run("account show 1").assert_ok();
+    accept_move(new.start(0..3), 0..3)
+        .await
+        .run("account show 1")
+        .assert_ok();
     await_homes(&store, 0..3, 2).await;
     new.stop(0..3);
 
@@ -182,7 +199,10 @@ async fn machines_that_a_cluster_has_left_do_not_serve_until_it_moves_back() {
 
     old.stop(0..3);
     (0..3).for_each(|it| copy_directory(&new.data(it), &old.data(it)));
-    old.start(0..3).run("account show 1").assert_ok();
+    accept_move(old.start(0..3), 0..3)
+        .await
+        .run("account show 1")
+        .assert_ok();
     await_homes(&store, 0..3, 3).await;
     assert_refuses(new.start(0..3), "has been left behind").await;
     old.run(PAY).assert_ok();
@@ -195,8 +215,24 @@ async fn a_copy_with_the_real_store_neither_serves_nor_displaces_a_running_clust
     real.start([0]).settle().await;
 
     assert_refuses(copy.start([0]), "is being served at other addresses").await;
+    copy.run("accept-move")
+        .assert_fails(1, "no replica is waiting");
 
     real.stop([0]).start([0]).run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn a_copy_with_the_real_store_neither_serves_nor_displaces_a_stopped_cluster() {
+    let (mut real, store) = recorded(3).await;
+    let mut copy = copy_of(real.stop(0..3), &store);
+
+    assert_refuses(copy.start(0..3), "`mendlog accept-move`").await;
+
+    real.start(0..3).run("account show 1").assert_ok();
+    // The enquiry that nobody answered is too old to go by.
+    copy.run("accept-move").assert_ok();
+    assert_refuses(&copy, "is being served at other addresses").await;
+    real.run(PAY).assert_ok();
 }
 
 #[tokio::test]
@@ -214,7 +250,10 @@ async fn a_replica_that_was_cut_off_while_its_cluster_moved_stops() {
         (read.code == Some(0)).then_some(()).ok_or(read.stderr)
     })
     .await;
-    new.start([0]).run("account show 1").assert_ok();
+    accept_move(new.start([0]), 0..1)
+        .await
+        .run("account show 1")
+        .assert_ok();
 
     fs::remove_dir_all(&route).ok();
     std::os::unix::fs::symlink(store.path(), &route).unwrap();
@@ -266,6 +305,7 @@ async fn a_left_machine_does_not_serve_although_the_new_one_has_its_addresses_an
     copy_directory(&cluster.stop([0]).data(0), &root.join("left"));
     copy_directory(&root.join("old"), &root.join("new"));
     start_on(&mut cluster, "new");
+    accept_move(&cluster, 0..1).await;
     cluster.run("account show 1").assert_ok();
 
     copy_directory(&root.join("left"), &cluster.stop([0]).data(0));
@@ -391,10 +431,11 @@ async fn known_bug_w64_a_machine_that_joined_under_an_earlier_release_counts_in_
     assert!(serves(&cluster).await, "it takes itself for a left machine");
 }
 
-/// Waits until a lone replica serves, or says that it has been left behind.
+/// Waits until a lone replica serves, or says that another has gone on without it.
 async fn serves(cluster: &Cluster) -> bool {
     eventually(async || match cluster.replica(0).status().await {
         Ok(status) if status.trouble.contains("has been left behind") => Ok(false),
+        Ok(status) if status.trouble.contains("entries that the disks lack") => Ok(false),
         _ if cluster.run("account show 1 --deadline 1s").code == Some(0) => Ok(true),
         other => Err(format!("{other:?}")),
     })
@@ -402,17 +443,19 @@ async fn serves(cluster: &Cluster) -> bool {
 }
 
 #[tokio::test]
-#[should_panic(expected = "both sites serve")]
-async fn known_bug_w65_an_empty_store_lets_only_one_site_start_from_a_plan() {
+async fn an_empty_store_lets_only_one_site_start_from_a_plan() {
     let mut cluster = Cluster::of(1).await;
     open_accounts(&cluster.client()).await;
     let recovered = crate::second_ledgers::recovered_copy(cluster.stop([0]));
     let store = tempfile::tempdir().unwrap();
     // This holds open the moment before either site's first write.
     fs::write(store.path().join(".incoming"), "").unwrap();
-    let [mut first, mut second] = [(); 2].map(|()| copy_of(&recovered, &store));
+    let mut sites = [(); 2].map(|()| copy_of(&recovered, &store));
+    for site in &mut sites {
+        assert_refuses(site.start([0]), "has not confirmed where").await;
+    }
 
-    assert!(serves(first.start([0])).await);
+    accept_writes(&store);
 
-    assert!(!serves(second.start([0])).await, "both sites serve");
+    assert_ne!(serves(&sites[0]).await, serves(&sites[1]).await);
 }

@@ -15,6 +15,7 @@
 //!
 //! | Module | Purpose |
 //! |---|---|
+//! | `connected` | Holds the buckets, and looks for blocks that none of them has |
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
 //! | `start_check` | Decides when a bucket is compared with the log: at a cold start, or while it is unchecked |
 //! | `comparison` | Finds out whether a bucket holds entries that the log lacks |
@@ -44,13 +45,16 @@
 mod backlog;
 mod base_finder;
 mod comparison;
+mod connected;
 mod consent;
+mod context;
 mod epoch_markers;
 mod inventory;
 mod log_audit;
 mod log_upload;
 mod moves;
 mod news;
+mod pacer;
 mod pass;
 mod passes;
 mod probe;
@@ -65,39 +69,39 @@ mod task;
 mod turns;
 mod used;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_archive::{Archive, BucketId, Identity, Miss, Reader};
-use mendlog_base::{Hash, Head, Instant, Level, ReplicaId, Timestamp};
-use mendlog_ledger::{Control, RecordStore, StoreName, StoreSet};
-use mendlog_state::{ArchiveMarks, Checkpoint, Epoch};
+use mendlog_archive::{Archive, Miss};
+use mendlog_base::{Hash, Instant, Level};
+use mendlog_ledger::{Control, RecordStore, StoreName};
+use mendlog_state::{ArchiveMarks, Checkpoint};
 use mendlog_store::{Address, Damage, FileName, Store};
 
-use backlog::Backlog;
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
+use connected::{Connected, Sources};
 use consent::{ConsentWatch, Excuses};
+use context::marks;
+pub(crate) use context::{NewStores, ReplicaContext};
 pub(crate) use moves::Unsettled;
 use moves::{Moves, Visited};
+use pacer::Pacer;
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
 use removal::Removal;
-pub(crate) use start_check::Finding;
 use start_check::{Checked, StartCheck};
+pub(crate) use start_check::{CheckedStore, Finding};
 use succession::Lineage;
 use target::{Outcome, Target};
-use turns::BucketIds;
 use used::UsedStores;
 
 use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
-use crate::config::{ARCHIVE_REVIEW_PERIOD, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS};
+use crate::config::ARCHIVE_REVIEW_PERIOD;
 use crate::context::Context;
-use crate::log::Log;
 use crate::message::{ArchiveGossip, Verdict};
-use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event, Founding};
+use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event};
 
 /// One replica's part in keeping the archive.
 pub(crate) struct Archiver {
@@ -129,104 +133,6 @@ pub(crate) struct Archiver {
     store_warning: Option<String>,
     /// Whether pruning would leave one copy of the history, and the operator has not allowed that.
     has_too_few_stores: bool,
-}
-
-/// The archiver's state once it knows which ledger it holds, and so which keys to use.
-struct Connected {
-    targets: Vec<Target>,
-    sources: Sources,
-    /// The store for clients' reads of pruned history. It has its own cache, so that uploading or
-    /// scrubbing does not evict the blocks that a client's next try will need.
-    old_reads: Store,
-    backlog: Backlog,
-    /// The epoch number and address of [`Archiver::lost_block`].
-    lost: Option<(u32, Address)>,
-    /// A block that a client's read could not find in any bucket, and the number of its epoch. It
-    /// is waiting to be checked.
-    suspect: Option<(u32, Address)>,
-    /// When this replica may next look for a block that is missing from the archive.
-    inspect_at: Instant,
-}
-
-/// The sources from which archive passes read the blocks that they upload.
-struct Sources {
-    reader: Arc<Reader>,
-    /// A store that reads from the local disk, and falls back to the buckets.
-    store: Store,
-}
-
-/// What the archiver needs to know of the rest of the replica.
-#[derive(Clone, Copy)]
-pub(crate) struct ReplicaContext<'a> {
-    pub log: &'a Log,
-    pub checkpoints: &'a CheckpointSet,
-    pub peers: &'a Peers,
-    pub primary: Option<ReplicaId>,
-    /// The time on this replica's own clock.
-    pub wall: Timestamp,
-    /// Whether this replica counts in quorums, its log has been shown not to have forked from the
-    /// cluster's, and its view is cleared to serve. Until then, it writes nothing to a bucket.
-    pub is_trusted: bool,
-    /// Whether it has also applied all that was committed when it became trusted. The archiver sets this.
-    pub is_up_to_date: bool,
-    /// Whether the log holds everything that was committed before the present view.
-    pub has_whole_log: bool,
-    /// Whether this incarnation was made by a recovery that may have given up entries.
-    pub follows_lossy_recovery: bool,
-    /// How far the log has been applied, if the state machine is loaded.
-    pub applied: Option<Head>,
-    /// The log that the present view started from, until the view is cleared to serve.
-    pub uncleared_start: Option<Head>,
-    /// Whether enough of that log has been applied to compare the buckets with it.
-    pub can_judge_start: bool,
-    /// Whether a store has contradicted that log.
-    pub is_halted: bool,
-    /// The stores that the operator has waived for it.
-    pub waived: &'a [String],
-    /// The stores that have agreed with it for another member.
-    pub agreed_elsewhere: &'a [mendlog_archive::BucketId],
-    /// Whether the prune floor would rise, if the next epoch had been rechecked.
-    pub would_prune: bool,
-    /// Whether the cluster would serve as it should with this replica's state machine closed.
-    pub can_be_spared: bool,
-    /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
-    /// (`None`) while there is no client traffic.
-    pub rate: Option<f64>,
-}
-
-impl<'a> ReplicaContext<'a> {
-    fn epochs(&self) -> &'a [Epoch] {
-        self.checkpoints.epochs()
-    }
-
-    fn marks(&self) -> ArchiveMarks {
-        marks(self.checkpoints)
-    }
-
-    /// The level of the applied log, or else of the newest checkpoint.
-    fn level(&self) -> Level {
-        let applied = self.checkpoints.state_machine().map(|it| it.stats().level);
-        applied
-            .or(self.checkpoints.manifest().map(|it| it.level))
-            .unwrap_or(Level::NEWEST)
-    }
-
-    /// The stores that the applied log records, or else the newest checkpoint.
-    fn stores(&self) -> Arc<StoreSet> {
-        let applied = self.checkpoints.state_machine().map(|it| it.stores());
-        applied
-            .or_else(|| Some(self.checkpoints.manifest()?.stores.clone()))
-            .unwrap_or_default()
-    }
-}
-
-/// The archive's state according to the applied log: how many epochs are marked as archived, and
-/// for how many the operator has accepted losses.
-fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
-    let applied = checkpoints.state_machine().map(|it| it.stats().archive);
-    applied
-        .or(checkpoints.manifest().map(|manifest| manifest.archive))
-        .unwrap_or_default()
 }
 
 /// The result of one of the archiver's jobs.
@@ -283,7 +189,7 @@ impl Archiver {
 
     /// Takes note of the stores that the cluster has checked since its cold start. Any other bucket
     /// is compared with the log even in a view that is cleared.
-    pub fn set_checked(&mut self, checked: &[(StoreName, BucketId)]) {
+    pub fn set_checked(&mut self, checked: &[CheckedStore]) {
         for check in &mut self.start_checks {
             check.set_checked(checked);
         }
@@ -338,6 +244,11 @@ impl Archiver {
     /// Why this replica does not count toward a cold start, if the cause is where it runs.
     pub fn unsettled(&self, now: Instant) -> Option<Unsettled> {
         self.moves.as_ref()?.unsettled(now)
+    }
+
+    /// Takes the operator's word that this replica has moved. Returns false if it has no move to make.
+    pub fn accept_move(&mut self) -> bool {
+        self.moves.as_mut().is_some_and(Moves::accept)
     }
 
     /// Whether there is an archive.
@@ -566,9 +477,8 @@ impl Archiver {
         }
         self.recorded = Recorded::new(replica.stores(), &connected.targets);
         for (nth, target) in connected.targets.iter_mut().enumerate() {
-            target.is_admitted = target
-                .id()
-                .is_some_and(|id| self.start_checks[nth].admits(id));
+            target.set_mark(cx, self.start_checks[nth].mark());
+            target.is_admitted = self.start_checks[nth].admits(target);
             target.set_record(replica, self.recorded.record_of(nth));
         }
         let lost_block = connected.review(cx, replica, &self.recompute);
@@ -778,128 +688,6 @@ impl Archiver {
     }
 }
 
-impl Connected {
-    fn new(cx: &Context, config: &ArchiveConfig, cluster: &Cluster, founding: Founding) -> Self {
-        let open = |bucket| {
-            Archive::new(
-                bucket,
-                founding.ledger,
-                founding.incarnation,
-                cluster.geometry,
-            )
-        };
-        let archives: Vec<Archive> = config.buckets.iter().cloned().map(open).collect();
-        let identity = Identity {
-            ledger: founding.ledger,
-            bucket: BucketId(0),
-            cluster: cluster.name.clone(),
-            replicas: cluster.replicas,
-            geometry: cluster.geometry,
-        };
-        let target = |(nth, archive): (usize, &Archive)| {
-            let mut target = Target::new(cx, nth, archive.clone(), identity.clone());
-            target.addresses.clone_from(&config.addresses);
-            target
-        };
-        let targets = archives.iter().enumerate().map(target).collect();
-        let reader = Arc::new(Reader::new(archives));
-        Self {
-            targets,
-            old_reads: cx.store.read_through(reader.clone(), OLD_READ_CACHE_BLOCKS),
-            sources: Sources {
-                store: cx.store.read_through(reader.clone(), PASS_CACHE_BLOCKS),
-                reader,
-            },
-            backlog: Backlog::default(),
-            lost: None,
-            suspect: None,
-            inspect_at: cx.now,
-        }
-    }
-
-    /// Updates the backlog, and polls each bucket. Returns the index of a log block that the passes
-    /// show to be lost, if any.
-    fn review(
-        &mut self,
-        cx: &mut Context,
-        replica: ReplicaContext,
-        recompute: &Recompute,
-    ) -> Option<u64> {
-        let uploaded = self
-            .targets
-            .iter()
-            .map(|target| target.log_end().blocks)
-            .min()
-            .unwrap_or(0);
-        self.backlog
-            .observe(cx.now, replica.wall, replica.log.commit(), uploaded);
-        if let Some(healthy) = self
-            .targets
-            .iter()
-            .position(|target| !target.is_unreadable())
-            && self.targets.iter().any(Target::is_unreadable)
-        {
-            self.sources.reader.prefer(healthy);
-        }
-        self.inspect_missing(cx, replica, recompute);
-        if let [first, second] = &mut self.targets[..] {
-            second.compare_with(cx, first);
-        }
-        let ids: BucketIds = std::array::from_fn(|nth| self.targets.get(nth)?.id());
-        for target in &mut self.targets {
-            target.poll(cx, replica, &self.backlog, &self.sources, ids);
-        }
-        let passes = self.targets.iter().map(|target| &target.passes);
-        let lost = passes.filter_map(|it| it.lost_block(cx, replica)).min();
-        lost.filter(|_| self.speaks_for_archive(cx, replica, ids))
-    }
-
-    /// Whether a block that none of this replica's buckets has is not in the cluster's archive. That
-    /// needs a majority to use the same buckets, and no peer to be content with another.
-    fn speaks_for_archive(&self, cx: &Context, replica: ReplicaContext, ids: BucketIds) -> bool {
-        let may_have_it = |gossip: &ArchiveGossip| {
-            let mut buckets = gossip.buckets.iter().flatten();
-            gossip.missing.is_none() && buckets.any(|bucket| !ids.contains(&Some(bucket.id)))
-        };
-        let mut peers = replica.peers.gossip(cx);
-        self.targets.iter().all(Target::is_shared) && !peers.any(|it| may_have_it(&it.1.archive))
-    }
-
-    /// The epoch number and address of a block that one of this replica's passes needs, that this
-    /// replica has pruned, and that no bucket has.
-    fn missing(&self) -> Option<(u32, Address)> {
-        self.targets
-            .iter()
-            .find_map(|target| target.passes.missing())
-            .or(self.lost)
-    }
-
-    /// Schedules a check of a block that a read or a peer could not find in the archive. If this
-    /// replica still has the block, the check uploads it again. If not, this replica records the
-    /// loss too, so that the loss is still known after the peer that reported it restarts.
-    ///
-    /// A table that is known to be lost is not checked again. Each check would make the peers check
-    /// it too, for ever, and the checks would keep the scrub from running.
-    fn inspect_missing(&mut self, cx: &Context, replica: ReplicaContext, recompute: &Recompute) {
-        self.suspect
-            .take_if(|&mut (epoch, address)| recompute.covers(epoch, address));
-        let missing = replica
-            .peers
-            .gossip(cx)
-            .filter_map(|(_, gossip)| gossip.archive.missing)
-            .filter(|&(epoch, address)| !recompute.covers(epoch, address))
-            .find(|&(epoch, _)| (epoch as usize) < replica.epochs().len());
-        if cx.now >= self.inspect_at
-            && let Some((epoch, address)) = self.suspect.take().or(self.lost).or(missing)
-        {
-            self.inspect_at = cx.now + cx.tuning.archive_inspection_period();
-            for target in &mut self.targets {
-                target.passes.inspect(replica, epoch, address);
-            }
-        }
-    }
-}
-
 /// How many epochs this replica has deleted from its disk.
 fn pruned_epochs(cx: &Context) -> u32 {
     cx.store.floor().epochs(cx.store.geometry())
@@ -913,27 +701,4 @@ fn draw(cx: &Context, salt: usize) -> u64 {
             .as_flattened(),
     )
     .short()
-}
-
-/// A limit on bytes per second, which allows a burst of one `ARCHIVE_REVIEW_PERIOD`.
-#[derive(Default)]
-struct Pacer {
-    /// The time by which the bytes charged so far would have been sent at the permitted rate.
-    paid_at: Instant,
-}
-
-impl Pacer {
-    /// Returns whether `blocks` may be transferred now, and if so charges their bytes to the limit.
-    /// A rate of `None` allows everything.
-    fn try_spend(&mut self, now: Instant, blocks: u64, bytes_per_second: Option<f64>) -> bool {
-        let Some(rate) = bytes_per_second else {
-            return true;
-        };
-        if self.paid_at - now > ARCHIVE_REVIEW_PERIOD {
-            return false;
-        }
-        let bytes = blocks * mendlog_store::BLOCK_SIZE as u64;
-        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate);
-        true
-    }
 }

@@ -20,7 +20,7 @@ pub(super) use visit::Visited;
 use visit::{Errand, Seen};
 
 use super::target::Target;
-use super::{ArchiveJob, JobResult, ReplicaContext, draw};
+use super::{ArchiveJob, JobResult, NewStores, ReplicaContext, draw};
 use crate::config::{BUCKET_PROBE_PERIOD, MAX_BUCKET_RETRY_WAIT, ROLL_CALL_WAIT};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
@@ -37,6 +37,8 @@ const VISITS_TO_ANSWER: u32 = 5;
 pub(crate) enum Unsettled {
     /// It is recording a move, which ends by itself.
     Moving,
+    /// This store says that it would have to move, and only the operator can say that it is no copy.
+    Unconfirmed(StoreName),
     /// This store says that the member lives elsewhere, on a disk from which this one does not descend.
     Displaced(StoreName),
     /// It would have to move, and this store says that the cluster is serving without it.
@@ -53,6 +55,8 @@ pub(super) struct Moves {
     is_starting: bool,
     /// Whether the last poll found that only this replica's claims remain to be made.
     is_claiming: bool,
+    /// Whether the operator has confirmed the move, during the present start.
+    is_accepted: bool,
     /// The home for which this process has drawn a token.
     drawn: Option<Home>,
 }
@@ -87,8 +91,13 @@ struct BucketState {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Enquiry {
     NotMade,
-    Made { number: u64, until: Instant },
+    Made {
+        number: u64,
+        until: Instant,
+    },
     Unanswered,
+    /// Nobody answered, and nobody vouched for the move. It is made again once somebody does.
+    Unconfirmed,
     Answered,
 }
 
@@ -121,6 +130,7 @@ impl Moves {
             buckets: names.map(BucketState::new).collect(),
             is_starting: false,
             is_claiming: false,
+            is_accepted: false,
             drawn: None,
         })
     }
@@ -146,8 +156,22 @@ impl Moves {
             Standing::Moved if it.enquiry == Enquiry::Answered => Some(Unsettled::Copied(it.name)),
             Standing::AtHome | Standing::Unnumbered | Standing::New | Standing::Moved => None,
         });
+        let unconfirmed = buckets.clone().find(|it| {
+            it.enquiry == Enquiry::Unconfirmed && self.standing(it) == Some(Standing::Moved)
+        });
+        let objection = objection.or(unconfirmed.map(|it| Unsettled::Unconfirmed(it.name)));
         let is_moving = self.is_claiming || buckets.any(|it| now < it.settles_at);
         objection.or(is_moving.then_some(Unsettled::Moving))
+    }
+
+    /// Takes the operator's word that this replica has moved. Returns false if it has no move to make.
+    pub fn accept(&mut self) -> bool {
+        let mut buckets = self.buckets.iter();
+        let is_moving = self.is_starting
+            && buckets.clone().all(|it| it.enquiry != Enquiry::Answered)
+            && buckets.any(|it| self.standing(it) == Some(Standing::Moved));
+        self.is_accepted |= is_moving;
+        is_moving
     }
 
     fn standing(&self, bucket: &BucketState) -> Option<Standing> {
@@ -177,6 +201,7 @@ impl Moves {
         }
         let is_starting = replica.uncleared_start.is_some();
         if !std::mem::replace(&mut self.is_starting, is_starting) && is_starting {
+            self.is_accepted = false;
             for bucket in &mut self.buckets {
                 bucket.is_fresh = false;
                 bucket.visited_at = None;
@@ -202,6 +227,16 @@ impl Moves {
         targets: &[Target],
         compared: impl Fn(usize) -> Verdict,
     ) {
+        // Silence does not show that the machines which this one has left will stay stopped.
+        let is_confirmed = self.is_accepted || replica.are_peers_at_home;
+        let is_waived = |name: StoreName| replica.waived.iter().any(|it| it == name.as_str());
+        for bucket in &mut self.buckets {
+            bucket.enquiry = match (bucket.enquiry, is_confirmed || is_waived(bucket.name)) {
+                (Enquiry::Unanswered, false) => Enquiry::Unconfirmed,
+                (Enquiry::Unconfirmed, true) => Enquiry::NotMade,
+                (unchanged, _) => unchanged,
+            };
+        }
         // A claim displaces other machines, so none is made for a log that may yet prove to be old.
         let mut may_claim =
             !replica.is_halted && matches!(self.unsettled(cx.now), None | Some(Unsettled::Moving));
@@ -221,7 +256,7 @@ impl Moves {
         let mut unclaimed = Vec::new();
         for nth in 0..self.buckets.len() {
             let name = self.buckets[nth].name;
-            if replica.waived.iter().any(|it| it == name.as_str()) {
+            if is_waived(name) {
                 continue;
             }
             match (compared(nth), self.standing(&self.buckets[nth])) {
@@ -229,6 +264,9 @@ impl Moves {
                     unclaimed.push((id, nth))
                 }
                 (Verdict::Agrees(_), Some(_)) => {}
+                (Verdict::Empty, _) if replica.new_stores != NewStores::Ignored => {
+                    may_claim = false
+                }
                 (Verdict::Empty, _) if replica.stores().named(name.as_str()).is_none() => {}
                 (Verdict::Failing | Verdict::Empty, _) if have_all_agreed => {}
                 _ => may_claim = false,
@@ -266,7 +304,7 @@ impl Moves {
             Enquiry::Unanswered => return true,
             Enquiry::NotMade => Errand::Enquire,
             Enquiry::Made { number, until } if cx.due(until) => Errand::Listen(number),
-            Enquiry::Made { .. } | Enquiry::Answered => return false,
+            Enquiry::Made { .. } | Enquiry::Unconfirmed | Enquiry::Answered => return false,
         };
         if bucket.is_due(cx, true) {
             self.visit(cx, nth, target, errand);

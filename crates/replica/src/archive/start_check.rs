@@ -23,13 +23,22 @@ use crate::job::{Finished, Payload};
 use crate::message::Verdict;
 use crate::{Founding, Lane};
 
+/// A store that the cluster has checked since its cold start.
+#[derive(Clone, Copy)]
+pub(crate) struct CheckedStore {
+    pub name: StoreName,
+    pub id: BucketId,
+    /// The number of the twin object that the comparison left there. The previous release gives none.
+    pub mark: Option<u64>,
+}
+
 /// What this process itself has found out about one of its buckets.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Finding {
     pub name: StoreName,
     /// The ID that the bucket shows now.
     pub id: Option<BucketId>,
-    /// `Agrees` if no doubt is left, `Contradicts` if the bucket contradicts a running cluster's
+    /// `Checked` if no doubt is left, `Contradicts` if the bucket contradicts a running cluster's
     /// log, and otherwise `Asking`.
     pub verdict: Verdict,
     /// Whether the cluster's earlier check of this bucket has ceased to count.
@@ -39,8 +48,8 @@ pub(crate) struct Finding {
 /// The comparisons of one bucket.
 pub(super) struct StartCheck {
     name: StoreName,
-    /// The IDs with which the cluster has checked this URL since its cold start.
-    checked: Vec<BucketId>,
+    /// The stores that the cluster has checked at this URL since its cold start.
+    checked: Vec<CheckedStore>,
     /// The ID that the bucket showed at the last poll.
     id: Option<BucketId>,
     /// The log that `verdict` is about.
@@ -63,6 +72,8 @@ pub(super) struct StartCheck {
     is_reset: bool,
     /// Whether it lacked some uploads at the last poll.
     has_hole: bool,
+    /// Whether it lacked the mark of the cluster's check then.
+    lacks_mark: bool,
     is_running: bool,
     due_at: Instant,
     /// When to ask only about addresses, if this replica still cannot compare the log then.
@@ -96,6 +107,7 @@ impl StartCheck {
             failures: (0, String::new()),
             is_reset: false,
             has_hole: false,
+            lacks_mark: false,
             is_running: false,
             due_at: Instant(0),
             locate_at: Instant(0),
@@ -104,19 +116,26 @@ impl StartCheck {
     }
 
     /// Takes note of the stores that the cluster has checked since its cold start.
-    pub fn set_checked(&mut self, checked: &[(StoreName, BucketId)]) {
-        let here = checked.iter().filter(|it| it.0 == self.name);
+    pub fn set_checked(&mut self, checked: &[CheckedStore]) {
+        let here = checked.iter().filter(|it| it.name == self.name);
         self.checked.clear();
-        self.checked.extend(here.map(|it| it.1));
+        self.checked.extend(here);
     }
 
-    /// Whether the bucket with this ID may take uploads, and be recorded in the log.
-    pub fn admits(&self, id: BucketId) -> bool {
-        self.is_checked(id) || self.admitted == Some(id)
+    /// Whether the bucket may take uploads, and be recorded in the log.
+    pub fn admits(&self, target: &Target) -> bool {
+        target.id().is_some_and(|id| {
+            self.admitted == Some(id) || self.is_checked(id) && target.has_mark() == Some(true)
+        })
+    }
+
+    /// The mark that the bucket has if it is the one that the cluster checked.
+    pub fn mark(&self) -> Option<u64> {
+        self.checked.iter().find(|it| Some(it.id) == self.id)?.mark
     }
 
     fn is_checked(&self, id: BucketId) -> bool {
-        self.checked.contains(&id) && !self.is_reset
+        self.checked.iter().any(|it| it.id == id) && !self.is_reset
     }
 
     /// The bucket's latest answer about a log.
@@ -130,20 +149,20 @@ impl StartCheck {
 
     /// What the latest comparison shows.
     pub fn finding(&self) -> Finding {
-        let is_conclusive = match self.verdict {
-            Verdict::Agrees(_) => self.doubt.is_none(),
-            Verdict::Contradicts(_) => self.subject == Some(Subject::RunningLog),
-            _ => false,
+        let verdict = match (self.verdict, self.twin) {
+            (Verdict::Agrees(id), Some(mark)) if self.doubt.is_none() => {
+                Verdict::Checked { id, mark }
+            }
+            (Verdict::Contradicts(_), _) if self.subject == Some(Subject::RunningLog) => {
+                self.verdict
+            }
+            _ => Verdict::Asking,
         };
         Finding {
             name: self.name,
             id: self.id,
             is_reset: self.is_reset,
-            verdict: if is_conclusive {
-                self.verdict
-            } else {
-                Verdict::Asking
-            },
+            verdict,
         }
     }
 
@@ -223,9 +242,17 @@ impl StartCheck {
     /// Begins afresh if there is another log to compare, or another store at the URL.
     fn follow(&mut self, cx: &Context, replica: ReplicaContext, target: &Target) {
         let had_hole = std::mem::replace(&mut self.has_hole, target.has_lost_uploads());
-        if self.id.is_some() && target.id().is_none() || self.has_hole && !had_hole {
+        let lacked_mark = std::mem::replace(&mut self.lacks_mark, target.has_mark() == Some(false));
+        if self.id.is_some() && target.id().is_none()
+            || self.has_hole && !had_hole
+            || self.lacks_mark && !lacked_mark
+        {
             self.is_reset = true;
             self.admitted = None;
+        }
+        if self.lacks_mark && !lacked_mark {
+            // A comparison must not give another store the mark of the one that was checked.
+            self.twin = None;
         }
         let is_unchecked = match target.id() {
             Some(id) => !self.is_checked(id),
@@ -360,8 +387,10 @@ impl StartCheck {
             Verdict::Contradicts(_) => self.admitted = None,
             _ => {}
         }
-        let is_in_use =
-            checked.subject == Subject::RunningLog && self.id.is_some_and(|it| self.admits(it));
+        let is_in_use = checked.subject == Subject::RunningLog
+            && self
+                .id
+                .is_some_and(|it| self.is_checked(it) || self.admitted == Some(it));
         let pause = match self.verdict {
             // Each comparison lists a whole epoch, and this doubt may last for long.
             _ if is_in_use && self.failures.0 >= BUCKET_FAILURES_TO_REPORT => LOG_RELIST_PERIOD,

@@ -294,6 +294,16 @@ impl Target {
         self.lineage.is_some() && self.probed_lineage == self.lineage
     }
 
+    /// Has the audits look for this mark of the cluster's check.
+    pub fn set_mark(&mut self, cx: &Context, mark: Option<u64>) {
+        self.audit.set_mark(cx, mark);
+    }
+
+    /// Whether the bucket has that mark, or needs none. It is `None` until an audit has looked.
+    pub fn has_mark(&self) -> Option<bool> {
+        self.audit.has_mark()
+    }
+
     /// How far this bucket's log is known to go.
     pub fn log_end(&self) -> LogEnd {
         self.log.end()

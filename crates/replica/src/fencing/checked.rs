@@ -3,18 +3,19 @@
 //!
 //! The set is held in memory, and passed on among the replicas of a cleared view. So whatever forgets
 //! a store causes another comparison. A store is checked for one URL and one ID together, since a
-//! bare mount point has its store's URL, and a backup has its ID.
+//! bare mount point has its store's URL, and a backup has its ID. A backup at the same URL has both, so the
+//! check also has a *mark*: an object that only the store which was compared has.
 
 use mendlog_archive::BucketId;
 use mendlog_ledger::StoreName;
 
-use crate::archive::Finding;
+use crate::archive::{CheckedStore, Finding};
 use crate::message::{Clearance, Verdict};
 
 /// What this process knows of which stores are checked.
 #[derive(Default)]
 pub(super) struct CheckedStores {
-    checked: Vec<(StoreName, BucketId)>,
+    checked: Vec<CheckedStore>,
     /// What this process has found out about each store in its settings.
     own: Vec<Finding>,
     /// Whether either has changed since the peers were last told.
@@ -22,14 +23,14 @@ pub(super) struct CheckedStores {
 }
 
 impl CheckedStores {
-    /// The URL and ID of each checked store.
-    pub fn all(&self) -> &[(StoreName, BucketId)] {
+    /// Each checked store.
+    pub fn all(&self) -> &[CheckedStore] {
         &self.checked
     }
 
     /// Forgets the checks of the stores whose names pass `test`.
     pub fn forget(&mut self, test: impl Fn(&str) -> bool) {
-        self.checked.retain(|it| !test(it.0.as_str()));
+        self.checked.retain(|it| !test(it.name.as_str()));
         self.has_changed = true;
     }
 
@@ -44,8 +45,10 @@ impl CheckedStores {
     /// Counts the stores that this process has found to agree. Call it only in a cleared view.
     pub fn add_own(&mut self) {
         for nth in 0..self.own.len() {
-            if let Verdict::Agrees(id) = self.own[nth].verdict {
-                self.add(self.own[nth].name, id);
+            let Finding { name, verdict, .. } = self.own[nth];
+            if let Verdict::Checked { id, mark } = verdict {
+                // A peer's mark may be in a store that this one has since replaced.
+                self.has_changed |= self.add(name, id).mark.replace(mark) != Some(mark);
             }
         }
     }
@@ -56,6 +59,11 @@ impl CheckedStores {
         for (name, verdict) in &said.stores {
             if let Verdict::Agrees(id) = *verdict {
                 self.add(StoreName::of(name), id);
+            } else if let Verdict::Checked { id, mark } = *verdict {
+                let known = &mut self.add(StoreName::of(name), id).mark;
+                let is_new = known.is_none();
+                known.get_or_insert(mark);
+                self.has_changed |= is_new;
             }
         }
         if !said.stores.is_empty() {
@@ -73,18 +81,32 @@ impl CheckedStores {
         }
     }
 
-    fn add(&mut self, name: StoreName, id: BucketId) {
-        if let Err(place) = self.checked.binary_search(&(name, id)) {
-            self.checked.insert(place, (name, id));
+    fn find(&self, name: StoreName, id: BucketId) -> Result<usize, usize> {
+        self.checked
+            .binary_search_by_key(&(name, id), |it| (it.name, it.id))
+    }
+
+    fn add(&mut self, name: StoreName, id: BucketId) -> &mut CheckedStore {
+        let place = self.find(name, id).unwrap_or_else(|place| {
+            self.checked.insert(
+                place,
+                CheckedStore {
+                    name,
+                    id,
+                    mark: None,
+                },
+            );
             self.has_changed = true;
-        }
+            place
+        });
+        &mut self.checked[place]
     }
 
     /// The names of this process's stores that are not checked.
     pub fn unchecked(&self) -> impl Iterator<Item = StoreName> {
         let is_checked = |own: &Finding| {
-            let mut here = self.checked.iter().filter(|it| it.0 == own.name);
-            here.any(|it| own.id.is_none_or(|id| id == it.1))
+            let mut here = self.checked.iter().filter(|it| it.name == own.name);
+            here.any(|it| own.id.is_none_or(|id| id == it.id))
         };
         self.own
             .iter()
@@ -96,9 +118,7 @@ impl CheckedStores {
     /// checked store was written later, by a copy of the cluster, and is only an alarm.
     pub fn contradicting(&self) -> impl Iterator<Item = StoreName> {
         self.own.iter().filter_map(|it| match it.verdict {
-            Verdict::Contradicts(Some(id))
-                if !it.is_reset && self.checked.contains(&(it.name, id)) =>
-            {
+            Verdict::Contradicts(Some(id)) if !it.is_reset && self.find(it.name, id).is_ok() => {
                 None
             }
             Verdict::Contradicts(_) => Some(it.name),
@@ -109,7 +129,10 @@ impl CheckedStores {
     /// The value of [`Clearance::stores`] in a cleared view. It names the unchecked stores too, so
     /// that it is never taken for the previous release's.
     pub fn account(&self) -> Vec<(String, Verdict)> {
-        let checked = self.checked.iter().map(|it| (it.0, Verdict::Agrees(it.1)));
+        let checked = self.checked.iter().map(|it| match it.mark {
+            Some(mark) => (it.name, Verdict::Checked { id: it.id, mark }),
+            None => (it.name, Verdict::Agrees(it.id)),
+        });
         let all = checked.chain(self.unchecked().map(|it| (it, Verdict::Asking)));
         all.map(|(name, it)| (name.to_string(), it)).collect()
     }

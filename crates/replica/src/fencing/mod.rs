@@ -19,10 +19,8 @@ mod start;
 mod stores;
 mod unknown_log;
 
-use mendlog_archive::BucketId;
 use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_datadir::superblock::UsedBlocks;
-use mendlog_ledger::StoreName;
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
 
@@ -34,7 +32,7 @@ pub(crate) use start::StartFacts;
 pub(crate) use stores::Recorded;
 use unknown_log::UnknownLogNote;
 
-use crate::archive::Finding;
+use crate::archive::{CheckedStore, Finding, NewStores};
 use crate::cluster::founder::{self, Founder};
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
@@ -165,14 +163,24 @@ impl Fencing {
         self.start.is_cleared()
     }
 
-    /// The URL and ID of each store that has been checked since the last cold start.
-    pub fn checked_stores(&self) -> &[(StoreName, BucketId)] {
+    /// Each store that has been checked since the last cold start.
+    pub fn checked_stores(&self) -> &[CheckedStore] {
         self.start.checked()
     }
 
     /// The stores that have agreed with this cold start's log for another member.
     pub fn stores_agreed_elsewhere(&self) -> Vec<mendlog_archive::BucketId> {
         self.start.agreed_elsewhere()
+    }
+
+    /// Whether enough peers in this cold start are at home to vouch for this replica's move.
+    pub fn are_peers_at_home(&self, cx: &Context) -> bool {
+        self.start.are_peers_at_home(cx)
+    }
+
+    /// What this cold start does about stores that are empty.
+    pub fn new_stores(&self) -> NewStores {
+        self.start.new_stores()
     }
 
     /// The stores that the operator has waived for this cold start.

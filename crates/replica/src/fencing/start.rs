@@ -23,7 +23,7 @@ use mendlog_vsr::BootId;
 
 use super::checked::CheckedStores;
 use super::stores::{self, Awaited, Recorded};
-use crate::archive::Finding;
+use crate::archive::{CheckedStore, Finding, NewStores, Unsettled};
 use crate::cluster::failure_detector::is_recent;
 use crate::cluster::gossip::Peers;
 use crate::config::START_CHECK_PATIENCE;
@@ -41,7 +41,7 @@ pub(crate) struct StartFacts {
     /// What the view's log records of the stores, once it has been applied.
     pub recorded: Option<Recorded>,
     /// Whether this replica is moving, or a store says that another machine stands for its member.
-    pub is_unsettled: bool,
+    pub unsettled: Option<Unsettled>,
     /// Whether anything but the stores keeps a cold start from serving.
     pub has_other_wait: bool,
 }
@@ -66,6 +66,7 @@ pub(super) struct Start {
     /// The peers that can decode [`Verdict::Uncompared`].
     upgraded: ReplicaSet,
     awaited: Vec<Awaited>,
+    new_stores: NewStores,
     wait: Option<Wait>,
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
     /// What this process last told its peers, and how often that has changed.
@@ -139,7 +140,7 @@ impl Start {
     }
 
     /// The stores that have been checked since the last cold start.
-    pub fn checked(&self) -> &[(StoreName, BucketId)] {
+    pub fn checked(&self) -> &[CheckedStore] {
         self.checked.all()
     }
 
@@ -166,6 +167,21 @@ impl Start {
         let answers = members.flat_map(|it| &it.said.stores);
         let agreed = answers.filter(|it| matches!(it.1, Verdict::Agrees(_)));
         agreed.filter_map(|it| it.1.id()).collect()
+    }
+
+    /// Whether a witness set of the peers, in a view that is not cleared, are at their latest homes.
+    pub fn are_peers_at_home(&self, cx: &Context) -> bool {
+        let Some(election) = self.election.as_ref().filter(|it| !it.is_cleared) else {
+            return false;
+        };
+        cx.members.is_witness_set(self.select(cx, |it| {
+            it.is_in(election) && stores::is_at_home(&it.said.stores, &self.waived)
+        }))
+    }
+
+    /// What this cold start does about stores that are empty.
+    pub fn new_stores(&self) -> NewStores {
+        self.new_stores
     }
 
     /// Whether the latest view has lost its clearance, so that its primary must resign.
@@ -324,6 +340,7 @@ impl Start {
         if election.is_cleared {
             self.halted_at = None;
             self.awaited.clear();
+            self.new_stores = NewStores::Ignored;
             self.waived.clear();
             self.suspects.clear();
         }
@@ -339,7 +356,7 @@ impl Start {
         let is_member = is_cleared
             || facts
                 .as_ref()
-                .is_some_and(|it| it.is_anchored && !it.is_unsettled);
+                .is_some_and(|it| it.is_anchored && it.unsettled.is_none());
         let election = self.election.as_ref().filter(|_| is_member);
         self.checked.has_changed = false;
         let (stores, owed) = match is_cleared {
@@ -389,12 +406,8 @@ impl Start {
             account: Box::new(account),
         };
         let mut earlier = self.told.clone();
-        for answer in earlier
-            .stores
-            .iter_mut()
-            .filter(|it| it.1 == Verdict::Uncompared)
-        {
-            answer.1 = Verdict::Asking;
+        for answer in &mut earlier.stores {
+            answer.1 = answer.1.in_wire_12();
         }
         if earlier == self.told {
             return cx.broadcast(to, message(earlier));
@@ -446,7 +459,7 @@ impl Start {
             .chain(members.map(|it| &it.said.stores[..]))
             .collect();
         // A minority may have been started without the archive, or may not know of a halt.
-        let me = (!facts.is_unsettled).then_some(cx.me);
+        let me = facts.unsettled.is_none().then_some(cx.me);
         let has_majority = cx
             .members
             .is_majority(self.select(cx, is_member).iter().chain(me).collect());
@@ -481,9 +494,18 @@ impl Start {
                 self.awaited.extend(unaware);
             }
         }
+        self.new_stores = self.judge_new_stores(cx, facts, has_majority && !self.is_halted(start));
+        if self.new_stores != NewStores::Ignored {
+            self.awaited
+                .splice(..0, stores::unclaimed(&answers, &self.waived));
+        }
 
         if self.is_halted(start) {
             self.wait = Some(old_disks_wait(start, &answers));
+            return false;
+        }
+        if let Some(Unsettled::Unconfirmed(store)) = facts.unsettled {
+            self.wait = Some(move_wait(store));
             return false;
         }
         if let Some(store) = self.awaited.first() {
@@ -496,6 +518,27 @@ impl Start {
             return false;
         }
         cx.members.primary_of(election.id.view) == cx.me
+    }
+
+    /// Makes a plan's cluster claim its homes before it serves, even if all its stores are new. An identity
+    /// is written only when it settles no other doubt, since the store may be a bare mount point.
+    fn judge_new_stores(&self, cx: &Context, facts: &StartFacts, could_serve: bool) -> NewStores {
+        let follows_plan = cx.founding.is_some_and(|it| it.incarnation != 0);
+        let records_none = facts
+            .recorded
+            .as_ref()
+            .is_some_and(|it| it.is_complete && it.stores.is_empty());
+        if !(self.has_addresses && follows_plan && records_none) {
+            return NewStores::Ignored;
+        }
+        let awaits_only_claims = self
+            .awaited
+            .iter()
+            .all(|it| it.verdict == Some(Verdict::Unrecorded));
+        match could_serve && awaits_only_claims {
+            true => NewStores::Writable,
+            false => NewStores::Needed,
+        }
     }
 
     /// Takes up the contradictions that any replica has found, and the decisions that the operator
@@ -542,6 +585,19 @@ fn old_disks_wait(start: Head, answers: &[&[(String, Verdict)]]) -> Wait {
         decision: Decision {
             kind: WaitKind::OldDisks,
             subject: start.hash.to_string(),
+        },
+    }
+}
+
+fn move_wait(store: StoreName) -> Wait {
+    Wait {
+        doubt: format!(
+            "the store {store} says that this cluster last ran on other machines, which may only be stopped or cut \
+             off; if this is a copy, stop it, and give it an archive of its own"
+        ),
+        decision: Decision {
+            kind: WaitKind::Move,
+            subject: String::new(),
         },
     }
 }

@@ -64,7 +64,7 @@ impl Awaited {
                 "has not confirmed where a majority of the replicas listen, so a restore could take them for \
                  stopped; let them reach it and write to it"
             }
-            Some(Verdict::Agrees(_) | Verdict::Contradicts(_)) => {
+            Some(Verdict::Agrees(_) | Verdict::Checked { .. } | Verdict::Contradicts(_)) => {
                 "is not the store that the log records, so it has been emptied or replaced; check --archive"
             }
         }
@@ -135,6 +135,32 @@ pub(super) fn unaware(
     let refusal = own().find(|it| it.1 == Verdict::Unrecorded);
     let (name, _) = refusal.or(own().next().filter(|_| is_left_out))?;
     Some(Awaited {
+        name: name.clone(),
+        verdict: Some(Verdict::Unrecorded),
+    })
+}
+
+/// Whether a replica's `own` answers show that it is at home in every store that it can read.
+pub(super) fn is_at_home(own: &[(String, Verdict)], waived: &[String]) -> bool {
+    let mut verdicts = own
+        .iter()
+        .filter(|it| !waived.contains(&it.0))
+        .map(|it| it.1);
+    verdicts
+        .clone()
+        .any(|it| matches!(it, Verdict::Agrees(_) | Verdict::Uncompared))
+        && verdicts.all(|it| !matches!(it, Verdict::Asking | Verdict::Unrecorded))
+}
+
+/// An empty store that is not waived, unless some replica is at home in a store.
+pub(super) fn unclaimed(all: &[&[(String, Verdict)]], waived: &[String]) -> Option<Awaited> {
+    let mut all = all
+        .iter()
+        .copied()
+        .flatten()
+        .filter(|it| !waived.contains(&it.0));
+    let (name, _) = all.clone().find(|it| it.1 == Verdict::Empty)?;
+    all.all(|it| it.1.id().is_none()).then(|| Awaited {
         name: name.clone(),
         verdict: Some(Verdict::Unrecorded),
     })

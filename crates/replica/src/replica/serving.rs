@@ -87,6 +87,9 @@ impl Replica {
         if self.support.fencing.end_wait(decision) {
             return true;
         }
+        if decision.kind == WaitKind::Move {
+            return decision.subject.is_empty() && self.support.upkeep.accept_move();
+        }
         let wait = self.wait().or_else(|| self.time_wait());
         let is_awaited = wait.is_some_and(|wait| wait.decision == *decision);
         if is_awaited && decision.kind == WaitKind::Log {
@@ -124,12 +127,7 @@ impl Replica {
                         .verdicts(self.cx.now, Subject::Start(it))
                 }),
                 recorded: self.recorded_stores(start),
-                is_unsettled: self
-                    .support
-                    .upkeep
-                    .archiver()
-                    .unsettled(self.cx.now)
-                    .is_some(),
+                unsettled: self.support.upkeep.archiver().unsettled(self.cx.now),
                 has_other_wait: self.wait().is_some()
                     || self.start_to_lead().is_some()
                         && self
@@ -207,6 +205,8 @@ impl Replica {
             is_halted: (self.start_to_check())
                 .is_some_and(|it| Some(it.blocks) <= self.support.fencing.halted_at()),
             agreed_elsewhere: self.support.fencing.stores_agreed_elsewhere(),
+            are_peers_at_home: self.support.fencing.are_peers_at_home(&self.cx),
+            new_stores: self.support.fencing.new_stores(),
             waived: self.support.fencing.waived_stores().to_vec(),
             can_be_spared: self.can_be_spared(),
             wall: self.support.cluster.clocks().own_wall(),

@@ -178,6 +178,7 @@ impl Replica {
         let advice = "see \"Moving a stopped cluster\" in docs/operations.md";
         Some(match self.support.upkeep.archiver().unsettled(self.cx.now)? {
             Unsettled::Moving => "this replica is recording its move in the archive, which takes about ten seconds".into(),
+            Unsettled::Unconfirmed(_) => return None,
             Unsettled::Displaced(store) => format!(
                 "the store {store} says that this member lives on another machine, with another disk, so this machine \
                  has been left behind; {advice}"

@@ -56,6 +56,10 @@ pub(super) struct Standing {
     pub waived: Vec<String>,
     /// The stores that have agreed with it for another member.
     pub agreed_elsewhere: Vec<mendlog_archive::BucketId>,
+    /// Whether enough peers are at home to vouch for this replica's move.
+    pub are_peers_at_home: bool,
+    /// What the start does about stores that are empty.
+    pub new_stores: crate::archive::NewStores,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
     /// The time on this replica's own clock.
@@ -138,11 +142,13 @@ impl Upkeep {
     }
 
     /// Tells the archiver which stores need no comparison with the log.
-    pub fn set_checked_stores(
-        &mut self,
-        checked: &[(mendlog_ledger::StoreName, mendlog_archive::BucketId)],
-    ) {
+    pub fn set_checked_stores(&mut self, checked: &[crate::archive::CheckedStore]) {
         self.archiver.set_checked(checked);
+    }
+
+    /// Takes the operator's word that this replica has moved. Returns false if it has no move to make.
+    pub fn accept_move(&mut self) -> bool {
+        self.archiver.accept_move()
     }
 
     /// Adjusts the budget to the latest commit latency.
@@ -320,6 +326,8 @@ impl Upkeep {
             can_judge_start: standing.can_judge_start,
             is_halted: standing.is_halted,
             agreed_elsewhere: &standing.agreed_elsewhere,
+            are_peers_at_home: standing.are_peers_at_home,
+            new_stores: standing.new_stores,
             waived: &standing.waived,
             would_prune: self.pruner.would_prune(apply.checkpoints()),
             can_be_spared: standing.can_be_spared,

@@ -276,7 +276,24 @@ fn entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_th
 }
 
 #[test]
-#[should_panic(expected = "a wait of the kind OldDisks")]
-fn known_bug_w83_a_running_cluster_halts_for_another_log_in_a_checked_store() {
-    running_beside_a_forked_store(&ALL).assert_waits(WaitKind::OldDisks);
+fn a_store_that_takes_its_backups_place_unseen_halts_a_running_cluster() {
+    for is_idle in [true, false] {
+        let objects = rolled_back()
+            .bucket(0)
+            .objects
+            .with_objects(|it| it.clone());
+        let mut cluster = stopped();
+        // These must be other processes than those that went on with the real store.
+        cluster.run_for(seconds(1)).start(ALL).run_for(seconds(5));
+        if !is_idle {
+            cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+            cluster.commit(transfer(2, 1, 9));
+            restart_in_turn(cluster.commit_blocks(20));
+        }
+
+        cluster.bucket(0).objects.with_objects(|it| *it = objects);
+        cluster.bucket(0).heal();
+
+        cluster.assert_waits(WaitKind::OldDisks);
+    }
 }

@@ -1,6 +1,7 @@
 //! Probes a bucket, and judges from that and from the peers' gossip whose it is and how healthy.
 
 use mendlog_archive::{BucketId, Identity, Outage, OutageCause};
+use mendlog_ledger::StoreName;
 
 use super::{Outcome, Probing, Streak, Target, Twin};
 use crate::archive::epoch_markers::EpochMarkers;
@@ -8,7 +9,7 @@ use crate::archive::log_audit::LogAudit;
 use crate::archive::log_upload::LogUpload;
 use crate::archive::probe::{IfUnused, ProbeFailure, ProbeRequest, Probed};
 use crate::archive::turns::BucketPeers;
-use crate::archive::{Discovery, ReplicaContext, draw, pruned_epochs};
+use crate::archive::{Discovery, NewStores, ReplicaContext, draw, pruned_epochs};
 use crate::config::{
     BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, EPOCH_MARKER_OMISSIONS_TO_RESET,
     MAX_BUCKET_RETRY_WAIT, UNSHARED_BUCKET_DELAY,
@@ -161,6 +162,8 @@ impl Target {
             .founding
             .is_some_and(|it| it.incarnation != 0 && self.lineage == Some(it.incarnation));
         let announces_start = is_restored && may_write && !self.has_announced_start;
+        let is_needed_to_start = replica.new_stores == NewStores::Writable
+            && !(replica.waived).contains(&StoreName::of(&self.name()).to_string());
         let has_reason = self.probe.has_news
             || announces_start
             || has_new_lineage
@@ -177,7 +180,7 @@ impl Target {
         // believe the bucket's "not found" without one.
         let if_unused = if peers.uploaders() * 2 >= cx.members.voters().len() {
             IfUnused::Refuse
-        } else if replica.is_trusted {
+        } else if replica.is_trusted || is_needed_to_start {
             IfUnused::Claim
         } else {
             IfUnused::Wait

@@ -1,0 +1,101 @@
+//! The archiver's view of the rest of the replica.
+
+use std::sync::Arc;
+
+use mendlog_base::{Head, Level, ReplicaId, Timestamp};
+use mendlog_ledger::StoreSet;
+use mendlog_state::{ArchiveMarks, Epoch};
+
+use crate::apply::CheckpointSet;
+use crate::cluster::gossip::Peers;
+use crate::log::Log;
+
+/// What the archiver needs to know of the rest of the replica.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaContext<'a> {
+    pub log: &'a Log,
+    pub checkpoints: &'a CheckpointSet,
+    pub peers: &'a Peers,
+    pub primary: Option<ReplicaId>,
+    /// The time on this replica's own clock.
+    pub wall: Timestamp,
+    /// Whether this replica counts in quorums, its log has been shown not to have forked from the
+    /// cluster's, and its view is cleared to serve. Until then, it writes nothing to a bucket.
+    pub is_trusted: bool,
+    /// Whether it has also applied all that was committed when it became trusted. The archiver sets this.
+    pub is_up_to_date: bool,
+    /// Whether the log holds everything that was committed before the present view.
+    pub has_whole_log: bool,
+    /// Whether this incarnation was made by a recovery that may have given up entries.
+    pub follows_lossy_recovery: bool,
+    /// How far the log has been applied, if the state machine is loaded.
+    pub applied: Option<Head>,
+    /// The log that the present view started from, until the view is cleared to serve.
+    pub uncleared_start: Option<Head>,
+    /// Whether enough of that log has been applied to compare the buckets with it.
+    pub can_judge_start: bool,
+    /// Whether a store has contradicted that log.
+    pub is_halted: bool,
+    /// The stores that the operator has waived for it.
+    pub waived: &'a [String],
+    /// The stores that have agreed with it for another member.
+    pub agreed_elsewhere: &'a [mendlog_archive::BucketId],
+    /// Whether a witness set of the peers in that view are at home, so that no other machines can serve.
+    pub are_peers_at_home: bool,
+    /// Whether that start has yet to claim its homes in stores that are new.
+    pub new_stores: NewStores,
+    /// Whether the prune floor would rise, if the next epoch had been rechecked.
+    pub would_prune: bool,
+    /// Whether the cluster would serve as it should with this replica's state machine closed.
+    pub can_be_spared: bool,
+    /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
+    /// (`None`) while there is no client traffic.
+    pub rate: Option<f64>,
+}
+
+/// What a cold start does about stores that are empty.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum NewStores {
+    /// Nothing. They are given identities once the cluster serves.
+    #[default]
+    Ignored,
+    /// The log follows a plan and records no store, so only these can exclude a second site.
+    Needed,
+    /// Nothing else is in doubt, so they may now be given identities, which a claim needs.
+    Writable,
+}
+
+impl<'a> ReplicaContext<'a> {
+    pub(super) fn epochs(&self) -> &'a [Epoch] {
+        self.checkpoints.epochs()
+    }
+
+    pub(super) fn marks(&self) -> ArchiveMarks {
+        marks(self.checkpoints)
+    }
+
+    /// The level of the applied log, or else of the newest checkpoint.
+    pub(super) fn level(&self) -> Level {
+        let applied = self.checkpoints.state_machine().map(|it| it.stats().level);
+        applied
+            .or(self.checkpoints.manifest().map(|it| it.level))
+            .unwrap_or(Level::NEWEST)
+    }
+
+    /// The stores that the applied log records, or else the newest checkpoint.
+    pub(super) fn stores(&self) -> Arc<StoreSet> {
+        let applied = self.checkpoints.state_machine().map(|it| it.stores());
+        applied
+            .or_else(|| Some(self.checkpoints.manifest()?.stores.clone()))
+            .unwrap_or_default()
+    }
+}
+
+/// The archive's state according to the applied log: how many epochs are marked as archived, and
+/// for how many the operator has accepted losses.
+pub(super) fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
+    let applied = checkpoints.state_machine().map(|it| it.stats().archive);
+    applied
+        .or(checkpoints.manifest().map(|manifest| manifest.archive))
+        .unwrap_or_default()
+}
