@@ -15,3 +15,7 @@ a refusal that no source has, that follows a hole or is on another branch, or th
 `known_bug_k30_a_refusal_that_no_source_has_still_holds_its_id` is expected to fail.
 
 **Cost.** A plan with a target loads its checkpoint and replays the log, up to 2 GiB in memory, and grows by up to about 16 MiB. This has not been timed.
+
+**The simulator's check** at first took a kept refusal's outcome and annex from the plan's own entry, so a plan that logged an accepted payment as refused would have passed. A review of the tests, by a model, found that.
+The sender must now have sent that transfer and annex, and its given-up receipt must have that outcome. If it had no receipt when a plan was carried out, any refusal still passes.
+Closing that would take a replay of each given-up log through the model, which was not built.
