@@ -204,21 +204,27 @@ impl Archive {
     /// Like [`put_blocks`](Self::put_blocks), but reads every block back. If a damaged object
     /// already has the same key, it is overwritten.
     pub fn put_and_verify(&self, blocks: &[Block]) -> Result<(), Outage> {
-        self.put_and_verify_as(blocks, false)
+        self.verify_put(&self.put(blocks, false, PutMode::Create)?, blocks)
     }
 
-    /// Like [`put_and_verify`](Self::put_and_verify), for log blocks of a ledger that has reached
-    /// `level`. They are packed if they are mostly padding.
-    pub fn put_log(&self, blocks: &[Block], level: Level) -> Result<(), Outage> {
-        self.put_and_verify_as(blocks, crate::object::should_pack(blocks, level))
+    /// Uploads log blocks of a ledger that has reached `level`, and does not read them back. They are
+    /// packed if they are mostly padding.
+    pub fn put_log(&self, blocks: &[Block], level: Level) -> Result<Object, Outage> {
+        self.put(
+            blocks,
+            crate::object::should_pack(blocks, level),
+            PutMode::Create,
+        )
     }
 
-    fn put_and_verify_as(&self, blocks: &[Block], is_packed: bool) -> Result<(), Outage> {
-        for mode in [PutMode::Create, PutMode::Overwrite] {
-            let object = self.put(blocks, is_packed, mode)?;
-            if self.holds(&object, blocks)? {
-                return Ok(());
-            }
+    /// Reads back an object that has just been put with these blocks, and replaces it if it is damaged.
+    pub fn verify_put(&self, object: &Object, blocks: &[Block]) -> Result<(), Outage> {
+        if self.holds(object, blocks)? {
+            return Ok(());
+        }
+        self.put(blocks, object.is_packed(), PutMode::Overwrite)?;
+        if self.holds(object, blocks)? {
+            return Ok(());
         }
         Err(Outage::new(
             OutageCause::Unreliable,

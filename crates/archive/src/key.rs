@@ -8,6 +8,7 @@
 //! incarnations/L-I-plan                        the plan of the restore that made it
 //! incarnations/L-I-started                     the restored cluster has formed a view
 //! incarnations/L-I-call-N[-answered]           a restore's roll call, and a replica's answer
+//! incarnations/L-notice-N                      the key of the ledger's Nth roll call
 //! incarnations/L-I-at-HASH                     where one of its replicas listens
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/filled-R                                 the restore has made a directory for replica R

@@ -309,6 +309,15 @@ pub(crate) fn read_sized<T: BorshDeserialize>(
     })
 }
 
+/// Whether one read finds an object. That is enough for a caller which looks again every few seconds.
+pub(crate) fn is_found(bucket: &dyn Bucket, key: &str) -> Result<bool, Outage> {
+    match bucket.get(key, None) {
+        Ok(_) => Ok(true),
+        Err(BucketError::NotFound | BucketError::Unreadable(_)) => Ok(false),
+        Err(other) => Err(other.into_outage()),
+    }
+}
+
 /// Writes a metadata object unless an intact one is there, and returns the value that the bucket
 /// then holds.
 pub(crate) fn write<T>(bucket: &dyn Bucket, key: &str, value: &T) -> Result<T, Outage>

@@ -1,10 +1,10 @@
 //! The objects through which a restore and a running cluster learn of each other.
 //!
-//! The first three lie under `incarnations/`, which every replica lists in each probe, so they cost a
-//! cluster no extra requests until a restore is made.
+//! The first three lie under `incarnations/`, which every replica lists in each probe.
 //!
 //! - A restore writes a *roll call* before it replaces a cluster. Any running replica of the ledger
 //!   answers it. This shows that a cluster is running even if it is idle, and needs no clock.
+//!   Calls are numbered in series, so that a replica finds them although its listings lag.
 //! - Each replica records its *addresses*, at which a restore asks it directly. That finds one that
 //!   can no longer write to the bucket.
 //! - A restored cluster writes a *started* object as soon as it has formed a view. From then on
@@ -69,7 +69,7 @@ impl Roster {
             .map(|it| it.incarnation)
     }
 
-    /// Answers each listed roll call that has no answer yet.
+    /// Answers each roll call that has no answer yet.
     pub fn answer_calls(&self, archive: &Archive) -> Result<(), Outage> {
         let is_call = |key: &&String| {
             key.split_once(CALL).is_some_and(|(origin, number)| {
@@ -77,10 +77,44 @@ impl Roster {
                 Prefix::parse(origin).is_some_and(is_ours) && number.parse::<u64>().is_ok()
             })
         };
-        for call in self.keys.iter().filter(is_call) {
+        let unlisted = self.unlisted_calls(archive)?;
+        for call in self.keys.iter().chain(&unlisted).filter(is_call) {
             self.add(archive, format!("{call}{ANSWERED}"))?;
         }
         Ok(())
+    }
+
+    /// The keys of the calls whose notices this listing does not show yet.
+    fn unlisted_calls(&self, archive: &Archive) -> Result<Vec<String>, Outage> {
+        let mut calls = Vec::new();
+        let notices = (0..).map(|nth| archive.notice_key(nth));
+        for key in notices.filter(|it| !self.keys.contains(it)) {
+            if !metadata::is_found(archive.bucket(), &key)? {
+                break;
+            }
+            calls.extend(MetadataError::allow_lost(metadata::read(
+                archive.bucket(),
+                &key,
+            ))?);
+        }
+        Ok(calls)
+    }
+
+    /// Like [`Self::read`], but it also seeks by name the object that tells `archive`'s cluster to stop.
+    pub fn read_for(archive: &Archive) -> Result<Self, Outage> {
+        let bucket = archive.bucket();
+        let key = archive.prefix().superseded();
+        let mut listed = Ok(Vec::new());
+        let mut is_superseded = Ok(false);
+        bucket.run_concurrently(vec![
+            Box::new(|| listed = list_all(bucket, key::INCARNATIONS, "")),
+            Box::new(|| is_superseded = metadata::is_found(bucket, &key)),
+        ]);
+        let mut keys = listed?;
+        if is_superseded? && let Err(place) = keys.binary_search(&key) {
+            keys.insert(place, key);
+        }
+        Ok(Self { keys })
     }
 
     /// Records that the cluster of `archive`'s incarnation has started, unless that is listed.
@@ -140,7 +174,13 @@ fn owner(key: &str) -> Option<Prefix> {
 impl Archive {
     /// Asks every running replica of the ledger to answer. `number` must be freshly random.
     pub fn call_roll(&self, number: u64) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.call_key(number), &number).map(drop)
+        let call = self.call_key(number);
+        metadata::write(self.bucket(), &call, &number)?;
+        let mut nth = 0;
+        while metadata::write(self.bucket(), &self.notice_key(nth), &call)? != call {
+            nth += 1;
+        }
+        Ok(())
     }
 
     /// Whether any replica has answered the roll call that this incarnation's handle made.
@@ -206,6 +246,11 @@ impl Archive {
         format!("{}{CALL}{number}", self.prefix().origin())
     }
 
+    /// The key of the object that names the ledger's `nth` roll call, whatever its incarnation.
+    fn notice_key(&self, nth: u64) -> String {
+        format!("{}{}-notice-{nth}", key::INCARNATIONS, self.prefix().ledger)
+    }
+
     fn started_key(&self) -> String {
         self.prefix().origin() + STARTED
     }
@@ -217,5 +262,61 @@ impl Archive {
             Err(MetadataError::Absent) => Ok(false),
             Err(other) => Err(other.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use mendlog_store::Geometry;
+
+    use super::*;
+    use crate::{BucketError, MemoryBucket, PutMode};
+
+    #[derive(Default)]
+    struct ListsNothing(MemoryBucket);
+
+    impl Bucket for ListsNothing {
+        fn name(&self) -> &str {
+            self.0.name()
+        }
+
+        fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+            self.0.put(key, bytes, mode)
+        }
+
+        fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+            self.0.get(key, range)
+        }
+
+        fn list(&self, _: &str, _: &str, _: usize) -> Result<Vec<String>, BucketError> {
+            Ok(Vec::new())
+        }
+    }
+
+    #[test]
+    fn roll_calls_and_the_order_to_stop_are_found_although_no_listing_shows_them() {
+        let plan = Archive::new(
+            Arc::new(ListsNothing::default()),
+            LedgerId(1),
+            0,
+            Geometry::TINY,
+        );
+        let replica = plan.for_incarnation(7);
+        for number in [901, 17] {
+            plan.call_roll(number).unwrap();
+            assert!(!plan.is_call_answered(number).unwrap());
+            Roster::read_for(&replica)
+                .unwrap()
+                .answer_calls(&replica)
+                .unwrap();
+            assert!(plan.is_call_answered(number).unwrap());
+        }
+
+        replica.supersede(8).unwrap();
+        assert!(Roster::read_for(&replica).unwrap().incarnations()[0].is_superseded);
     }
 }

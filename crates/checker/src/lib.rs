@@ -40,6 +40,7 @@ use kept::Kept;
 pub use list::{Entries, Loss, LossKind, LossList, MalformedToken, Token};
 pub use names::named_incarnations;
 pub use record::Review;
+pub use record::excuses::were_given_up;
 pub use sources::{CheckError, KeptLog, SourceDisk, Sources};
 
 /// Lists everything in `sources` that is not shown to be in the kept log. It writes nothing.

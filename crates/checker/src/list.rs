@@ -142,7 +142,8 @@ impl Loss {
         }
     }
 
-    pub(crate) fn gone(name: &str) -> Self {
+    /// The item for a source that was not read.
+    pub fn gone(name: &str) -> Self {
         Self::new(LossKind::Gone, name, 0..0, Hash::of(name.as_bytes()))
     }
 

@@ -8,6 +8,7 @@
 //! archive. An earlier release stored none. It only marked the earlier incarnations as superseded
 //! in each store that it read.
 
+pub(crate) mod excuses;
 mod forks;
 
 use std::collections::BTreeSet;
@@ -40,8 +41,6 @@ pub struct Review {
     pub remains: Vec<Hash>,
     /// Where the logs in the stores fork from the ledger's, whether or not they were given up.
     pub forks: Vec<Fork>,
-    /// The sources that the plan gave up unread, with whatever they hold. Empty if there is no loss.
-    pub declared_gone: Vec<String>,
     /// Whether the ledger may have been opened below level 4, when nothing recorded what that gave up.
     /// It is false if there is no loss.
     pub may_lack_record: bool,
@@ -69,7 +68,6 @@ impl Review {
             forks,
             remains,
             may_lack_record: !record.is_logged,
-            declared_gone: declared_gone(kept, incarnation)?,
         })
     }
 
@@ -271,24 +269,6 @@ impl Record {
 
 fn is_in(loss: &Loss, prefix: &Prefix) -> bool {
     loss.source == prefix.store() && loss.incarnation == Some(prefix.incarnation)
-}
-
-/// The sources that an incarnation's plan lists as gone, by any copy of its report.
-fn declared_gone(kept: &Kept, incarnation: u64) -> Result<Vec<String>, CheckError> {
-    let stores = kept.prefixes().chunk_by(|a, b| a.store() == b.store());
-    for prefix in stores.map(|it| &it[0]) {
-        match prefix.archive_of(incarnation).report::<StoredList>() {
-            Ok(StoredList(losses)) => {
-                let gone = losses
-                    .into_iter()
-                    .filter(|it| it.kind == list::LossKind::Gone);
-                return Ok(gone.map(|it| it.source).collect());
-            }
-            Err(MetadataError::Unavailable(outage)) => prefix.allow_damage(outage)?,
-            Err(_) => {}
-        }
-    }
-    Ok(Vec::new())
 }
 
 /// The losses in a plan's stored report, which begins with its token and them.

@@ -139,6 +139,11 @@ impl Founding {
         View(self.first_view().0 + VIEWS_PER_GENERATION / 2)
     }
 
+    /// The first view of the incarnation to which `view` belongs.
+    pub fn first_view_before(view: View) -> View {
+        View(Self::generation_of(view) * VIEWS_PER_GENERATION)
+    }
+
     /// Whether a view is at or beyond its incarnation's [`view_after_loss`](Self::view_after_loss).
     pub fn follows_loss(view: View) -> bool {
         view.0 % VIEWS_PER_GENERATION >= VIEWS_PER_GENERATION / 2

@@ -154,6 +154,8 @@ pub enum LackedStore {
     Certain(String),
     /// It has yet to hear from a store or from its peers.
     Possible(String),
+    /// These members had other stores when they were last heard. They may never come back.
+    OfSilentMembers(Vec<ReplicaId>),
 }
 
 /// The state of signing receipts. See `docs/design/receipts.md`.

@@ -721,3 +721,30 @@ async fn a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments
     pay(&cluster, 1).await;
     pay(cluster.kill([0]).start([0]), 1).await;
 }
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_onto_a_copy_of_its_store_does_not_wait_for_the_original() {
+    let stores = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| stores.path().join(it));
+    let [old_flag, new_flag] = [&old, &new].map(|it| format!("--archive=file://{}", it.display()));
+    let mut cluster = running(&[old_flag]).await;
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.archive.recorded_stores.len() == 1 => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("salvaged")).unwrap();
+    crate::recover::copy_directory(&old, &new);
+
+    let restore = format!("restore {new_flag} --salvage salvaged --data 0 --gone 0");
+    cluster.run(&confirmed(&cluster, &restore)).assert_ok();
+
+    cluster.flags = Box::new(move |_| {
+        vec![
+            "--insecure".into(),
+            "--geometry=tiny".into(),
+            new_flag.clone(),
+        ]
+    });
+    cluster.start([0]).run("account show 1").assert_ok();
+}

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_archive::{Identity, MetadataError};
+use mendlog_archive::{Archive, Identity, MetadataError};
 use mendlog_base::{Head, Position};
 use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
@@ -214,11 +214,13 @@ pub(super) fn seal(founding: Founding, kept: Head, controls: Vec<Control>) -> Ba
 
 /// The changes that put the stores which the plan has read back on the record that `Restored` clears.
 /// Without them, the new cluster could start with none of those stores, and so never learn that it has
-/// been replaced or that its disks are old.
+/// been replaced or that its disks are old. If one of the `named` stores has the whole history,
+/// only those are recorded.
 pub(super) fn store_records(
     pool: &Pool,
     chosen: &Chosen,
     kept: Head,
+    named: &[String],
 ) -> Result<Vec<RecordStore>, RestoreError> {
     let manifest = chosen.base.map(|it| pool.source.manifest(it)).transpose()?;
     let mut old =
@@ -230,6 +232,8 @@ pub(super) fn store_records(
     let cleared_at = (old.revision()).wrapping_add(u32::from(!old.records().is_empty()));
 
     let mut records = BTreeMap::new();
+    let is_named = |name: StoreName| named.iter().any(|it| StoreName::of(it) == name);
+    let mut are_named_enough = false;
     for bucket in &pool.sources.buckets {
         // A store that has lost its identity gets a new ID, which the primary records.
         let Some(identity) = MetadataError::allow_lost(Identity::read(&**bucket))? else {
@@ -246,8 +250,19 @@ pub(super) fn store_records(
                 is_incomplete: before.is_some_and(|it| it.is_incomplete),
             };
             records.insert(name, record);
+            if is_named(name) && before.is_some_and(|it| !it.is_incomplete) {
+                let archive = Archive::new(
+                    bucket.clone(),
+                    pool.ledger,
+                    chosen.incarnation,
+                    identity.geometry,
+                );
+                let base = chosen.base.map_or(0, |it| it.head.blocks);
+                are_named_enough |= archive.last_marked_block()? + 1 >= base;
+            }
         }
     }
+    records.retain(|&name, _| is_named(name) || !are_named_enough);
     let change = |(record, index): (StoreRecord, u8)| RecordStore {
         revision: cleared_at.wrapping_add(index.into()),
         index,

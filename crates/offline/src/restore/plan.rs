@@ -33,6 +33,9 @@ pub struct Settings {
     pub is_rehearsal: bool,
     /// Whether the new disks get all the history, so that the cluster need not have the same stores.
     pub is_self_contained: bool,
+    /// The stores that the operator has chosen for the new cluster. The plan may also read others,
+    /// which only a salvaged disk names.
+    pub named_stores: Vec<String>,
     /// Whether to leave the entries after the target unread, and so free the IDs of their refusals.
     pub forgets_refusals: bool,
 }

@@ -222,7 +222,7 @@ impl Plan {
         let parent_hash = parent_block(&pool.source, &chosen.chain, kept)?;
         let needs_stores = !self.is_rehearsal && !settings.is_self_contained;
         let records = match self.level >= Level::FINALITY && needs_stores {
-            true => entry::store_records(pool, chosen, kept)?,
+            true => entry::store_records(pool, chosen, kept, &settings.named_stores)?,
             false => Vec::new(),
         };
 

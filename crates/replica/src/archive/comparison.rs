@@ -243,7 +243,7 @@ impl Request {
     }
 
     /// Whether one of the `earlier` incarnations has archived entries that the log lacks, and that
-    /// neither the plan nor `mendlog open` gave up.
+    /// neither a plan nor `mendlog open` gave up.
     fn has_unlisted_loss(
         &self,
         store: &Store,
@@ -299,8 +299,16 @@ impl Request {
                 && it.source == name
                 && suspects.contains(&it.incarnation)
         };
-        Ok(review.unrecorded.iter().any(is_here)
-            && !review.declared_gone.iter().any(|it| it == name))
+        let branches = Vec::from_iter(review.unrecorded.iter().filter(|it| is_here(it)).cloned());
+        let here = archive.shared_bucket();
+        let were_given_up = mendlog_checker::were_given_up(
+            &sources,
+            &log,
+            &here,
+            branches,
+            Founding::first_view_before,
+        );
+        Ok(!were_given_up.map_err(|it| failure(it.to_string()))?)
     }
 
     /// Whether the bucket has a block that follows the committed log. This finds most old disks

@@ -5,16 +5,18 @@
 //! stops growing, the next replica in the order starts uploading too, and then the next. A backlog,
 //! after an outage or on a ledger that had no archive, is uploaded in the same way.
 //!
+//! Objects are put in order, each while those before it are being read back.
+//!
 //! The uploader reads each object back at once, and remembers which blocks those were. It is also
 //! one of each epoch's two readers, and need not download them a second time for that.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use mendlog_archive::{Archive, BucketId};
+use mendlog_archive::{Archive, BucketId, Object};
 use mendlog_base::{Instant, Level, ReplicaSet};
 use mendlog_state::SegmentIndex;
-use mendlog_store::{BlockRef, LogBlock, Store};
+use mendlog_store::{Block, BlockRef, LogBlock, Store};
 
 use super::backlog::Backlog;
 use super::task::Failure;
@@ -35,8 +37,6 @@ pub(super) struct LogUpload {
     /// The uploads in flight, in block order. A finished upload stays here until all earlier ones
     /// have finished too.
     puts: Vec<Put>,
-    /// Whether this replica's last upload succeeded.
-    has_succeeded: bool,
     /// An estimate of how long an upload takes. It is set to the duration of this replica's last
     /// upload, and is halved at each later probe of the bucket so that an old measurement fades.
     latency: Duration,
@@ -50,6 +50,8 @@ pub(super) struct LogUpload {
 struct Put {
     blocks: Range<u64>,
     started_at: Instant,
+    /// Whether the bucket has taken the object, which may not have been read back yet.
+    is_stored: bool,
     finished: Option<LogEnd>,
 }
 
@@ -177,18 +179,18 @@ impl LogUpload {
         self.puts.push(Put {
             blocks,
             started_at: cx.now,
+            is_stored: false,
             finished: None,
         });
         self.puts.sort_by_key(|put| put.blocks.start);
         Some(upload)
     }
 
-    /// Whether a bucket that is nearly full might take these blocks, and refuse an earlier object that
-    /// is still in flight. The hole would last until there was room, and would look like a loss.
+    /// Whether an earlier object has yet to be stored. A full bucket or a power cut could lose that one
+    /// and keep these blocks, which no restore could then use.
     fn may_leave_a_hole(&self, blocks: &Range<u64>) -> bool {
-        let size = |it: &Range<u64>| it.end - it.start;
         let mut earlier = (self.puts.iter()).filter(|it| it.blocks.start < blocks.start);
-        earlier.any(|it| !self.has_succeeded || size(&it.blocks) > size(blocks))
+        earlier.any(|it| !it.is_stored)
     }
 
     /// The first range of log blocks that the bucket lacks, and that no upload in `puts` covers.
@@ -204,13 +206,19 @@ impl LogUpload {
         start..u64::MAX
     }
 
+    /// Records that the bucket has taken the object that begins at block `first`.
+    pub fn on_stored(&mut self, first: u64) {
+        for put in self.puts.iter_mut().filter(|it| it.blocks.start == first) {
+            put.is_stored = true;
+        }
+    }
+
     /// Handles the result of the upload that began at block `first`. `end` is where the uploaded
     /// blocks end, or `None` if the upload failed.
     pub fn on_finished(&mut self, now: Instant, first: u64, end: Option<LogEnd>) {
         let Some(nth) = self.puts.iter().position(|put| put.blocks.start == first) else {
             return;
         };
-        self.has_succeeded = end.is_some();
         if end.is_none() {
             self.puts.remove(nth);
             return;
@@ -267,37 +275,51 @@ impl Upload {
         }
     }
 
-    /// Reads the blocks from the disk, uploads them, and downloads them again to verify them.
-    /// Verifying at once matters because a restore stops at the first bad block, and the epoch's
-    /// own read-back may be a long time away.
+    /// Reads the blocks from the disk, and uploads them.
     pub fn run(
         self,
         store: &Store,
         archive: &Archive,
         id: BucketId,
         level: Level,
-    ) -> Result<LogEnd, Failure> {
-        let end = self.blocks().end;
+    ) -> Result<Stored, Failure> {
         let names = match self {
             Self::Tail(names) => names,
             Self::History(segment, blocks) => segment.log_blocks(store, blocks)?,
         };
-        let mut blocks = store.read_all(&names)?;
+        let blocks = store.read_all(&names)?;
         // The blocks must not count as uploaded if they went to a bare mount point.
-        let mut put = Ok(());
+        let mut put = None;
         let mut identity = Ok(());
         archive.bucket().run_concurrently(vec![
-            Box::new(|| put = archive.put_log(&blocks, level)),
+            Box::new(|| put = Some(archive.put_log(&blocks, level))),
             Box::new(|| identity = archive.expect_bucket(id)),
         ]);
-        put.and(identity)?;
-        let last = blocks
+        let object = put.expect("every task has run")?;
+        identity?;
+        Ok(Stored { object, blocks })
+    }
+}
+
+/// An object of the log that the bucket has taken.
+pub(super) struct Stored {
+    object: Object,
+    blocks: Vec<Block>,
+}
+
+impl Stored {
+    /// Downloads the blocks again. Verifying at once matters because a restore stops at the first bad
+    /// block, and the epoch's own read-back may be a long time away.
+    pub fn verify(mut self, archive: &Archive) -> Result<LogEnd, Failure> {
+        archive.verify_put(&self.object, &self.blocks)?;
+        let last = self
+            .blocks
             .pop()
             .and_then(LogBlock::parse)
             .map(|block| block.head())
             .unwrap_or_default();
         Ok(LogEnd {
-            blocks: end,
+            blocks: self.object.blocks.end,
             position: last.position,
             time: last.time,
         })

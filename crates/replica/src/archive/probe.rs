@@ -120,12 +120,11 @@ impl ProbeRequest {
 
     /// Lists what is new in a bucket that has the identity `found`.
     fn survey(&self, store: &Store, archive: &Archive, found: Identity) -> Result<Probed, Outage> {
-        let bucket = archive.bucket();
         let is_new = self.known != Some(found.bucket);
         if is_new {
             archive.clear_cache();
         }
-        let roster = Roster::read(bucket)?;
+        let roster = Roster::read_for(archive)?;
         let founding = Founding {
             ledger: found.ledger,
             incarnation: self.incarnation,

@@ -298,32 +298,33 @@ pub(super) fn lacked(
         )));
     }
     let is_ours = |id| targets.iter().any(|it| it.id() == Some(id));
+    let mut departed = Vec::new();
     for (place, gossip) in peers.last_gossip(cx) {
         let member = cx.roster.holder(place).unwrap_or(place);
-        let cure = format!(
-            "start every replica with the same --archive, or restart this one if member {member} is gone"
-        );
-        if usize::from(gossip.archive.configured) > targets.len() {
+        let cure = "start every replica with the same --archive";
+        let has_more = usize::from(gossip.archive.configured) > targets.len();
+        let mut theirs = gossip.archive.buckets.iter().flatten();
+        if !has_more && theirs.all(|it| is_ours(it.id)) {
+            continue;
+        }
+        if peers.gossip(cx).all(|it| it.0 != place) {
+            departed.push(member);
+        } else if has_more {
             return Some(LackedStore::Certain(format!(
                 "member {member} has more stores than this replica; {cure}"
             )));
-        }
-        if !gossip
-            .archive
-            .buckets
-            .iter()
-            .flatten()
-            .all(|it| is_ours(it.id))
-        {
+        } else {
             return Some(LackedStore::Possible(format!(
                 "member {member} has a store that this replica has not reached; check `mendlog status`, and {cure}"
             )));
         }
     }
     let heard = peers.last_gossip(cx).map(|it| it.0).chain([cx.me]);
-    (!cx.members.is_majority(heard.collect())).then(|| {
-        LackedStore::Possible("too few replicas have said which stores they have; try again".into())
-    })
+    if !cx.members.is_majority(heard.collect()) {
+        let why = "too few replicas have said which stores they have; try again";
+        return Some(LackedStore::Possible(why.into()));
+    }
+    (!departed.is_empty()).then_some(LackedStore::OfSilentMembers(departed))
 }
 
 /// Whether every store that the log records has been dropped, or is being dropped.

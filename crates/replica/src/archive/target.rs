@@ -27,7 +27,7 @@ use super::consent::{self, Excuses};
 use super::epoch_markers::EpochMarkers;
 use super::inventory::Surveyed;
 use super::log_audit::{Audited, LogAudit, log_end};
-use super::log_upload::LogUpload;
+use super::log_upload::{LogUpload, Stored};
 use super::passes::{BucketState, Passes, Step};
 use super::probe::{ProbeFailure, Probed};
 use super::task::{Failure, Goal, Progress, Tools, Work};
@@ -178,6 +178,12 @@ pub(super) enum Outcome {
         id: BucketId,
         was_relist: bool,
         result: Result<Audited, Outage>,
+    },
+    /// The first half of an upload. Its read-back follows.
+    Stored {
+        id: BucketId,
+        first: u64,
+        result: Result<Stored, Failure>,
     },
     Uploaded {
         id: BucketId,
@@ -510,7 +516,7 @@ impl Target {
             self.log_jobs += 1;
             let first = upload.blocks().start;
             let level = cx.levels.in_force();
-            self.spawn(cx, "upload log", move |store, archive| Outcome::Uploaded {
+            self.spawn(cx, "upload log", move |store, archive| Outcome::Stored {
                 id,
                 first,
                 result: upload.run(store, archive, id, level),
@@ -614,6 +620,13 @@ impl Target {
                 was_relist,
                 result,
             } => self.on_audited(cx, id, was_relist, result),
+            Outcome::Stored { id, first, result } => match result {
+                Ok(stored) => {
+                    self.on_stored(cx, id, first, stored);
+                    None
+                }
+                Err(failure) => self.on_uploaded(cx, id, first, Err(failure)),
+            },
             Outcome::Uploaded { id, first, result } => self.on_uploaded(cx, id, first, result),
             Outcome::Dated(time) => {
                 self.log_began = Some(time).filter(|it| it.0 > 0).or(self.log_began);
@@ -653,6 +666,17 @@ impl Target {
             Ok(_) => None,
             Err(outage) => self.on_outage(cx, outage),
         }
+    }
+
+    fn on_stored(&mut self, cx: &mut Context, id: BucketId, first: u64, stored: Stored) {
+        if self.id == Some(id) {
+            self.log.on_stored(first);
+        }
+        self.spawn(cx, "read log back", move |_, archive| Outcome::Uploaded {
+            id,
+            first,
+            result: stored.verify(archive),
+        });
     }
 
     fn on_uploaded(

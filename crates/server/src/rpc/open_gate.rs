@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use connectrpc::ConnectError;
 use mendlog_archive::{Archive, BucketId, Outage, OutageCause};
 use mendlog_base::Position;
-use mendlog_checker::{CheckError, KeptLog, Review, Sources, Token};
+use mendlog_checker::{CheckError, KeptLog, Loss, Review, Sources, Token};
 use mendlog_ledger::{Control, GaveUp, Restores, StoreName, StoreState};
 use mendlog_replica::{BucketHealth, BucketStatus, Config, Founding, LackedStore, Status};
 use mendlog_store::Disk;
@@ -64,7 +64,13 @@ impl OpenGate {
         undone: Option<GaveUp>,
         confirm: &str,
     ) -> Result<Vec<Control>, ConnectError> {
-        let review = self.review_stores(config, status).await?;
+        let mut review = self.review_stores(config, status).await?;
+        if let Some(LackedStore::OfSilentMembers(members)) = &status.lacked_store {
+            let names = members
+                .iter()
+                .map(|it| format!("another store that member {it} had when it was last heard"));
+            review.unrecorded.extend(names.map(|it| Loss::gone(&it)));
+        }
         let token = match undone {
             None if review.unrecorded.is_empty() => return Ok(Vec::new()),
             Some(undone) if review.unrecorded.is_empty() => Token(undone.token),
@@ -207,7 +213,7 @@ fn expect_every_store(status: &Status) -> Result<(), ConnectError> {
     match &status.lacked_store {
         Some(LackedStore::Certain(why)) => Err(ConnectError::failed_precondition(text(why))),
         Some(LackedStore::Possible(why)) => Err(ConnectError::unavailable(text(why))),
-        None => Ok(()),
+        Some(LackedStore::OfSilentMembers(_)) | None => Ok(()),
     }
 }
 

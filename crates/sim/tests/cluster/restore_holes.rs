@@ -252,6 +252,21 @@ fn a_store_that_refuses_a_large_object_is_not_given_the_small_one_after_it() {
 }
 
 #[test]
+fn a_store_that_refuses_one_object_is_not_given_the_next_of_the_same_size() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().run_for(seconds(5));
+    cluster.bucket(0).service().latency = mendlog_sim::millis(600);
+
+    // It has room for every other object.
+    for step in 0..60 {
+        cluster.bucket(0).service().room = (step % 2 == 1).then_some(BLOCK_SIZE / 2);
+        cluster.commit(transfer(1, 2, 1));
+        cluster.run_for(mendlog_sim::millis(450));
+        assert_eq!(cluster.verify_archive(0), []);
+    }
+}
+
+#[test]
 fn a_plan_lists_a_standby_that_only_a_checkpoints_roster_names() {
     let setup = Setup {
         spares: 1,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_base::Level;
 use mendlog_ledger::{Control, Operation, StoreState};
-use mendlog_offline::restore::{ArchiveCheck, History, Plan, Replay, Sequential};
+use mendlog_offline::restore::{ArchiveCheck, History, Plan, Replay, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 use mendlog_store::MemoryDisk;
 
@@ -198,8 +198,54 @@ fn known_bug_w9_a_dropped_store_that_is_emptied_and_left_out_holds_up_no_start()
 }
 
 #[test]
-#[should_panic(expected = "the cluster has halted")]
-fn known_bug_w55_a_store_that_was_declared_gone_may_return_at_another_url() {
+fn a_store_that_was_declared_gone_may_return_at_another_url_and_after_later_plans() {
+    (0..3).for_each(return_a_store_that_was_declared_gone);
+}
+
+fn recover_in_place(cluster: &mut Cluster, gone: &[&str]) {
+    let mut sources = cluster
+        .assert_archived()
+        .stop(ALL)
+        .recovery_sources(ALL)
+        .unwrap();
+    sources.gone.extend(gone.iter().map(|it| it.to_string()));
+    let plan = cluster.recover_from(&sources, None);
+    cluster.start(ALL).open(&plan).assert_serves();
+}
+
+#[test]
+fn a_dropped_store_may_return_with_a_branch_that_an_earlier_plan_gave_up() {
+    let mut cluster = with_stores(1);
+    let target = Target::Position(cluster.commit(transfer(1, 2, 1)).position);
+    cluster
+        .assert_serves()
+        .assert_archived()
+        .destroy_all_disks();
+    let plan = cluster.restore(
+        &Settings {
+            target,
+            ..Settings::default()
+        },
+        &[],
+    );
+    cluster.add_bucket().start(ALL).open(&plan);
+    until(&mut cluster, |it| has_records(it, ["sim://0", "sim://1"]));
+    drop_store(&mut cluster, "sim://0");
+    let old = cluster.world.buckets.remove(0);
+    until(restart_in_turn(&mut cluster), |it| {
+        state(it, "sim://0").is_none()
+    });
+    recover_in_place(&mut cluster, &["sim://0"]);
+    recover_in_place(&mut cluster, &[]);
+
+    cluster.world.buckets.push(old);
+
+    restart_in_turn(&mut cluster)
+        .run_for(seconds(20))
+        .assert_serves();
+}
+
+fn return_a_store_that_was_declared_gone(later_plans: usize) {
     let mut cluster = with_stores(2);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     cluster
@@ -219,6 +265,7 @@ fn known_bug_w55_a_store_that_was_declared_gone_may_return_at_another_url() {
         .unwrap();
     cluster.accept_restore(&plan, mendlog_sim::replicas(ALL), &[]);
     cluster.start(ALL).open(&plan).assert_serves();
+    (0..later_plans).for_each(|_| recover_in_place(&mut cluster, &[]));
 
     cluster.world.buckets.push(moved);
 
@@ -227,4 +274,5 @@ fn known_bug_w55_a_store_that_was_declared_gone_may_return_at_another_url() {
         .run_for(seconds(20))
         .find_wait(mendlog_replica::WaitKind::OldDisks);
     assert_eq!(wait, None, "the cluster has halted");
+    cluster.assert_serves();
 }

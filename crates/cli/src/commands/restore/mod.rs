@@ -264,6 +264,7 @@ impl Args {
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
             forgets_refusals: self.forget_refusals,
+            named_stores: self.planning.named_stores(),
             is_self_contained: matches!(self.history, Some(HistoryFlag::All)),
             ..self.planning.settings()
         }

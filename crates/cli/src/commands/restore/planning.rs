@@ -4,6 +4,7 @@
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use mendlog_archive::Identity;
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
@@ -24,6 +25,10 @@ use crate::output::Format;
 /// How many files of each directory are kept open. Twelve directories then fit in the usual limit
 /// of 1,024 descriptors.
 pub const OPEN_FILES_PER_DIRECTORY: usize = 24;
+
+/// A replica may need two probes to answer, which make as many requests as this many roll calls. The
+/// wait grows by that much, so that a slow store does not hide a running cluster.
+const CALLS_TO_ANSWER: u32 = 6;
 
 /// The flags of both commands.
 #[derive(clap::Args)]
@@ -69,6 +74,16 @@ impl Planning {
             branch: self.branch,
             ..Settings::default()
         }
+    }
+
+    /// The names of the stores of `--archive`.
+    pub fn named_stores(&self) -> Vec<String> {
+        let urls = self
+            .archive
+            .archive
+            .iter()
+            .filter_map(|it| it.parse::<ArchiveUrl>().ok());
+        urls.map(|it| it.to_string()).collect()
     }
 
     /// Opens the salvaged disks, the stores of `--archive`, and any other store that one of those disks
@@ -213,9 +228,10 @@ impl Planning {
     pub fn expect_safe(&self, plan: &Plan, sources: &Sources, members: ReplicaSet) -> Result {
         let explain = |error| self.explain(error);
         plan.expect_stores_declared(sources).map_err(explain)?;
+        let began = Instant::now();
         let call = RollCall::begin(plan, sources, rand::random()).map_err(explain)?;
         if plan.has_archive {
-            std::thread::sleep(ROLL_CALL_WAIT);
+            std::thread::sleep(ROLL_CALL_WAIT + began.elapsed() * CALLS_TO_ANSWER);
         }
         // The new cluster answers roll calls too.
         if call.is_answered().map_err(explain)? && !plan.is_stored(sources).map_err(explain)? {

@@ -1,0 +1,113 @@
+//! Whether any plan in a log has given up the branches in a store that the latest plan did not read.
+
+use mendlog_archive::{Archive, Bucket, Identity, MetadataError};
+use mendlog_base::{Head, View};
+use mendlog_ledger::{Control, Operation, StoreName};
+use mendlog_state::operations;
+use mendlog_store::LogBlock;
+use std::sync::Arc;
+
+use super::{Record, StoredList, first_block_that};
+use crate::kept::Kept;
+use crate::list::{Loss, LossKind};
+use crate::names::Names;
+use crate::sources::{CheckError, KeptLog, Sources};
+
+/// Whether, for each of a store's `branches`, some plan in the log has listed its hash or declared the
+/// store gone. `first_view` gives the first view of the incarnation to which a view belongs.
+pub fn were_given_up(
+    sources: &Sources,
+    log: &KeptLog,
+    store: &Arc<dyn Bucket>,
+    mut branches: Vec<Loss>,
+    first_view: impl Fn(View) -> View,
+) -> Result<bool, CheckError> {
+    if branches.is_empty() {
+        return Ok(true);
+    }
+    let kept = Kept::follow(sources, log)?;
+    let mut last = block_before(&kept, kept.head.blocks)?;
+    while let Some(view) = last.map(|it| first_view(it.stamp().view)) {
+        let first = first_block_that(&kept, |it| it.stamp().view >= view)?;
+        last = block_before(&kept, first)?.filter(|it| it.stamp().view < view);
+        let Some(plan) = kept.block(first)?.as_ref().and_then(restored_as) else {
+            continue;
+        };
+        let record = Record::read(&kept, plan, view)?;
+        branches.retain(|it| !record.ids.contains(&it.id));
+        // The store may have come back since, and taken later incarnations' entries.
+        let is_older = |it: &Loss| it.incarnation < Some(plan);
+        if branches.iter().any(is_older) {
+            let before = KeptLog {
+                head: last.as_ref().map_or(Head::GENESIS, LogBlock::head),
+                ..log.clone()
+            };
+            if was_declared_gone(sources, &kept, &before, plan, store)? {
+                branches.retain(|it| !is_older(it));
+            }
+        }
+        if branches.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn block_before(kept: &Kept, index: u64) -> Result<Option<LogBlock>, CheckError> {
+    index.checked_sub(1).map_or(Ok(None), |it| kept.block(it))
+}
+
+/// The incarnation that begins in this block.
+fn restored_as(block: &LogBlock) -> Option<u64> {
+    operations(block).find_map(|it| match it {
+        Operation::Control(Control::Restored(it)) => Some(it.incarnation),
+        Operation::Control(_) | Operation::Account(_) | Operation::Transfer(_) => None,
+    })
+}
+
+/// Whether a plan declared the store gone: by its present URL, or by one under which the log `before`
+/// that plan recorded its ID.
+fn was_declared_gone(
+    sources: &Sources,
+    kept: &Kept,
+    before: &KeptLog,
+    plan: u64,
+    store: &Arc<dyn Bucket>,
+) -> Result<bool, CheckError> {
+    let gone = declared_gone(kept, plan)?;
+    if gone.contains(&StoreName::of(store.name())) {
+        return Ok(true);
+    }
+    // The plan may have read a copy of the store that was gone, which has its ID. It left its list there.
+    let archive = Archive::new(store.clone(), sources.ledger, plan, sources.geometry);
+    match archive.report::<StoredList>() {
+        Err(MetadataError::Absent) if !gone.is_empty() => {}
+        Err(MetadataError::Unavailable(outage)) => {
+            return Err(CheckError::of_store(&**store)(outage));
+        }
+        Ok(_) | Err(_) => return Ok(false),
+    }
+    let identity = Identity::read_any_copy(&**store).map_err(CheckError::of_store(&**store))?;
+    let mut names = Names::default();
+    names.read_kept(sources, before)?;
+    Ok(identity.is_some_and(|own| {
+        gone.iter()
+            .any(|&name| names.stores.contains(&(name, Some(own.bucket.0))))
+    }))
+}
+
+/// The sources that an incarnation's plan lists as gone, by any copy of its report.
+fn declared_gone(kept: &Kept, incarnation: u64) -> Result<Vec<StoreName>, CheckError> {
+    let stores = kept.prefixes().chunk_by(|a, b| a.store() == b.store());
+    for prefix in stores.map(|it| &it[0]) {
+        match prefix.archive_of(incarnation).report::<StoredList>() {
+            Ok(StoredList(losses)) => {
+                let gone = losses.iter().filter(|it| it.kind == LossKind::Gone);
+                return Ok(gone.map(|it| StoreName::of(&it.source)).collect());
+            }
+            Err(MetadataError::Unavailable(outage)) => prefix.allow_damage(outage)?,
+            Err(_) => {}
+        }
+    }
+    Ok(Vec::new())
+}
