@@ -1045,6 +1045,32 @@ fn bodies() -> Vec<Body> {
         })),
         Body::CommitRecorded { blocks: 1 },
         Body::ServingSince { view: VIEW },
+        Body::NamedClearance {
+            changes: 1,
+            account: Box::new((
+                Clearance {
+                    stores: vec![(
+                        "a".into(),
+                        Verdict::Checked {
+                            id: BucketId(2),
+                            mark: 3,
+                        },
+                    )],
+                    ..Clearance::default()
+                },
+                crate::message::ClearanceNames {
+                    cold_start: Some(ElectionId {
+                        view: VIEW,
+                        voters: 4,
+                    }),
+                    revoked_start: Some(ElectionId {
+                        view: VIEW,
+                        voters: 5,
+                    }),
+                    revoked_view: None,
+                },
+            )),
+        },
         Body::Clearance {
             changes: 1,
             account: Box::new(Clearance {

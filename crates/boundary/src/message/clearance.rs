@@ -38,6 +38,17 @@ pub struct Clearance {
     pub owed: Vec<String>,
 }
 
+/// Says which clearance a [`Clearance`] is about, so that a late revocation does not end a newer one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClearanceNames {
+    /// The view of the cold start from which the sender's clearance descends.
+    pub cold_start: Option<ElectionId>,
+    /// The `cold_start` of the process that made the last revocation, if that is known.
+    pub revoked_start: Option<ElectionId>,
+    /// The last cleared view that this revocation is known to have ended.
+    pub revoked_view: Option<ElectionId>,
+}
+
 /// What one store has told one replica about the log of a cold start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {

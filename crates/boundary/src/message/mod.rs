@@ -29,7 +29,7 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use clearance::{Clearance, ElectionId, Verdict};
+pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict};
 #[cfg(test)]
 pub use finding::Fact;
 pub use finding::Finding;
@@ -206,6 +206,11 @@ pub enum Body {
         changes: u64,
         account: Box<Clearance>,
     } = 50,
+    /// A `Clearance`, with the names of what it is about.
+    NamedClearance {
+        changes: u64,
+        account: Box<(Clearance, ClearanceNames)>,
+    } = 150,
 
     /// To the primary: how well the sender is placed to lead.
     Place(Place) = 120,
@@ -272,7 +277,7 @@ impl Body {
                 WireVersion::EVIDENCE
             }
             Self::BucketNews(..) => WireVersion::FINALITY,
-            Self::Watermark(_) => WireVersion::EVIDENCE,
+            Self::Watermark(_) | Self::NamedClearance { .. } => WireVersion::EVIDENCE,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
         }
     }
@@ -289,6 +294,7 @@ impl Body {
                 | Self::Testimony(_)
                 | Self::Environment(_)
                 | Self::Clearance { .. }
+                | Self::NamedClearance { .. }
                 | Self::Forward { .. }
                 | Self::ForwardChecked { .. }
                 | Self::Pull { .. }
@@ -540,7 +546,7 @@ impl Message {
             Body::Watermark(_) => "watermark",
             Body::FirstLook(_) => "first-look",
             Body::ServingSince { .. } => "serving-since",
-            Body::Clearance { .. } => "clearance",
+            Body::Clearance { .. } | Body::NamedClearance { .. } => "clearance",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",

@@ -123,3 +123,30 @@ async fn a_list_that_denied_the_replicas_can_be_corrected_across_a_restart() {
     cluster.start([0, 1, 2]).settle().await;
     pay(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_restored_founder_says_that_its_certificate_is_denied_and_joins_with_a_new_one() {
+    let mut cluster = Cluster::secure(3).await;
+    let serial = serial_of(&cluster, 2);
+    through(&cluster, 0, &format!("access deny {serial}")).assert_ok();
+    cluster.stop(0..3);
+    for replica in 0..3 {
+        fs::rename(
+            cluster.data(replica),
+            cluster.root().join(format!("old-{replica}")),
+        )
+        .unwrap();
+    }
+    let restore = "restore --salvage old-0 old-1 old-2 --data 0 1 2 --gone 0,1,2";
+    operate(&cluster, &crate::restore::confirmed(&cluster, restore)).assert_ok();
+
+    cluster.start([0, 2]);
+
+    eventually(async || match cluster.replica(2).status().await {
+        Ok(status) if status.trouble.contains(&format!("{serial}, is denied")) => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    cluster.certs("--dir certs --issue replica-2");
+    cluster.start([1]).assert_converges().await;
+}

@@ -355,3 +355,42 @@ async fn entries_that_turn_up_once_the_ledger_is_open_can_be_recorded_as_given_u
     let report = cluster.run(&verify).assert_ok();
     assert!(report.contains("given up on purpose"), "{report}");
 }
+
+#[tokio::test]
+async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart() {
+    let mut cluster = Cluster::formatted(3);
+    cluster.add_flags([flag(&cluster, "archive")]);
+    cluster
+        .start(0..3)
+        .run("account create 1 2 --bank 1 --currency GBP --overdraft-limit 100")
+        .assert_ok();
+    uploaded(&cluster).await;
+    cluster.stop(0..3);
+    (0..3).for_each(|it| fs::remove_dir_all(cluster.data(it)).unwrap());
+    let restore = format!(
+        "restore {} --data 0 1 2 --gone 0,1,2",
+        flag(&cluster, "archive")
+    );
+    cluster
+        .run(&crate::restore::confirmed(&cluster, &restore))
+        .assert_ok();
+    let other = flag(&cluster, "other");
+    cluster.start([0, 1]).add_flags([other]).start([2]);
+    let open = format!("open --addresses {}", cluster.address(0));
+    cluster.assert_converges().await;
+    let refused_for = async |cluster: &Cluster, why: &str| {
+        eventually(async || match cluster.run(&open) {
+            ran if ran.stderr.contains(why) => Ok(ran),
+            ran => Err(format!("{ran:?}")),
+        })
+        .await
+    };
+    refused_for(&cluster, "member 2 has more stores").await;
+
+    let refusal = refused_for(cluster.kill([2]), "another store that member 2 had").await;
+
+    cluster
+        .run(&format!("{open} --confirm {}", token(&refusal)))
+        .assert_ok();
+    cluster.run(PAY).assert_ok();
+}

@@ -5,6 +5,7 @@
 //! | Is this disk of the cluster's ledger? | [`Founder`] | The peers' announcements, and the expected founding |
 //! | Are all our disks old, or has a restore replaced us? | `start` | The archive's stores, at a cold start |
 //! | Does a store that turns up later hold entries that we lack? | `checked` | Which stores have been compared since then |
+//! | Has such a store ended this clearance, or an earlier one? | `revocations` | The cold start that a revocation names |
 //! | Is this peer's log ours? | `divergence`, `parting` | Hashes of the two logs at the same block |
 //! | Was a disk last used in a copy of the cluster? | `environment`, `lineage` | Where it has run, and the cold starts that it has seen |
 //! | Are all the blocks on this disk our log's? | `unknown_log` | What was there when its superblock was lost |
@@ -15,7 +16,9 @@ mod environment;
 mod forks;
 mod lineage;
 mod parting;
+mod revocations;
 mod start;
+mod start_waits;
 mod stores;
 mod unknown_log;
 
@@ -110,9 +113,14 @@ impl Fencing {
         match &message.body {
             Body::Environment(claim) => self.environments.on_claim(cx, from, message.boot, **claim),
             Body::Testimony(testimony) => self.lineages.on_testimony(from, message.boot, testimony),
-            Body::Clearance { changes, account } => {
+            Body::NamedClearance { changes, account } => {
                 self.start
                     .on_clearance(cx, from, message.boot, *changes, (**account).clone())
+            }
+            Body::Clearance { changes, account } => {
+                let unnamed = ((**account).clone(), Default::default());
+                self.start
+                    .on_clearance(cx, from, message.boot, *changes, unnamed)
             }
             _ => {}
         }

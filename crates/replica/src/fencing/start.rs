@@ -18,17 +18,18 @@
 
 use mendlog_archive::BucketId;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
-use mendlog_ledger::StoreName;
 use mendlog_vsr::BootId;
 
 use super::checked::CheckedStores;
+use super::revocations::Revocations;
+use super::start_waits::{move_wait, old_disks_wait, store_wait};
 use super::stores::{self, Awaited, Recorded};
 use crate::archive::{CheckedStore, Finding, NewStores, Unsettled};
 use crate::cluster::failure_detector::is_recent;
 use crate::cluster::gossip::Peers;
 use crate::config::START_CHECK_PATIENCE;
 use crate::context::Context;
-use crate::message::{Body, Clearance, ElectionId, Verdict};
+use crate::message::{Body, Clearance, ClearanceNames, ElectionId, Verdict};
 use crate::permits::Permit;
 use crate::{Blocked, Decision, Event, Wait, WaitKind};
 
@@ -53,7 +54,7 @@ pub(super) struct Start {
     has_addresses: bool,
     election: Option<Election>,
     has_served: bool,
-    revocations: u32,
+    revocations: Revocations,
     /// See [`Clearance::halted_at`]. The halt applies to any log that is no longer.
     halted_at: Option<u64>,
     /// The stores that the operator has waived for this cold start.
@@ -63,7 +64,7 @@ pub(super) struct Start {
     suspects: Vec<String>,
     /// Whether a peer's account has come since the checked stores were last taken from them.
     has_new_accounts: bool,
-    /// The peers that can decode [`Verdict::Uncompared`].
+    /// The peers that can decode [`Body::NamedClearance`].
     upgraded: ReplicaSet,
     awaited: Vec<Awaited>,
     new_stores: NewStores,
@@ -71,6 +72,7 @@ pub(super) struct Start {
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
     /// What this process last told its peers, and how often that has changed.
     told: Clearance,
+    told_names: ClearanceNames,
     changes: u64,
     repeat_at: Instant,
 }
@@ -93,6 +95,7 @@ struct Peer {
     changes: u64,
     heard_at: Instant,
     said: Clearance,
+    names: ClearanceNames,
 }
 
 impl Start {
@@ -206,8 +209,12 @@ impl Start {
             return;
         }
         let cleared = self.select(cx, |it| {
-            it.is_in(election) && it.said.is_cleared && it.said.revocations == self.revocations
+            it.is_in(election)
+                && it.said.is_cleared
+                && it.said.revocations == self.revocations.count()
         });
+        self.revocations
+            .set_cold_start(self.inherited_start(cx, election));
         self.checked.add_own();
         for from in cleared.iter() {
             let gossip = peers.gossip(cx).filter(|it| it.0 == from);
@@ -225,13 +232,33 @@ impl Start {
                 .map(|it| it.to_string())
                 .collect();
             if !self.suspects.is_empty() {
-                self.revoke(self.revocations.saturating_add(1));
+                self.revocations.add(election.id);
+                self.revoke();
             }
         }
     }
 
-    fn revoke(&mut self, revocations: u32) {
-        self.revocations = revocations;
+    /// The cold start from which a cleared view descends. Its primary has the last word, and names the
+    /// view itself if only the previous release has served.
+    fn inherited_start(&self, cx: &Context, election: &Election) -> Option<ElectionId> {
+        let primary = cx.members.primary_of(election.id.view);
+        let is_current = |it: &&Peer| it.said.revocations == self.revocations.count();
+        let is_cleared = |it: &&Peer| is_current(it) && it.is_in(election) && it.said.is_cleared;
+        let has_voted = |it: &&Peer| is_current(it) && election.voters.contains(&it.boot);
+        let name = |it: &Peer| it.names.cold_start;
+        let peers = self.peers.iter().flatten();
+        (self.peers[primary.index()]
+            .iter()
+            .filter(is_cleared)
+            .find_map(name))
+        .or(self.revocations.names().cold_start)
+        .or(peers
+            .filter(|it| is_cleared(it) || has_voted(it))
+            .find_map(name))
+        .or((primary == cx.me).then_some(election.id))
+    }
+
+    fn revoke(&mut self) {
         self.has_served = false;
         self.checked.forget(|_| true);
         if let Some(election) = self.election.as_mut().filter(|it| it.is_cleared) {
@@ -243,6 +270,8 @@ impl Start {
     /// Whether the peers may have to be told something in a cleared view.
     pub fn has_news(&self, cx: &Context) -> bool {
         !self.told.has_served
+            || self.told.revocations != self.revocations.count()
+            || self.told_names != self.revocations.names()
             || self.checked.has_changed
             || !self.told.owed.is_empty() && cx.now >= self.repeat_at
     }
@@ -279,11 +308,16 @@ impl Start {
         from: ReplicaId,
         boot: BootId,
         changes: u64,
-        said: Clearance,
+        (said, names): (Clearance, ClearanceNames),
     ) {
         let is_voter = cx.peers().contains(from);
-        if is_voter && said.revocations > self.revocations {
-            self.revoke(said.revocations);
+        let view = self
+            .election
+            .as_ref()
+            .filter(|it| it.is_cleared)
+            .map(|it| it.id);
+        if is_voter && self.revocations.hear(said.revocations, names, view) {
+            self.revoke();
         }
         self.has_new_accounts = true;
         let knows_less = !said.is_cleared || !said.owed.is_empty() && self.told.owed.is_empty();
@@ -301,6 +335,7 @@ impl Start {
                 changes,
                 heard_at: cx.now,
                 said,
+                names,
             });
         }
     }
@@ -335,6 +370,7 @@ impl Start {
         } else if self.review_cold_start(cx, &election, facts) {
             election.is_cleared = true;
             self.checked.forget(|_| true);
+            self.revocations.set_cold_start(Some(election.id));
             cx.event(Event::ColdStartCleared(election.start.position));
         }
         if election.is_cleared {
@@ -374,14 +410,15 @@ impl Start {
             election: election.map(|it| it.id),
             is_cleared,
             has_served: self.has_served,
-            revocations: self.revocations,
+            revocations: self.revocations.count(),
             halted_at: self.halted_at,
             are_disks_accepted: false,
             stores,
             waived: self.waived.clone(),
             owed,
         };
-        if account != self.told {
+        if account != self.told || self.revocations.names() != self.told_names {
+            self.told_names = self.revocations.names();
             self.told = account;
             self.changes += 1;
         } else if !is_repeated || !cx.due(self.repeat_at) {
@@ -401,20 +438,18 @@ impl Start {
 
     /// Sends the latest account, to each replica in a form that it can decode.
     fn tell(&self, cx: &mut Context, to: ReplicaSet) {
-        let message = |account| Body::Clearance {
-            changes: self.changes,
-            account: Box::new(account),
-        };
-        let mut earlier = self.told.clone();
-        for answer in &mut earlier.stores {
+        let changes = self.changes;
+        let not_upgraded = to.minus(self.upgraded);
+        let mut account = Box::new(self.told.clone());
+        for answer in &mut account.stores {
             answer.1 = answer.1.in_wire_12();
         }
-        if earlier == self.told {
-            return cx.broadcast(to, message(earlier));
-        }
-        let not_upgraded = to.minus(self.upgraded);
-        cx.broadcast(not_upgraded, message(earlier));
-        cx.broadcast(to.minus(not_upgraded), message(self.told.clone()));
+        cx.broadcast(not_upgraded, Body::Clearance { changes, account });
+        let account = Box::new((self.told.clone(), self.told_names));
+        cx.broadcast(
+            to.minus(not_upgraded),
+            Body::NamedClearance { changes, account },
+        );
     }
 
     fn is_halted(&self, start: Head) -> bool {
@@ -425,10 +460,10 @@ impl Start {
     /// cleared, or a witness set of its voters and members have served.
     fn is_running(&self, cx: &Context, election: &Election, facts: &StartFacts) -> bool {
         let peers = self.peers.iter().flatten();
-        let mut peers = peers.filter(|it| it.said.revocations == self.revocations);
+        let mut peers = peers.filter(|it| it.said.revocations == self.revocations.count());
         let takes_part = |peer: &Peer| peer.is_in(election) || election.voters.contains(&peer.boot);
         let others = self.select(cx, |it| {
-            it.said.revocations == self.revocations && it.said.has_served && takes_part(it)
+            it.said.revocations == self.revocations.count() && it.said.has_served && takes_part(it)
         });
         let counts = self.has_served && (facts.is_anchored || election.voters.contains(&cx.boot));
         let served = if counts { others.with(cx.me) } else { others };
@@ -501,7 +536,11 @@ impl Start {
         }
 
         if self.is_halted(start) {
-            self.wait = Some(old_disks_wait(start, &answers));
+            self.wait = Some(old_disks_wait(
+                start,
+                &answers,
+                self.finders(cx, election, facts),
+            ));
             return false;
         }
         if let Some(Unsettled::Unconfirmed(store)) = facts.unsettled {
@@ -541,6 +580,24 @@ impl Start {
         }
     }
 
+    /// The members whose own stores contradict the view's log.
+    fn finders(&self, cx: &Context, election: &Election, facts: &StartFacts) -> Vec<ReplicaId> {
+        let has_found = |answers: &[(String, Verdict)]| {
+            answers
+                .iter()
+                .any(|it| matches!(it.1, Verdict::Contradicts(_)))
+        };
+        let peers = self.select(cx, |it| it.is_in(election) && has_found(&it.said.stores));
+        let places: ReplicaSet = peers
+            .iter()
+            .chain(has_found(&facts.answers).then_some(cx.me))
+            .collect();
+        places
+            .iter()
+            .filter_map(|it| cx.roster.holder(it))
+            .collect()
+    }
+
     /// Takes up the contradictions that any replica has found, and the decisions that the operator
     /// has given to other members of the view.
     fn adopt_findings(&mut self, election: &Election, facts: &StartFacts) {
@@ -568,51 +625,5 @@ impl Peer {
     /// Whether the peer has said that it is in this view.
     fn is_in(&self, election: &Election) -> bool {
         self.said.election == Some(election.id)
-    }
-}
-
-fn old_disks_wait(start: Head, answers: &[&[(String, Verdict)]]) -> Wait {
-    let mut all = answers.iter().copied().flatten();
-    let witness = all.find(|it| matches!(it.1, Verdict::Contradicts(_)));
-    let store = witness.map_or("the archive", |it| &it.0);
-    let position = start.position;
-    Wait {
-        doubt: format!(
-            "{store} was found to hold entries that the disks lack, and the disks end at position {position}; if they \
-             are old copies, stop every replica, and start on the current disks, or keep those entries with `mendlog recover` or \
-             `mendlog restore`; only if a copy of the cluster wrote them, stop the copy and every replica"
-        ),
-        decision: Decision {
-            kind: WaitKind::OldDisks,
-            subject: start.hash.to_string(),
-        },
-    }
-}
-
-fn move_wait(store: StoreName) -> Wait {
-    Wait {
-        doubt: format!(
-            "the store {store} says that this cluster last ran on other machines, which may only be stopped or cut \
-             off; if this is a copy, stop it, and give it an archive of its own"
-        ),
-        decision: Decision {
-            kind: WaitKind::Move,
-            subject: String::new(),
-        },
-    }
-}
-
-fn store_wait(store: &Awaited) -> Wait {
-    let name = &store.name;
-    let problem = store.problem();
-    Wait {
-        doubt: format!(
-            "the whole cluster has started, and only its stores can show that its disks are not old or replaced, \
-             but {name} {problem}"
-        ),
-        decision: Decision {
-            kind: WaitKind::Store,
-            subject: name.clone(),
-        },
     }
 }

@@ -46,7 +46,7 @@ impl Awaited {
     pub fn problem(&self) -> &'static str {
         match self.verdict {
             None => {
-                "is recorded in the log, but no replica was started with it; add it to --archive"
+                "is recorded in the log, but no replica was started with it; add it to --archive, or if it is gone, waive it and then run `mendlog archive drop`"
             }
             Some(Verdict::Asking | Verdict::Uncompared | Verdict::Failing) => {
                 "has not answered, or cannot be read; bring it back"

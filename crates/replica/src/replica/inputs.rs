@@ -193,6 +193,7 @@ impl Replica {
             | Body::Testimony(_)
             | Body::EarlierHash(_)
             | Body::Clearance { .. }
+            | Body::NamedClearance { .. }
             | Body::CommitRecorded { .. }
             | Body::Environment(_) => {}
             Body::FirstLook(_) | Body::ServingSince { .. } => {}

@@ -72,6 +72,9 @@ impl api::ReplicaService for Replica {
                 unusable.map(|why| format!("{why}; what it could not read is not in force, so fix it now, and before this replica restarts"));
             fresh.warnings.extend(unusable);
             fresh.warnings.extend(self.shared.security.unfitness());
+            if let Some(denial) = self.shared.security.own_denial() {
+                fresh.trouble = format!("writes are refused: {denial}");
+            }
             fresh.warnings.extend(self.shared.directory.warning());
             fresh.notices.extend(self.shared.directory.notice());
         }

@@ -575,6 +575,12 @@ fn known_bug_b69_no_payment_waits_for_the_archive_when_every_checkpoint_is_lost(
 
     let during_outage = pay(cluster.start(ALL).run_for(seconds(20)));
 
+    for trouble in ALL.map(|it| cluster.status(it).trouble) {
+        assert!(
+            trouble.contains("the archive is not answering") && !trouble.contains("waive-store"),
+            "{trouble}"
+        );
+    }
     cluster.bucket(0).heal();
     assert_eq!(pay(cluster.run_for(seconds(20))), Ok(()));
     assert!(during_outage.is_ok(), "a payment waited for the archive");
@@ -1217,6 +1223,8 @@ fn known_bug_e117_three_replicas_start_beside_a_very_old_disk_while_the_archive_
 
     let leader = cluster.start([A, B, C]).run_for(seconds(20)).leader();
 
+    let trouble = cluster.status(B).trouble;
+    assert!(trouble.contains("bring the archive back"), "{trouble}");
     cluster.bucket(0).heal();
     cluster.run_for(seconds(20)).assert_holds(paid);
     assert!(leader.is_some(), "the cold start waited for the archive");

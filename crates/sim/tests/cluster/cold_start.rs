@@ -877,8 +877,7 @@ fn before_the_raise_an_empty_store_is_no_answer_and_accepting_old_disks_is_logge
 }
 
 #[test]
-#[should_panic(expected = "a running cluster waits for its store")]
-fn known_bug_h21_a_replica_that_missed_a_cold_start_does_not_revoke_its_clearance() {
+fn a_replica_that_missed_a_cold_start_does_not_revoke_its_clearance() {
     let wrong = rolled_back().bucket(0).objects.clone();
     let mut cluster = stopped();
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
@@ -895,6 +894,20 @@ fn known_bug_h21_a_replica_that_missed_a_cold_start_does_not_revoke_its_clearanc
     cluster.heal().bucket(0).service().outage = Some(OutageCause::Unreachable);
     let wait = cluster.run_for(seconds(20)).find_wait(WaitKind::Store);
     assert_eq!(wait, None, "a running cluster waits for its store");
+    assert_eq!(pay(&mut cluster, F), Ok(()));
+}
+
+/// The others may have a backup of that store, and old disks.
+#[test]
+fn a_halt_for_a_store_that_only_one_replica_has_names_that_replica() {
+    let mut cluster = stopped();
+    let later = rolled_back().bucket(0).objects.clone();
+    cluster.bucket(0).divert_to([F], later);
+
+    cluster.start(ALL).assert_waits(WaitKind::OldDisks);
+
+    let trouble = cluster.status(A).trouble;
+    assert!(trouble.contains("as only members [5] see it"), "{trouble}");
 }
 
 #[test]

@@ -472,6 +472,11 @@ fn assert_four_serve_after_pruning(loses_notes: bool) {
         let token = cluster.submit(primary, transfer(1, 2, 5));
         cluster.response(token).is_ok()
     });
+    let trouble = cluster.status(F).trouble;
+    assert!(
+        has_served || trouble.contains("bring the archive back"),
+        "{trouble}"
+    );
 
     cut_off_from_archive(&mut cluster, [])
         .assert_served_by([C, D, E, F])

@@ -66,7 +66,7 @@ pub async fn run(args: Args) -> Result {
         true => format!("The store {name} stays in use."),
         false => format!(
             "Dropped {name}: the ledger is whole without it. \
-             Restart the replicas one at a time without it."
+             Restart the replicas one at a time without it, and delete nothing from it until then."
         ),
     })
 }

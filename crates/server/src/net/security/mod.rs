@@ -156,6 +156,19 @@ impl Security {
         Some(self.0.as_ref()?.trust().keys.own_identity().ok()?.serial)
     }
 
+    /// Why the peers refuse this replica, if its own certificate is on its deny list.
+    pub(crate) fn own_denial(&self) -> Option<String> {
+        let trust = self.0.as_ref()?.trust();
+        let own = trust.keys.own_identity().ok()?;
+        trust.deny_list.covers(&own).then(|| {
+            format!(
+                "this replica's own certificate, serial={}, is denied, so its peers refuse it; issue it a \
+                 new one, which needs no restart",
+                own.serial
+            )
+        })
+    }
+
     /// The state of the TLS files, or `None` without TLS.
     pub(crate) fn cert_stats(&self) -> Option<CertStats> {
         self.0.as_deref().map(CertReloader::cert_stats)
