@@ -250,7 +250,7 @@ pub(super) fn store_records(
                 is_incomplete: before.is_some_and(|it| it.is_incomplete),
             };
             records.insert(name, record);
-            if is_named(name) && before.is_some_and(|it| !it.is_incomplete) {
+            if is_named(name) && !record.is_incomplete {
                 let archive = Archive::new(
                     bucket.clone(),
                     pool.ledger,

@@ -238,6 +238,8 @@ fn a_dropped_store_may_return_with_a_branch_that_an_earlier_plan_gave_up() {
     recover_in_place(&mut cluster, &["sim://0"]);
     recover_in_place(&mut cluster, &[]);
 
+    // The checker would take the puts from before the restore for new ones.
+    old.service().puts.clear();
     cluster.world.buckets.push(old);
 
     restart_in_turn(&mut cluster)
