@@ -479,10 +479,15 @@ impl Passes {
         if replica.epochs()[epochs as usize - 1].end.blocks > bucket_state.log_blocks {
             return None;
         }
+        // A replica that has abandoned a pass keeps its turn. The next would only try the same base.
+        let waits = match after > epoch_markers.uploaded() {
+            true => 0,
+            false => bucket_peers.rank(epochs.into(), ReplicaSet::NONE),
+        };
         Some(Wanted {
             from: epoch_markers.uploaded(),
             epochs,
-            waits: bucket_peers.rank(epochs.into(), ReplicaSet::NONE),
+            waits,
         })
     }
 
