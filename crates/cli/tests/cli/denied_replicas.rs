@@ -148,5 +148,5 @@ async fn a_restored_founder_says_that_its_certificate_is_denied_and_joins_with_a
     })
     .await;
     cluster.certs("--dir certs --issue replica-2");
-    cluster.start([1]).assert_converges().await;
+    through(cluster.start([1]), 2, "access list").assert_ok();
 }

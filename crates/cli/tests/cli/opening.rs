@@ -377,7 +377,19 @@ async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart()
     let other = flag(&cluster, "other");
     cluster.start([0, 1]).add_flags([other]).start([2]);
     let open = format!("open --addresses {}", cluster.address(0));
-    cluster.assert_converges().await;
+    // Member 0 has then had its gossip.
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status)
+            if status
+                .peers
+                .iter()
+                .any(|it| it.replica == 2 && it.applied_position > 0) =>
+        {
+            Ok(())
+        }
+        other => Err(format!("{other:?}")),
+    })
+    .await;
     let refused_for = async |cluster: &Cluster, why: &str| {
         eventually(async || match cluster.run(&open) {
             ran if ran.stderr.contains(why) => Ok(ran),

@@ -503,7 +503,7 @@ fn known_bug_e74_a_long_page_of_an_old_statement_is_answered_in_one_call() {
     }
     let end = cluster.status(A).commit;
     prune(cluster.run_for(seconds(40)), [A], end);
-    set_latency(&mut cluster, millis(100));
+    set_latency(&mut cluster, millis(200));
     let query = Query::Statement {
         account: AccountId(2),
         before: None,

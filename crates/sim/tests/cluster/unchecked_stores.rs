@@ -234,6 +234,32 @@ fn a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later() {
         .assert_waits(WaitKind::OldDisks);
 }
 
+/// The last test's cluster archives no epoch once it has seen the fork, so its start lists far enough
+/// back even without the record.
+#[test]
+fn a_record_of_a_fork_makes_a_cold_start_look_behind_the_archived_epochs() {
+    let [mut later, mut cluster] = [(); 2].map(|()| {
+        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+        cluster.assert_archived().crash(ALL).start(ALL);
+        cluster
+    });
+    let objects = later
+        .assert_serves()
+        .assert_archived()
+        .bucket(0)
+        .remove("/log/");
+    cluster.commit(transfer(2, 1, 9));
+    let ledger = cluster.status(A).founding.unwrap().ledger;
+    pass_epochs(&mut cluster, 3).assert_archived().crash(ALL);
+
+    let store = cluster.bucket(0).objects.clone();
+    store.with_objects(|it| it.extend(objects));
+    let archive = mendlog_archive::Archive::new(store, ledger, 0, cluster.world.setup.geometry);
+    archive.put_forked(0).unwrap();
+
+    cluster.start(ALL).assert_waits(WaitKind::OldDisks);
+}
+
 #[test]
 fn entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_the_raise() {
     let setup = Setup {
