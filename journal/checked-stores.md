@@ -27,6 +27,19 @@ A store that was only waived, or given up unread at `open`, does.
 The last store used to be droppable if no voter had pruned. Asking the standbys too would have left the ID index, which is deleted whatever the prune floor is.
 So the rule goes by the log alone: no epoch may be archived.
 
+## The mark
+
+A backup in its store's place has its URL and its ID, so the real store later passed for checked ([W83](bugs/W83.md)).
+
+| Option | Outcome |
+|---|---|
+| Halt for any other log in any store | Built first, in thirty lines. Eleven tests failed, most of which exist so that a staging copy cannot stop production by writing to its store ([B73](bugs/B73.md)). Undone |
+| Take our own uploads as proof that it is the same store | The uploads that follow the swap make that true of the other store too |
+| **Pass on the number of the twin object that the comparison wrote** | Chosen. Only the store that was compared has it, and later copies of that store |
+
+If the real store's objects are merged into the backup, the mark stays. That is byte for byte what a copy's uploads look like, and remains an alarm until the next cold start.
+A check that only the previous release made has no mark.
+
 ## What went wrong on the way
 
 - The job that dates the log, for a dead store's lag, first ran at every start. That moved the simulator's schedule, and a test of downloads counted 776 blocks against a bound of 720. It now runs only for a store that is failing or unconfirmed.

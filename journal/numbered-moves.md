@@ -34,14 +34,31 @@ Five things differ from the reviewed design.
 - *The store lists late, or is slow.* The first build missed this: [W60](bugs/W60.md).
 - *A lost `homes` note.* It matters only in a cold move, where that replica counts once the others serve.
 
+## Who says that it is a move
+
+At first an unanswered enquiry was enough, so a staging copy displaced a real cluster that was stopped or cut off ([W100](bugs/W100.md)).
+
+| Option | Outcome |
+|---|---|
+| Renew each home's token at every start, so that a copy goes stale | Misses the usual case: stop, take snapshots, start the copy |
+| Ask at the old addresses | A refused connection shows only that nothing listens now, and a firewall gives the same |
+| Ask only if the store has the URL that the log records | Spares a copy with a copy of the store, but the real store can have any URL |
+| A flag at the start | It stays in the settings, which the next copy inherits |
+| **A wait, which `mendlog accept-move` ends** | Chosen. It holds for one start |
+
+No operator is needed if a witness set of the view is at home, since every other majority includes one of those. So a power cut with a site down and one new address still needs none.
+The enquiry stays, and an answer overrules the operator. It is made again after the decision, which may come hours later.
+
+A cluster that is serving still claims without asking. So a running copy that is given the real store by a rolling restart displaces the real cluster, if that has logged nothing since it was copied.
+
 ## What cannot be told apart
 
 - A copy at identical addresses on another network, with no founding files or with images of the system disks; or a power cut.
-- A copy that is given the real stores while the cluster is off or cannot write to them; or a move. The real cluster then needs a plan, or exits when it next reads the store.
+- A copy that is given the real stores while the cluster is off or cannot write to them; or a move. So the operator is asked.
 - Left machines that run the previous release read no records. A move made before the upgrade left both sets of addresses, and the first machines to serve under this release win.
 - With no archive, nothing is shared, so nothing excludes the old machines.
 
 ## Cost
 
-A cold move takes ten seconds more. A plan's first start must write to each store, or have it waived. Each cold start makes one more listing and a few reads in each store, beside its comparison.
+A cold move takes one command and fifteen seconds more. A plan's first start must write to each store, or have it waived. Each cold start makes one more listing and a few reads in each store, beside its comparison.
 Each probe makes one more listing, which could be shared with the roster's. A new machine with a new disk does not count in a cold start until each store that answers has its record. Nothing is on the payment's path.

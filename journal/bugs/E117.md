@@ -1,6 +1,6 @@
 # E117: payments wait for the archive if they need a replica whose last hash nobody has kept
 
-**Status:** open, tried and failed
+**Status:** open, proved impossible
 
 **How it showed.** Seed 723000020001414, with three replicas. One disk was rolled back to history that the other two had pruned, and the only store hung. No view formed.
 The checker is right: no payment should wait for the archive. The seed still fails.
@@ -14,6 +14,11 @@ one real disk, with a log that lacked a committed payment, so it was undone. If 
 
 Keeping more hashes would narrow it, but cannot bring back those that the previous release pruned. In the seed the old log happens to end just where an epoch does,
 and that hash is known. Comparing it would pass the seed and leave the bug, so that was not done.
+
+**Why no fix is possible.** Three replicas have pruned block N, and the fourth's log ends there. In one history the fourth was merely away. In the other its disk is a copy's, which was cloned with its memory and committed another block N in the same view.
+The three have the same bytes in both, and their later hashes cannot be inverted. The fourth must count in the first history. In the second it must never acknowledge, and its log must not be overwritten, since the three may be the copy.
+A first hash for each view and a last for each epoch would not tell them apart, since both logs share those. Only a hash of every pruned block would, which is the index that pruning exists to delete, and which earlier releases have deleted already.
+The fourth's status names the cause, and says to bring the archive back. Both expected failures check that.
 
 **Test.** Still failing: `known_bug_e117_three_replicas_start_beside_a_very_old_disk_while_the_archive_is_down` and
 `known_bug_e117_four_serve_without_the_archive_if_the_kept_hashes_are_lost`. Both show that nothing is lost, and that the wait ends with the outage.

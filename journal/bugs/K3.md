@@ -15,4 +15,4 @@
 **Cost.** A cold move takes ten seconds more.
 
 **What is left.** With no archive, the two sets of machines share nothing, so the old ones cannot tell a move from a restart: `known_bug_k3_with_no_archive_only_one_of_a_cluster_and_its_copy_pays`.
-The fix also cannot tell a move from a copy that is given the real archive while the real cluster is stopped or cut off from it. That copy displaces the real cluster.
+The fix took a copy on the real archive for a move, if the real cluster was stopped or cut off from it: [W100](W100.md).

@@ -12,4 +12,4 @@
 
 **Test.** `a_store_that_refuses_a_large_object_is_not_given_the_small_one_after_it`.
 
-**Cost.** The last short object of a burst waits for one more upload. Two objects of one size can still race for the last room, or be parted by a power cut. `archive verify` then reports the hole, which is real, until an upload fills it.
+**Cost.** The last short object of a burst waits for one more upload. Two objects of one size could still race for the last room, until [W103](W103.md) replaced this fix.

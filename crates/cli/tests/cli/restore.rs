@@ -739,12 +739,6 @@ async fn a_cluster_that_is_restored_onto_a_copy_of_its_store_does_not_wait_for_t
     let restore = format!("restore {new_flag} --salvage salvaged --data 0 --gone 0");
     cluster.run(&confirmed(&cluster, &restore)).assert_ok();
 
-    cluster.flags = Box::new(move |_| {
-        vec![
-            "--insecure".into(),
-            "--geometry=tiny".into(),
-            new_flag.clone(),
-        ]
-    });
+    cluster.flags = Box::new(move |_| vec!["--insecure".into(), new_flag.clone()]);
     cluster.start([0]).run("account show 1").assert_ok();
 }

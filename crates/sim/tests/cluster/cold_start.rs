@@ -899,7 +899,8 @@ fn a_replica_that_missed_a_cold_start_does_not_revoke_its_clearance() {
 
 /// The others may have a backup of that store, and old disks.
 #[test]
-fn a_halt_for_a_store_that_only_one_replica_has_names_that_replica() {
+#[should_panic(expected = "one wrong store halts the start")]
+fn known_bug_k58_five_replicas_serve_although_the_sixth_has_a_copys_store() {
     let mut cluster = stopped();
     let later = rolled_back().bucket(0).objects.clone();
     cluster.bucket(0).divert_to([F], later);
@@ -908,6 +909,11 @@ fn a_halt_for_a_store_that_only_one_replica_has_names_that_replica() {
 
     let trouble = cluster.status(A).trouble;
     assert!(trouble.contains("as only members [5] see it"), "{trouble}");
+    assert_eq!(
+        pay(&mut cluster, A),
+        Ok(()),
+        "one wrong store halts the start"
+    );
 }
 
 #[test]
