@@ -253,7 +253,14 @@ fn a_store_that_refuses_a_large_object_is_not_given_the_small_one_after_it() {
 
 #[test]
 fn a_store_that_refuses_one_object_is_not_given_the_next_of_the_same_size() {
-    let mut cluster = with_bucket();
+    // A peer would step in, and fill the hole.
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            buckets: 1,
+            ..Setup::of(1)
+        },
+    );
     cluster.assert_archived().run_for(seconds(5));
     cluster.bucket(0).service().latency = mendlog_sim::millis(600);
 
