@@ -76,7 +76,12 @@ fn a_pruned_payment_is_returned_once_and_only_a_new_return_waits_for_the_archive
     let request = cluster.request(transfer(1, 2, 100));
     let paid_at = cluster.write(&request).first;
     prune(&mut cluster, [A, B, C], paid_at + 40);
-    let Found::Returnable(Some(payment)) = cluster.read(Query::Returnable(paid_at)) else {
+    // B must not have the block in its cache.
+    let look_up = Call::Read(mendlog_ledger::Caller::Operator, Query::Returnable(paid_at));
+    let Ok(mendlog_replica::Reply::Read(answer)) = cluster.ask(A, look_up) else {
+        panic!("the archive answers");
+    };
+    let Found::Returnable(Some(payment)) = answer.found else {
         panic!("it was paid");
     };
     let back = |amount| {
