@@ -90,6 +90,15 @@ impl LogUpload {
         self.advance(cx.now, end);
     }
 
+    /// Records that this replica may not upload yet. Replicas are admitted to a bucket together too, so
+    /// the wait for gossip counts from then.
+    pub fn hold_back(&mut self, cx: &Context) {
+        if let Some(begins_at) = &mut self.begins_at {
+            *begins_at = cx.now + cx.tuning.gossip_period() * 2;
+            self.advanced_at = cx.now;
+        }
+    }
+
     /// Records how far the bucket's log goes, according to this replica or a peer.
     pub fn advance(&mut self, now: Instant, end: LogEnd) {
         if end.blocks > self.end.blocks {

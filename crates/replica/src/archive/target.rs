@@ -435,6 +435,9 @@ impl Target {
             return;
         };
         self.poll_audit(cx, replica, id);
+        if !self.is_admitted {
+            self.log.hold_back(cx);
+        }
         if may_write && self.audit.has_run() {
             self.poll_log(cx, replica, backlog, id, &bucket_peers);
             self.poll_passes(cx, replica, sources, id, &bucket_peers);
