@@ -1069,6 +1069,7 @@ fn bodies() -> Vec<Body> {
                     }),
                     revoked_view: None,
                 },
+                whereabouts(),
             )),
         },
         Body::Clearance {
@@ -1095,6 +1096,23 @@ fn bodies() -> Vec<Body> {
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies.extend(lineage_bodies());
     bodies
+}
+
+fn whereabouts() -> crate::message::Whereabouts {
+    let addresses = mendlog_archive::Addresses {
+        replica: 1,
+        peer: "b:2".into(),
+        client: None,
+    };
+    let place = mendlog_archive::Place {
+        addresses,
+        machine: Some(3),
+    };
+    crate::message::Whereabouts {
+        place: Some(place.clone()),
+        tokens: vec![4],
+        homes: vec![("c".into(), vec![mendlog_archive::Home { place, token: 5 }])],
+    }
 }
 
 fn lineage_bodies() -> [Body; 2] {

@@ -1,7 +1,7 @@
 //! What replicas tell each other in order to clear a view to serve. `fencing` sends and judges it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_archive::BucketId;
+use mendlog_archive::{BucketId, Home, Place};
 use mendlog_base::View;
 
 /// Identifies one election. A view's number does not, since old disks use the numbers again.
@@ -47,6 +47,17 @@ pub struct ClearanceNames {
     pub revoked_start: Option<ElectionId>,
     /// The last cleared view that this revocation is known to have ended.
     pub revoked_view: Option<ElectionId>,
+}
+
+/// Where a replica in a cold start runs, and where its stores say that the voters live.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Whereabouts {
+    /// Where the sender runs, if it has addresses.
+    pub place: Option<Place>,
+    /// The tokens of the homes that its disk has had.
+    pub tokens: Vec<u64>,
+    /// The name of each store that it has read, with each voter's latest home there.
+    pub homes: Vec<(String, Vec<Home>)>,
 }
 
 /// What one store has told one replica about the log of a cold start.

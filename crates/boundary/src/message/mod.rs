@@ -29,7 +29,7 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict};
+pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts};
 #[cfg(test)]
 pub use finding::Fact;
 pub use finding::Finding;
@@ -206,10 +206,10 @@ pub enum Body {
         changes: u64,
         account: Box<Clearance>,
     } = 50,
-    /// A `Clearance`, with the names of what it is about.
+    /// A `Clearance`, with the names of what it is about, and its sender's whereabouts.
     NamedClearance {
         changes: u64,
-        account: Box<(Clearance, ClearanceNames)>,
+        account: Box<(Clearance, ClearanceNames, Whereabouts)>,
     } = 150,
 
     /// To the primary: how well the sender is placed to lead.

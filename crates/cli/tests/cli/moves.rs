@@ -459,3 +459,87 @@ async fn an_empty_store_lets_only_one_site_start_from_a_plan() {
 
     assert_ne!(serves(&sites[0]).await, serves(&sites[1]).await);
 }
+
+/// Starts replicas that reach only these of the two stores.
+fn start_reaching(
+    cluster: &mut Cluster,
+    replicas: impl IntoIterator<Item = usize>,
+    stores: &[TempDir; 2],
+    reached: &[usize],
+) {
+    let mounts = tempfile::tempdir_in(cluster.root()).unwrap().keep();
+    for (nth, store) in stores.iter().enumerate() {
+        let mount = mounts.join(nth.to_string());
+        match reached.contains(&nth) {
+            true => std::os::unix::fs::symlink(store.path(), mount).unwrap(),
+            false => fs::write(mount, "").unwrap(),
+        }
+    }
+    cluster.working_directory = Some(mounts);
+    let flag = "--archive=file:///proc/self/cwd/0,file:///proc/self/cwd/1";
+    cluster.flags = Box::new(move |_| vec!["--insecure".into(), flag.into()]);
+    cluster.start(replicas);
+}
+
+/// A stopped cluster of three with two stores, and a copy of it.
+async fn two_sites() -> (Cluster, Cluster, [TempDir; 2]) {
+    let stores = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut old = Cluster::formatted(3);
+    start_reaching(&mut old, 0..3, &stores, &[0, 1]);
+    open_accounts(&old.client()).await;
+    eventually(async || match old.replica(0).status().await {
+        Ok(status) if status.archive.recorded_stores.len() == 2 => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    for store in &stores {
+        await_homes(store, 0..3, 1).await;
+    }
+    old.assert_converges().await;
+    let new = copy_of(old.stop(0..3), &stores[0]);
+    (old, new, stores)
+}
+
+#[tokio::test]
+async fn a_left_machine_does_not_count_although_only_its_peer_reaches_the_store_that_says_so() {
+    let (mut old, mut new, stores) = two_sites().await;
+    start_reaching(&mut new, 0..3, &stores, &[0, 1]);
+    accept_move(&new, 0..3)
+        .await
+        .run("account show 1")
+        .assert_ok();
+    await_homes(&stores[0], 0..3, 2).await;
+    new.stop(0..3);
+    // As after a rolling move of two members that reached only the first store.
+    for (store, members) in stores.iter().zip([2..3, 0..3]) {
+        for object in store.path().join("incarnations").read_dir().unwrap() {
+            let path = object.unwrap().path();
+            if members
+                .clone()
+                .any(|it| path.to_string_lossy().ends_with(&format!("-home-{it}-2")))
+            {
+                fs::remove_file(path).unwrap();
+            }
+        }
+    }
+
+    start_reaching(&mut old, 0..2, &stores, &[1]);
+    start_reaching(&mut old, [2], &stores, &[0, 1]);
+
+    await_trouble(&old, 0..2, "has been left behind").await;
+    assert_ne!(old.run(&format!("{PAY} --deadline 1s")).code, Some(0));
+}
+
+#[tokio::test]
+async fn a_cold_move_waits_until_a_majority_can_record_it_in_every_store() {
+    let (_old, mut new, stores) = two_sites().await;
+    start_reaching(&mut new, 0..2, &stores, &[0]);
+    start_reaching(&mut new, [2], &stores, &[0, 1]);
+
+    accept_move(&new, 2..3).await;
+    await_homes(&stores[1], 2..3, 2).await;
+
+    await_trouble(&new, 0..2, "has not confirmed where").await;
+    start_reaching(new.stop([1]), [1], &stores, &[0, 1]);
+    accept_move(&new, 1..2).await.run(PAY).assert_ok();
+}

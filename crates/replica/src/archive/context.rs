@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mendlog_base::{Head, Level, ReplicaId, Timestamp};
-use mendlog_ledger::StoreSet;
+use mendlog_ledger::{StoreName, StoreSet};
 use mendlog_state::{ArchiveMarks, Epoch};
 
 use crate::apply::CheckpointSet;
@@ -42,6 +42,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub agreed_elsewhere: &'a [mendlog_archive::BucketId],
     /// Whether a witness set of the peers in that view are at home, so that no other machines can serve.
     pub are_peers_at_home: bool,
+    /// A store in which one of those peers has found another machine in this member's place.
+    pub displaced_by: Option<StoreName>,
     /// Whether that start has yet to claim its homes in stores that are new.
     pub new_stores: NewStores,
     /// Whether the prune floor would rise, if the next epoch had been rechecked.

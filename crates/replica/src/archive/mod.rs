@@ -100,7 +100,7 @@ use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::config::ARCHIVE_REVIEW_PERIOD;
 use crate::context::Context;
-use crate::message::{ArchiveGossip, Verdict};
+use crate::message::{ArchiveGossip, Verdict, Whereabouts};
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event};
 
 /// One replica's part in keeping the archive.
@@ -244,6 +244,14 @@ impl Archiver {
     /// Why this replica does not count toward a cold start, if the cause is where it runs.
     pub fn unsettled(&self, now: Instant) -> Option<Unsettled> {
         self.moves.as_ref()?.unsettled(now)
+    }
+
+    /// See [`Moves::whereabouts`].
+    pub fn whereabouts(&self) -> Whereabouts {
+        self.moves
+            .as_ref()
+            .map(Moves::whereabouts)
+            .unwrap_or_default()
     }
 
     /// Takes the operator's word that this replica has moved. Returns false if it has no move to make.

@@ -24,7 +24,7 @@ use super::{ArchiveJob, JobResult, NewStores, ReplicaContext, draw};
 use crate::config::{BUCKET_PROBE_PERIOD, MAX_BUCKET_RETRY_WAIT, ROLL_CALL_WAIT};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
-use crate::message::{Body, BucketNews, Verdict};
+use crate::message::{Body, BucketNews, Verdict, Whereabouts};
 use crate::note::Note;
 use crate::{ArchiveConfig, Lane};
 
@@ -57,6 +57,8 @@ pub(super) struct Moves {
     is_claiming: bool,
     /// Whether the operator has confirmed the move, during the present start.
     is_accepted: bool,
+    /// See [`ReplicaContext::displaced_by`].
+    displaced_by: Option<StoreName>,
     /// The home for which this process has drawn a token.
     drawn: Option<Home>,
 }
@@ -74,7 +76,7 @@ struct Noted {
 struct BucketState {
     name: StoreName,
     seen: Option<Seen>,
-    /// Whether `seen` is from the last visit, and that ended during the present start.
+    /// Whether `seen` is from the last visit, and that was made for the present start.
     is_fresh: bool,
     /// It is `Some` while the replica serves, and the bucket has a later record than its own.
     appeal: Option<Appeal>,
@@ -131,6 +133,7 @@ impl Moves {
             is_starting: false,
             is_claiming: false,
             is_accepted: false,
+            displaced_by: None,
             drawn: None,
         })
     }
@@ -159,7 +162,9 @@ impl Moves {
         let unconfirmed = buckets.clone().find(|it| {
             it.enquiry == Enquiry::Unconfirmed && self.standing(it) == Some(Standing::Moved)
         });
-        let objection = objection.or(unconfirmed.map(|it| Unsettled::Unconfirmed(it.name)));
+        let objection = objection
+            .or(self.displaced_by.map(Unsettled::Displaced))
+            .or(unconfirmed.map(|it| Unsettled::Unconfirmed(it.name)));
         let is_moving = self.is_claiming || buckets.any(|it| now < it.settles_at);
         objection.or(is_moving.then_some(Unsettled::Moving))
     }
@@ -172,6 +177,17 @@ impl Moves {
             && buckets.any(|it| self.standing(it) == Some(Standing::Moved));
         self.is_accepted |= is_moving;
         is_moving
+    }
+
+    /// What to tell the peers in a cold start, since they may not reach the same stores.
+    pub fn whereabouts(&self) -> Whereabouts {
+        let homes =
+            |it: &BucketState| Some((it.name.to_string(), it.seen.as_ref()?.voters.clone()));
+        Whereabouts {
+            place: Some(self.place.clone()),
+            tokens: self.noted.homes.iter().map(|it| it.token).collect(),
+            homes: self.buckets.iter().filter_map(homes).collect(),
+        }
     }
 
     fn standing(&self, bucket: &BucketState) -> Option<Standing> {
@@ -210,6 +226,7 @@ impl Moves {
             }
         }
         self.is_claiming = false;
+        self.displaced_by = replica.displaced_by;
         if is_starting {
             self.poll_start(cx, replica, targets, compared);
         } else if replica.is_trusted {
@@ -268,7 +285,9 @@ impl Moves {
                     may_claim = false
                 }
                 (Verdict::Empty, _) if replica.stores().named(name.as_str()).is_none() => {}
-                (Verdict::Failing | Verdict::Empty, _) if have_all_agreed => {}
+                // Two sites that each claimed in one store would not see each other's claims.
+                (Verdict::Failing | Verdict::Empty, _)
+                    if have_all_agreed && replica.are_peers_at_home => {}
                 _ => may_claim = false,
             }
         }
@@ -411,9 +430,19 @@ impl Moves {
         self.buckets[nth].visit_began = cx.now;
         let archive = target.archive().clone();
         let addresses = self.place.addresses.clone();
+        let is_for_start = self.is_starting;
+        let seats = cx.members.voters().iter().filter(|_| is_for_start);
+        let voters = Vec::from_iter(seats.filter_map(|it| Some(cx.roster.holder(it)?.0)));
         cx.run(Lane::Archive, "visit homes", move |_| {
-            let seen = errand.run(&archive, &addresses);
-            let result = JobResult::Visited(nth, Visited { errand, seen });
+            let seen = errand.run(&archive, &addresses, &voters);
+            let result = JobResult::Visited(
+                nth,
+                Visited {
+                    errand,
+                    is_for_start,
+                    seen,
+                },
+            );
             Finished::Archive(Payload::new(ArchiveJob(result)))
         });
     }
@@ -425,7 +454,7 @@ impl Moves {
         bucket.is_visiting = false;
         bucket.visited_at = Some(cx.now);
         bucket.has_failed = visited.seen.is_err();
-        bucket.is_fresh = !bucket.has_failed;
+        bucket.is_fresh = !bucket.has_failed && visited.is_for_start;
         let Ok(seen) = visited.seen else { return false };
         let until = cx.now + ROLL_CALL_WAIT + (cx.now - bucket.visit_began) * VISITS_TO_ANSWER;
         match visited.errand {

@@ -118,7 +118,7 @@ impl Fencing {
                     .on_clearance(cx, from, message.boot, *changes, (**account).clone())
             }
             Body::Clearance { changes, account } => {
-                let unnamed = ((**account).clone(), Default::default());
+                let unnamed = ((**account).clone(), Default::default(), Default::default());
                 self.start
                     .on_clearance(cx, from, message.boot, *changes, unnamed)
             }
@@ -184,6 +184,11 @@ impl Fencing {
     /// Whether enough peers in this cold start are at home to vouch for this replica's move.
     pub fn are_peers_at_home(&self, cx: &Context) -> bool {
         self.start.are_peers_at_home(cx)
+    }
+
+    /// A store in which a peer has found that another machine stands for this member.
+    pub fn displaced_by(&self) -> Option<mendlog_ledger::StoreName> {
+        self.start.displaced_by()
     }
 
     /// What this cold start does about stores that are empty.

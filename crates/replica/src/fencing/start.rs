@@ -18,6 +18,7 @@
 
 use mendlog_archive::BucketId;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_ledger::StoreName;
 use mendlog_vsr::BootId;
 
 use super::checked::CheckedStores;
@@ -29,7 +30,7 @@ use crate::cluster::failure_detector::is_recent;
 use crate::cluster::gossip::Peers;
 use crate::config::START_CHECK_PATIENCE;
 use crate::context::Context;
-use crate::message::{Body, Clearance, ClearanceNames, ElectionId, Verdict};
+use crate::message::{Body, Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts};
 use crate::permits::Permit;
 use crate::{Blocked, Decision, Event, Wait, WaitKind};
 
@@ -43,6 +44,8 @@ pub(crate) struct StartFacts {
     pub recorded: Option<Recorded>,
     /// Whether this replica is moving, or a store says that another machine stands for its member.
     pub unsettled: Option<Unsettled>,
+    /// Where it runs, and where its stores say that the voters live.
+    pub whereabouts: Whereabouts,
     /// Whether anything but the stores keeps a cold start from serving.
     pub has_other_wait: bool,
 }
@@ -73,6 +76,7 @@ pub(super) struct Start {
     /// What this process last told its peers, and how often that has changed.
     told: Clearance,
     told_names: ClearanceNames,
+    told_whereabouts: Whereabouts,
     changes: u64,
     repeat_at: Instant,
 }
@@ -96,6 +100,7 @@ struct Peer {
     heard_at: Instant,
     said: Clearance,
     names: ClearanceNames,
+    whereabouts: Whereabouts,
 }
 
 impl Start {
@@ -178,8 +183,33 @@ impl Start {
             return false;
         };
         cx.members.is_witness_set(self.select(cx, |it| {
-            it.is_in(election) && stores::is_at_home(&it.said.stores, &self.waived)
+            it.is_in(election)
+                && stores::is_at_home(&it.said.stores, &self.waived)
+                && self
+                    .displacing(election, &it.whereabouts, &self.told_whereabouts)
+                    .is_none()
         }))
+    }
+
+    /// A store in which a peer has found that another machine stands for this member.
+    pub fn displaced_by(&self) -> Option<StoreName> {
+        self.displacing(
+            self.election.as_ref()?,
+            &self.told_whereabouts,
+            &self.told_whereabouts,
+        )
+    }
+
+    /// A store that shows another machine in the place of `whose`, to a peer in the view or in this
+    /// replica's `own` reading. That replica may not reach the store itself.
+    fn displacing(
+        &self,
+        election: &Election,
+        whose: &Whereabouts,
+        own: &Whereabouts,
+    ) -> Option<StoreName> {
+        let peers = self.peers.iter().flatten().filter(|it| it.is_in(election));
+        stores::displacing(whose, peers.map(|it| &it.whereabouts).chain([own])).map(StoreName::of)
     }
 
     /// What this cold start does about stores that are empty.
@@ -308,7 +338,7 @@ impl Start {
         from: ReplicaId,
         boot: BootId,
         changes: u64,
-        (said, names): (Clearance, ClearanceNames),
+        (said, names, whereabouts): (Clearance, ClearanceNames, Whereabouts),
     ) {
         let is_voter = cx.peers().contains(from);
         let view = self
@@ -336,6 +366,7 @@ impl Start {
                 heard_at: cx.now,
                 said,
                 names,
+                whereabouts,
             });
         }
     }
@@ -389,6 +420,10 @@ impl Start {
         let is_cleared = self.is_cleared();
         self.has_served |= is_cleared && is_caught_up;
         let facts = facts.filter(|_| !is_cleared);
+        let whereabouts = facts
+            .as_ref()
+            .map(|it| it.whereabouts.clone())
+            .unwrap_or_default();
         let is_member = is_cleared
             || facts
                 .as_ref()
@@ -417,7 +452,11 @@ impl Start {
             waived: self.waived.clone(),
             owed,
         };
-        if account != self.told || self.revocations.names() != self.told_names {
+        if account != self.told
+            || self.revocations.names() != self.told_names
+            || whereabouts != self.told_whereabouts
+        {
+            self.told_whereabouts = whereabouts;
             self.told_names = self.revocations.names();
             self.told = account;
             self.changes += 1;
@@ -445,7 +484,11 @@ impl Start {
             answer.1 = answer.1.in_wire_12();
         }
         cx.broadcast(not_upgraded, Body::Clearance { changes, account });
-        let account = Box::new((self.told.clone(), self.told_names));
+        let account = Box::new((
+            self.told.clone(),
+            self.told_names,
+            self.told_whereabouts.clone(),
+        ));
         cx.broadcast(
             to.minus(not_upgraded),
             Body::NamedClearance { changes, account },
@@ -486,6 +529,12 @@ impl Start {
     ) -> bool {
         let start = election.start;
         let peers = self.peers.iter().flatten();
+        let stands = |whose: &Whereabouts| {
+            self.displacing(election, whose, &facts.whereabouts)
+                .is_none()
+        };
+        let displaced = self.select(cx, |it| !stands(&it.whereabouts));
+        let is_settled = facts.unsettled.is_none() && stands(&facts.whereabouts);
         let is_member = |it: &Peer| it.is_in(election) && is_recent(cx, it.heard_at);
         let members = peers.filter(|it| is_member(it));
         let own = [&facts.answers[..]];
@@ -494,10 +543,14 @@ impl Start {
             .chain(members.map(|it| &it.said.stores[..]))
             .collect();
         // A minority may have been started without the archive, or may not know of a halt.
-        let me = facts.unsettled.is_none().then_some(cx.me);
-        let has_majority = cx
-            .members
-            .is_majority(self.select(cx, is_member).iter().chain(me).collect());
+        let me = is_settled.then_some(cx.me);
+        let has_majority = cx.members.is_majority(
+            self.select(cx, is_member)
+                .minus(displaced)
+                .iter()
+                .chain(me)
+                .collect(),
+        );
         let unknown = Recorded {
             stores: Vec::new(),
             is_complete: false,
@@ -518,7 +571,9 @@ impl Start {
         if self.has_addresses && has_majority && self.awaited.is_empty() {
             let is_located =
                 |it: &[(String, Verdict)]| stores::unaware(it, &answers, &self.waived).is_none();
-            let mut located = self.select(cx, |it| is_member(it) && is_located(&it.said.stores));
+            let mut located = self
+                .select(cx, |it| is_member(it) && is_located(&it.said.stores))
+                .minus(displaced);
             if me.is_some() && is_located(&facts.answers) {
                 located.insert(cx.me);
             }

@@ -1,8 +1,8 @@
 //! Works out, from all the replicas' answers, which stores a cold start is still waiting for.
 
-use mendlog_archive::BucketId;
+use mendlog_archive::{BucketId, Home};
 
-use crate::message::Verdict;
+use crate::message::{Verdict, Whereabouts};
 
 /// What the log says about the archive's stores.
 pub(crate) struct Recorded {
@@ -133,6 +133,9 @@ pub(super) fn unaware(
     let is_located = own().any(|it| it.1.id().is_some() || it.1 == Verdict::Uncompared);
     let is_left_out = !is_located && all.any(|it| it.1.id().is_some());
     let refusal = own().find(|it| it.1 == Verdict::Unrecorded);
+    // A replica that must move makes no claim while another of its stores fails.
+    let failing = own().find(|it| matches!(it.1, Verdict::Failing | Verdict::Empty));
+    let refusal = refusal.map(|it| failing.unwrap_or(it));
     let (name, _) = refusal.or(own().next().filter(|_| is_left_out))?;
     Some(Awaited {
         name: name.clone(),
@@ -150,6 +153,23 @@ pub(super) fn is_at_home(own: &[(String, Verdict)], waived: &[String]) -> bool {
         .clone()
         .any(|it| matches!(it, Verdict::Agrees(_) | Verdict::Uncompared))
         && verdicts.all(|it| !matches!(it, Verdict::Asking | Verdict::Unrecorded))
+}
+
+/// A store in which one of the `readers` has found that another disk has taken the place of `whose`.
+pub(super) fn displacing<'a>(
+    whose: &Whereabouts,
+    readers: impl Iterator<Item = &'a Whereabouts>,
+) -> Option<&'a str> {
+    let place = whose.place.as_ref()?;
+    let displaces = |it: &Home| {
+        it.place.addresses.replica == place.addresses.replica
+            && !it.place.matches(place)
+            && !whose.tokens.contains(&it.token)
+    };
+    let mut stores = readers.flat_map(|it| &it.homes);
+    stores
+        .find(|it| it.1.iter().any(displaces))
+        .map(|it| it.0.as_str())
 }
 
 /// An empty store that is not waived, unless some replica is at home in a store.

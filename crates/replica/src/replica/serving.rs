@@ -127,6 +127,7 @@ impl Replica {
                         .verdicts(self.cx.now, Subject::Start(it))
                 }),
                 recorded: self.recorded_stores(start),
+                whereabouts: self.support.upkeep.archiver().whereabouts(),
                 unsettled: self.support.upkeep.archiver().unsettled(self.cx.now),
                 has_other_wait: self.wait().is_some()
                     || self.start_to_lead().is_some()
@@ -206,6 +207,7 @@ impl Replica {
                 .is_some_and(|it| Some(it.blocks) <= self.support.fencing.halted_at()),
             agreed_elsewhere: self.support.fencing.stores_agreed_elsewhere(),
             are_peers_at_home: self.support.fencing.are_peers_at_home(&self.cx),
+            displaced_by: self.support.fencing.displaced_by(),
             new_stores: self.support.fencing.new_stores(),
             waived: self.support.fencing.waived_stores().to_vec(),
             can_be_spared: self.can_be_spared(),

@@ -58,6 +58,8 @@ pub(super) struct Standing {
     pub agreed_elsewhere: Vec<mendlog_archive::BucketId>,
     /// Whether enough peers are at home to vouch for this replica's move.
     pub are_peers_at_home: bool,
+    /// A store in which a peer has found another machine in this member's place.
+    pub displaced_by: Option<mendlog_ledger::StoreName>,
     /// What the start does about stores that are empty.
     pub new_stores: crate::archive::NewStores,
     /// Whether the state machine may be closed for a while.
@@ -327,6 +329,7 @@ impl Upkeep {
             is_halted: standing.is_halted,
             agreed_elsewhere: &standing.agreed_elsewhere,
             are_peers_at_home: standing.are_peers_at_home,
+            displaced_by: standing.displaced_by,
             new_stores: standing.new_stores,
             waived: &standing.waived,
             would_prune: self.pruner.would_prune(apply.checkpoints()),

@@ -1,6 +1,6 @@
 //! The job that reads, and perhaps adds to, one bucket's records of this member's homes.
 
-use mendlog_archive::{Addresses, Archive, BucketId, Home, Homes, Identity, Outage, Roster};
+use mendlog_archive::{Addresses, Archive, BucketId, Home, Homes, Identity, Outage, Roster, Task};
 
 /// What a visit does before it reads the latest record.
 #[derive(Clone)]
@@ -24,6 +24,8 @@ pub(super) struct Seen {
     pub number: u64,
     /// That record, unless it is absent or damaged.
     pub home: Option<Home>,
+    /// The latest homes of the `voters` that the visit was given.
+    pub voters: Vec<Home>,
     /// Without a record: whether the unnumbered addresses, which the previous release wrote too,
     /// include this replica's. It is `None` if the member has none.
     pub knows_addresses: Option<bool>,
@@ -35,12 +37,19 @@ pub(super) struct Seen {
 /// The result of the job.
 pub(in crate::archive) struct Visited {
     pub(super) errand: Errand,
+    /// Whether the visit began during a start, and so read every voter's home.
+    pub(super) is_for_start: bool,
     pub(super) seen: Result<Seen, Outage>,
 }
 
 impl Errand {
     /// This blocks until the bucket answers or its calls time out.
-    pub fn run(&self, archive: &Archive, addresses: &Addresses) -> Result<Seen, Outage> {
+    pub fn run(
+        &self,
+        archive: &Archive,
+        addresses: &Addresses,
+        voters: &[u8],
+    ) -> Result<Seen, Outage> {
         let id = match self {
             Self::Claim(id, ..) => archive.expect_bucket(*id).map(|()| *id)?,
             Self::Look | Self::Answer | Self::Enquire | Self::Listen(_) => {
@@ -62,7 +71,18 @@ impl Errand {
                 Roster::read(archive.bucket())?.record_addresses(archive, addresses)?;
             }
         }
-        let (number, home) = homes.latest(addresses.replica)?;
+        let mut own = Ok((0, None));
+        let mut theirs = vec![Ok((0, None)); voters.len()];
+        let slots = theirs
+            .iter_mut()
+            .zip(voters)
+            .chain([(&mut own, &addresses.replica)]);
+        let homes = &homes;
+        let tasks =
+            slots.map(|(slot, &member)| Box::new(move || *slot = homes.latest(member)) as Task);
+        archive.bucket().run_concurrently(tasks.collect());
+        let (number, home) = own?;
+        let theirs: Vec<_> = theirs.into_iter().collect::<Result<_, _>>()?;
         let knows_addresses = match home {
             Some(_) => None,
             None => archive.knows_addresses(addresses)?,
@@ -73,6 +93,7 @@ impl Errand {
             id,
             number,
             home,
+            voters: theirs.into_iter().filter_map(|it| it.1).collect(),
             knows_addresses,
             enquiry,
             is_enquiry_answered,
