@@ -464,6 +464,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K55](K55.md) | A member that missed replacements cannot find the successors | fixed |
 | [K56](K56.md) | An empty successor cannot be the fourth voter | fixed |
 | [K57](K57.md) | A copy's disk on a standby holds up a cold start | fixed |
+| [K58](K58.md) | One replica with the wrong store halts a cold start | open |
+| [K59](K59.md) | `open` is refused until a restart if a peer with other stores has gone | fixed |
 | [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | fixed |
 | [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | fixed |
 | [K62](K62.md) | A renewal that drops a host raises no alert | fixed |
@@ -585,6 +587,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V10](V10.md) | `certs --issue` names one CA and signs with another | fixed |
 | [V11](V11.md) | `status` misreports the upgrade to level 5 | fixed |
 | [V12](V12.md) | `scrub` passes disks that are known to lack committed entries | fixed |
+| [V13](V13.md) | Left machines serve after a move, if each site mostly reaches a different store | fixed |
 | [V15](V15.md) | A kept refusal meets the restored limit of undated IDs | fixed |
 | [V21](V21.md) | A plan that keeps over 8 MiB of refusals cannot be stored | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
@@ -611,7 +614,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W52](W52.md) | A voter with an empty disk takes a copy's log from standbys | fixed |
 | [W53](W53.md) | One replaced or lagging machine lets a clone's disk win a cold start | fixed |
 | [W54](W54.md) | An older copy of a branch that was given up halts the cluster | fixed |
-| [W55](W55.md) | A store that was declared gone halts the cluster at a new URL | open |
+| [W55](W55.md) | A store that was declared gone halts the cluster at a new URL | fixed |
 | [W56](W56.md) | A store answers for its copy, under another URL | fixed |
 | [W57](W57.md) | Payments that reach a store after `open` never halt a cold start | fixed |
 | [W58](W58.md) | Nothing checks that an S3 store refuses to overwrite | fixed |
@@ -621,15 +624,16 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W62](W62.md) | A moved replica that reaches one of two stores claims in neither | fixed |
 | [W63](W63.md) | A machine that was replaced during one store's outage holds up a start of four | fixed |
 | [W64](W64.md) | Machines that joined while no store recorded them are left behind in a cold start | open |
-| [W65](W65.md) | Two sites with one plan both start if their only store is new | open |
+| [W65](W65.md) | Two sites with one plan both start if their only store is new | fixed |
 | [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | fixed |
 | [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
 | [W74](W74.md) | Fast clocks are believed at a restart before the first time note | fixed |
 | [W80](W80.md) | One lost object of a branch that was given up halts a cold start | fixed |
 | [W81](W81.md) | A zeroed `watermark-path` stops every plan | fixed |
 | [W82](W82.md) | Entries that `open` gave up at level 3 halt the ledger after the raise | fixed |
-| [W83](W83.md) | A fork that a running cluster has seen does not halt it | open |
+| [W83](W83.md) | A store that takes its backup's place unseen does not halt a running cluster | fixed |
 | [W84](W84.md) | A plan ignores the watermark of a later incarnation | fixed |
+| [W85](W85.md) | Adding an old store again halts a running cluster, for a branch that a plan gave up | fixed |
 | [W89](W89.md) | A true receipt is refused once all its signers are replaced | open |
 | [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |
 | [W91](W91.md) | A corrected deny list keeps the cluster down | fixed |
@@ -637,6 +641,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | fixed |
 | [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
 | [W96](W96.md) | An old proof makes a retired key its seat's current one | open |
+| [W100](W100.md) | A copy that starts on the real archive displaces the real cluster | fixed |
+| [W101](W101.md) | A cluster that is restored onto a copy of its store waits for the original | fixed |
+| [W102](W102.md) | A restored founder whose certificate is denied does not say so | fixed |
+| [W103](W103.md) | Two uploads to a store that is filling can leave a hole | fixed |
+| [W104](W104.md) | A running cluster misses a plan's roll call if its store lists late | fixed |
 | [W110](W110.md) | After a restore, an import that had a refused line cannot be run again | fixed |
 | [W112](W112.md) | A hole after a refusal makes a plan forget that refusal | fixed |
 | [W113](W113.md) | After a restore is undone, a gateway delivers a credit under a name that the bank has undone | fixed |
