@@ -6,8 +6,8 @@ use mendlog_archive::{Archive, BucketId, Identity, Reader};
 use mendlog_base::Instant;
 use mendlog_store::{Address, Store};
 
-use super::ReplicaContext;
 use super::backlog::Backlog;
+use super::context::{ReplicaContext, Sources};
 use super::recompute::Recompute;
 use super::target::Target;
 use super::turns::BucketIds;
@@ -31,13 +31,6 @@ pub(super) struct Connected {
     pub suspect: Option<(u32, Address)>,
     /// When this replica may next look for a block that is missing from the archive.
     inspect_at: Instant,
-}
-
-/// The sources from which archive passes read the blocks that they upload.
-pub(super) struct Sources {
-    pub reader: Arc<Reader>,
-    /// A store that reads from the local disk, and falls back to the buckets.
-    pub store: Store,
 }
 
 impl Connected {

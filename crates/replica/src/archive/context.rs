@@ -1,10 +1,12 @@
-//! The archiver's view of the rest of the replica.
+//! The archiver's view of the rest of the replica, and of the blocks that it can read.
 
 use std::sync::Arc;
 
+use mendlog_archive::Reader;
 use mendlog_base::{Head, Level, ReplicaId, Timestamp};
 use mendlog_ledger::{StoreName, StoreSet};
 use mendlog_state::{ArchiveMarks, Epoch};
+use mendlog_store::Store;
 
 use crate::apply::CheckpointSet;
 use crate::cluster::gossip::Peers;
@@ -100,4 +102,11 @@ pub(super) fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
     applied
         .or(checkpoints.manifest().map(|manifest| manifest.archive))
         .unwrap_or_default()
+}
+
+/// The sources from which archive passes read the blocks that they upload.
+pub(super) struct Sources {
+    pub reader: Arc<Reader>,
+    /// A store that reads from the local disk, and falls back to the buckets.
+    pub store: Store,
 }

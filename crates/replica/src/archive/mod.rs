@@ -79,10 +79,10 @@ use mendlog_store::{Address, Damage, FileName, Store};
 
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
-use connected::{Connected, Sources};
+use connected::Connected;
 use consent::{ConsentWatch, Excuses};
-use context::marks;
 pub(crate) use context::{NewStores, ReplicaContext};
+use context::{Sources, marks};
 pub(crate) use moves::Unsettled;
 use moves::{Moves, Visited};
 use pacer::Pacer;
