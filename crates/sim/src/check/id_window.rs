@@ -158,7 +158,12 @@ impl WindowModel {
                 .entry((id.caller, id.client))
                 .or_default();
             *request_floor = id.number.max(*request_floor);
+            // A refusal that a restore keeps has its first outcome, even if its date is now too far
+            // ahead. No rule relies on such a date.
+            let is_kept =
+                id.client.0.to_be_bytes().starts_with(b"again") && outcome != Outcome::Accepted;
             let date = operation.as_transfer().and_then(|it| it.created_at);
+            let date = date.filter(|&it| !is_kept || it <= entry.time + seconds(FUTURE_SECONDS));
             // From level 5, a date that is too far ahead can meet the limit first, and owns nothing.
             let is_unused = outcome == Outcome::TooManyUndatedIds
                 && date > Some(entry.time + seconds(FUTURE_SECONDS));
