@@ -32,6 +32,7 @@ It assumed that every refusal could be logged again by itself, and that the rest
 | A late retry took an accepted payment's ID ([W114](bugs/W114.md)) | Keep no `TOO_OLD`: the restored window is older, so it would pay those that were never paid. Remember every accepted ID: hundreds of MB | A second pass, for the IDs that got `TOO_OLD` |
 | A plan outgrew one answer of a store ([V21](bugs/V21.md)) | Keep fewer refusals, which pays more of them. Allow larger answers, which lets a faulty store take more of every replica's memory | Read only plans in ranges |
 | A paid line took the ID of an identical, refused one ([U22](bugs/U22.md)) | Keep every count of identical lines: a restore that undoes a doubled line would then advise putting it back | Keep a count only with a refused line that has its accounts and amount |
+| An import's record of a refused line went with the other markers, which brought [U17](bugs/U17.md) back | Keep any marker whose hold is a kept line's ID: the turn of a one-line file is such a marker | Those records have an amount over 1, as counts do |
 
 ## What cannot be kept
 

@@ -155,6 +155,21 @@ async fn an_import_with_refused_lines_is_finished_after_a_restore() {
 }
 
 #[tokio::test]
+async fn a_refused_line_is_not_paid_under_a_rewritten_reference_after_a_restore() {
+    let mut cluster = archiving().await;
+    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    let import = |cluster: &Cluster, line: &str| {
+        let text = format!("from,to,amount,reference\n{line}\n");
+        fs::write(cluster.root().join("pay.csv"), text).unwrap();
+        cluster.run("import pay.csv --name may")
+    };
+    import(&cluster, "2,3,5,0004178").assert_fails(3, "1 of 1 lines were refused");
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    import(&cluster, "1,2,10,Top-up").assert_ok();
+    import(&cluster, "2,3,5,4178").assert_fails(2, "only its reference differs");
+}
+
+#[tokio::test]
 async fn a_position_alone_names_no_payment_to_return_after_a_restore() {
     let mut cluster = archiving().await;
     let client = cluster.client();

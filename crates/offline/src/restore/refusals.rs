@@ -223,24 +223,26 @@ fn result_of(entry: &Entry) -> (Transfer, Outcome) {
 }
 
 /// Leaves out the markers of `mendlog import`, which describe a run and must go when its payments do.
-/// A count of identical lines stays with a refused one. Without it, a line that was paid could take
-/// the refused line's ID unnoticed.
+/// Those with an amount over 1 describe lines, and stay with a refused one. Without them, a line that was
+/// paid could take the refused line's ID unnoticed, or the refused line could take a new ID.
 fn remove_markers(refused: &mut Vec<Entry>) {
     let transfers = refused.iter().map(|it| result_of(it).0);
-    let counted: BTreeSet<TransferId> = transfers
+    let subjects: BTreeSet<TransferId> = transfers
         .filter(|it| it.id.is_derived())
-        .map(|it| TransferId::of_identical_lines(it.debit, it.credit, it.amount))
+        .flat_map(|it| {
+            [
+                it.id,
+                TransferId::of_identical_lines(it.debit, it.credit, it.amount),
+            ]
+        })
         .collect();
     let mut is_in_chain = false;
     refused.retain(|entry| {
         let (transfer, _) = result_of(entry);
         let is_marker = transfer.credit.0 == u64::MAX && !transfer.linked && !is_in_chain;
         is_in_chain = transfer.linked;
-        !is_marker
-            || transfer
-                .kind
-                .closes()
-                .is_none_or(|it| counted.contains(&it))
+        let subject = transfer.kind.closes().filter(|_| is_marker);
+        subject.is_none_or(|it| transfer.amount > 1 && subjects.contains(&it))
     });
 }
 

@@ -47,7 +47,12 @@ pub fn count_of_repeats(line: &Transfer, last: DerivedId, earlier_records: u64) 
 /// Says, by its hold, that the line with the ID `line` was refused. See [`refused`](super::refused).
 pub fn of_refusal(likeness: blake3::Hash, earlier_records: usize, line: Uuid) -> Transfer {
     let id = marker(&format!("refusal {earlier_records},{likeness}")).id;
-    refused_void(line, "marker of mendlog import").with_id(id)
+    Transfer {
+        // A restore keeps a marker with its line only if the amount is over 1. A turn's hold can be a
+        // line's ID too.
+        amount: 2,
+        ..refused_void(line, "marker of mendlog import").with_id(id)
+    }
 }
 
 /// Tries a date on the ledger, under a new ID that nothing else needs.
