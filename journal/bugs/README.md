@@ -588,8 +588,15 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V11](V11.md) | `status` misreports the upgrade to level 5 | fixed |
 | [V12](V12.md) | `scrub` passes disks that are known to lack committed entries | fixed |
 | [V13](V13.md) | Left machines serve after a move, if each site mostly reaches a different store | fixed |
+| [V14](V14.md) | A plan takes directories that the cluster has left for witnesses | fixed |
 | [V15](V15.md) | A kept refusal meets the restored limit of undated IDs | fixed |
+| [V16](V16.md) | An abandoned restore outranks the real log for good | fixed |
+| [V17](V17.md) | `scrub` passes a cluster that has halted on old disks | fixed |
+| [V18](V18.md) | `status --wait` spares a replica while the backups cannot reach each other | fixed |
+| [V19](V19.md) | A default restore makes one store the only copy of history | fixed |
+| [V20](V20.md) | A kept refusal is not shared with its bank if the restore also cuts off the debit account | fixed |
 | [V21](V21.md) | A plan that keeps over 8 MiB of refusals cannot be stored | fixed |
+| [V22](V22.md) | A restore to a position says that current disks are old | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
 | [W2](W2.md) | The clients cannot list open holds while the archive is down | fixed |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |
@@ -647,9 +654,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W103](W103.md) | Two uploads to a store that is filling can leave a hole | fixed |
 | [W104](W104.md) | A running cluster misses a plan's roll call if its store lists late | fixed |
 | [W110](W110.md) | After a restore, an import that had a refused line cannot be run again | fixed |
+| [W111](W111.md) | No plan can be carried out on a store that ignores `If-None-Match` | fixed |
 | [W112](W112.md) | A hole after a refusal makes a plan forget that refusal | fixed |
 | [W113](W113.md) | After a restore is undone, a gateway delivers a credit under a name that the bank has undone | fixed |
 | [W114](W114.md) | A restore keeps a late retry's `TOO_OLD`, and gives up the acceptance | fixed |
+| [W115](W115.md) | A plan does not name a later incarnation's watermark if that log is the shorter | fixed |
 | [W116](W116.md) | The payee's gateway never repeats a post that a restore gave up | fixed |
 | [W120](W120.md) | The operator's TOO_OLD leads to the bank's payment for only one window | fixed |
 | [W121](W121.md) | The operator's late repeat of a dated UETR is forgotten | fixed |

@@ -8,6 +8,7 @@
 //! archive. An earlier release stored none. It only marked the earlier incarnations as superseded
 //! in each store that it read.
 
+mod abandoned;
 pub(crate) mod excuses;
 mod forks;
 
@@ -32,7 +33,7 @@ use crate::sources::{CheckError, KeptLog, Sources};
 /// What the sources hold that a ledger in use lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Review {
-    /// The losses that an operator has accepted.
+    /// The losses that an operator has accepted, and the entries of plans that never took effect.
     pub recorded: Vec<Loss>,
     /// The losses that nobody has accepted.
     pub unrecorded: Vec<Loss>,
@@ -60,6 +61,11 @@ impl Review {
         let mut record = Record::read(kept, incarnation, first_view)?;
         let forks = forks::find(&losses, &[], kept)?;
         record.add_beginnings(&losses, kept)?;
+        for loss in &losses {
+            if !record.covers(loss) && abandoned::is_abandoned_plan(loss, kept)? {
+                record.ids.insert(loss.id);
+            }
+        }
         let remains = record.remains(&losses, kept)?;
         let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
         Ok(Self {

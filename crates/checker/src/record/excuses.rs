@@ -58,7 +58,7 @@ fn block_before(kept: &Kept, index: u64) -> Result<Option<LogBlock>, CheckError>
 }
 
 /// The incarnation that begins in this block.
-fn restored_as(block: &LogBlock) -> Option<u64> {
+pub(super) fn restored_as(block: &LogBlock) -> Option<u64> {
     operations(block).find_map(|it| match it {
         Operation::Control(Control::Restored(it)) => Some(it.incarnation),
         Operation::Control(_) | Operation::Account(_) | Operation::Transfer(_) => None,

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use mendlog_client::Replica;
 use mendlog_client::api::Role;
+use mendlog_client::{AccountId, Replica};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -130,8 +130,11 @@ pub async fn run(args: Args) -> Result {
                 .exit(Exit::NoAnswer),
         );
     }
-    // Disks that were all rolled back agree with each other. Only a view shows where the log ends.
-    if !is_any_serving(&before) && !is_any_serving(&reports) {
+    // Disks that were all rolled back agree with each other. Only a view shows where the log ends,
+    // and only an answer shows that the view has passed the checks of a cold start.
+    let client = args.cluster.client()?;
+    let has_view = is_any_in_a_view(&before) || is_any_in_a_view(&reports);
+    if !has_view || client.account(AccountId(1)).await.is_err() {
         return Err(Error::new(
             "none of these replicas is serving, so their disks may lack part of the ledger",
         )
@@ -140,19 +143,19 @@ pub async fn run(args: Args) -> Result {
     Ok(())
 }
 
-fn is_any_serving(reports: &[status::Report]) -> bool {
+fn is_any_in_a_view(reports: &[status::Report]) -> bool {
     let mut statuses = reports.iter().flat_map(|it| &it.status);
     statuses.any(|it| it.role == Role::ROLE_PRIMARY || it.role == Role::ROLE_BACKUP)
 }
 
-/// The replicas' reports, once one serves and all hold `position`, or after [`LAG_WAIT`].
+/// The replicas' reports, once one is in a view and all hold `position`, or after [`LAG_WAIT`].
 async fn reports_at(replicas: &[Replica], position: u64) -> Vec<status::Report> {
     let deadline = Instant::now() + LAG_WAIT;
     loop {
         let reports = status::ask(replicas).await;
         let mut statuses = reports.iter().flat_map(|it| &it.status);
         let all_hold = statuses.all(|it| it.durable_position >= position);
-        if all_hold && is_any_serving(&reports) || Instant::now() >= deadline {
+        if all_hold && is_any_in_a_view(&reports) || Instant::now() >= deadline {
             return reports;
         }
         sleep(LAG_WAIT / 50).await;

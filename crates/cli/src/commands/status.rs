@@ -24,7 +24,7 @@ const WAIT_PERIOD: Duration = Duration::from_millis(200);
 /// that is further behind would delay payments if it had to take over as primary.
 const MAX_LAG: u64 = 20_000;
 
-/// For `--wait`, the primary must have heard from every replica this recently.
+/// For `--wait`, each replica must have heard from every other this recently.
 const MAX_SILENCE: Duration = Duration::from_millis(500);
 
 const MISMATCH_SECTION: &str = "A disk with another ledger";
@@ -124,13 +124,13 @@ fn commit_position(reports: &[Report]) -> u64 {
 
 /// Why stopping a replica now could interrupt payments, if it could. A replica can stand in for
 /// another only if the primary gets its durable acks. So it must have flushed the log up to
-/// `committed`, and the primary must hear it.
+/// `committed`, and every replica must hear it, since any may be the next primary.
 fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let Some(primary) = statuses.clone().find(|it| it.role == Role::ROLE_PRIMARY) else {
         return Some("there is no primary".into());
     };
-    (0..primary.replicas).find_map(|replica| {
+    let unfit = (0..primary.replicas).find_map(|replica| {
         let Some(status) = statuses.clone().find(|it| it.replica == replica) else {
             return Some(format!("replica {replica} did not answer"));
         };
@@ -138,11 +138,6 @@ fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
         let lag = primary
             .applied_position
             .saturating_sub(status.applied_position);
-        let is_heard = replica == primary.replica
-            || primary.peers.iter().any(|peer| {
-                peer.replica == replica
-                    && peer.silent_milliseconds <= MAX_SILENCE.as_millis() as u64
-            });
         let problem =
             if !is_serving || status.view != primary.view || status.founding != primary.founding {
                 "is not serving"
@@ -152,7 +147,7 @@ fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
                 "is damaged or in trouble"
             } else if status.durable_position < committed {
                 "has not flushed the committed log"
-            } else if !is_heard {
+            } else if !hears(primary, replica) {
                 "is not heard by the primary"
             } else if !status.warnings.is_empty() {
                 "has a warning"
@@ -162,7 +157,23 @@ fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
                 return None;
             };
         Some(format!("replica {replica} {problem}"))
+    });
+    let mut seated = statuses.filter(|it| it.replica < primary.replicas);
+    unfit.or_else(|| {
+        seated.find_map(|status| {
+            let unheard = (0..primary.replicas).find(|&it| !hears(status, it))?;
+            Some(format!(
+                "replica {unheard} is not heard by replica {}",
+                status.replica
+            ))
+        })
     })
+}
+
+fn hears(status: &GetStatusResponse, replica: u32) -> bool {
+    let mut peers = status.peers.iter().filter(|it| it.replica == replica);
+    replica == status.replica
+        || peers.any(|it| it.silent_milliseconds <= MAX_SILENCE.as_millis() as u64)
 }
 
 /// Asks all `replicas` for their status, concurrently.
@@ -589,7 +600,7 @@ mod tests {
                 role: role.into(),
                 applied_position: 9,
                 durable_position,
-                peers: vec![peer(1, 0), peer(2, silence_of_2)],
+                peers: vec![peer(0, 0), peer(1, 0), peer(2, silence_of_2)],
                 ..Default::default()
             }),
         };
@@ -598,6 +609,16 @@ mod tests {
             report(1, Role::ROLE_BACKUP, 9),
             report(2, Role::ROLE_BACKUP, durable_at_2),
         ]
+    }
+
+    #[test]
+    fn no_replica_can_be_spared_unless_the_backups_hear_each_other() {
+        let mut reports = reports(9, 0);
+        reports[1].status.as_mut().unwrap().peers[2].silent_milliseconds = 1000;
+        assert_eq!(
+            reason_not_to_stop(&reports, 9).unwrap(),
+            "replica 2 is not heard by replica 1"
+        );
     }
 
     #[test]

@@ -122,6 +122,9 @@ async fn old_disks_stay_halted_through_a_rolling_restart_until_a_plan_gives_up_t
         fs::rename(snapshot(replica), cluster.data(replica)).unwrap();
     }
     let wait = assert_waits(cluster.start(0..3), "old_disks").await;
+    cluster
+        .run("scrub --deadline 2s")
+        .assert_fails(1, "may lack part");
     for replica in 0..3 {
         assert_waits(cluster.stop([replica]).start([replica]), "old_disks").await;
     }

@@ -543,3 +543,27 @@ async fn a_cold_move_waits_until_a_majority_can_record_it_in_every_store() {
     start_reaching(new.stop([1]), [1], &stores, &[0, 1]);
     accept_move(&new, 1..2).await.run(PAY).assert_ok();
 }
+
+#[tokio::test]
+async fn directories_that_a_cluster_has_left_are_no_witnesses_of_a_plan() {
+    let (mut old, store) = recorded(3).await;
+    let plan = |cluster: &Cluster| {
+        let recover = format!("recover --json --data 0 1 2 --archive {}", url(&store));
+        serde_json::from_str::<serde_json::Value>(&cluster.run(&recover).assert_ok()).unwrap()
+    };
+    assert_eq!(plan(old.stop(0..3))["leaves_closed"], false);
+    let mut new = copy_of(&old, &store);
+    accept_move(new.start(0..3), 0..3).await;
+    await_homes(&store, 0..3, 2).await;
+    new.stop(0..3);
+
+    let left = plan(&old);
+
+    assert!(
+        left["leaves_closed"] == true && left["may_lose_entries"] == true,
+        "{left}"
+    );
+    assert_eq!(left["witnesses"], serde_json::json!([]));
+    assert!(left["warnings"].to_string().contains(&new.peer_address(0)));
+    assert_eq!(plan(&new)["leaves_closed"], false);
+}

@@ -45,6 +45,8 @@ pub struct S3Server {
 pub enum Fault {
     Down,
     Full,
+    /// It ignores `If-None-Match`.
+    Overwrites,
     /// Listings leave out the objects that were written after this time.
     ListsUntil(SystemTime),
 }
@@ -244,8 +246,12 @@ impl S3 for Objects {
             written_at: SystemTime::now(),
         };
         let e_tag = Some(stored.e_tag());
+        let obeys = self.expect_up()? != Some(Fault::Overwrites);
         let mut by_key = self.by_key.lock();
-        if input.if_none_match.is_some_and(|it| it.is_any()) && by_key.contains_key(&input.key) {
+        if obeys
+            && input.if_none_match.is_some_and(|it| it.is_any())
+            && by_key.contains_key(&input.key)
+        {
             return Err(s3_error!(PreconditionFailed));
         }
         by_key.insert(input.key, stored);

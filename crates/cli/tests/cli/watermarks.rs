@@ -3,9 +3,12 @@
 use std::fs;
 use std::path::Path;
 
+use mendlog_client::{AccountId, Transfer};
+
 use crate::cluster::{Cluster, eventually};
-use crate::load::open_accounts;
+use crate::load::{open_accounts, pay_all};
 use crate::recover::copy_directory;
+use crate::restore::confirmed;
 
 async fn with_founding_files(replicas: usize) -> Cluster {
     let mut cluster = Cluster::formatted(replicas);
@@ -14,6 +17,19 @@ async fn with_founding_files(replicas: usize) -> Cluster {
     cluster.start(0..replicas).settle().await;
     open_accounts(&cluster.client()).await;
     cluster
+}
+
+/// Waits until replica 0's machine remembers all that the replica has committed.
+async fn await_watermark(cluster: &Cluster) {
+    let committed = cluster.replica(0).status().await.unwrap().commit_position;
+    eventually(async || {
+        let bytes = fs::read(cluster.root().join("founding.watermark-0")).unwrap_or_default();
+        match mendlog_replica::Watermark::newest_in(&bytes) {
+            Some((_, it)) if it.head.position.0 >= committed => Ok(()),
+            other => Err(format!("{other:?}")),
+        }
+    })
+    .await;
 }
 
 fn copy_volumes(root: &Path, from: &str, to: &str) {
@@ -35,6 +51,7 @@ async fn machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_on
     cluster.start(0..3).run(payment).assert_ok();
     cluster.settle().await;
     cluster.assert_converges().await;
+    await_watermark(&cluster).await;
     cluster.stop(0..3);
     copy("", "new");
     copy("old", "");
@@ -169,4 +186,56 @@ async fn a_plan_hears_of_the_watermark_of_a_later_incarnation() {
 
     let plan = cluster.run("recover --data 0").assert_ok();
     assert!(plan.contains("machine saw position"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_plan_hears_of_the_watermark_of_a_later_incarnation_with_a_shorter_log() {
+    let mut cluster = with_founding_files(1).await;
+    let note = cluster.data(0).join("watermark-path");
+    eventually(async || note.exists().then_some(()).ok_or("no note".into())).await;
+    let early = cluster.replica(0).status().await.unwrap().commit_position;
+    let payment = "pay --from 1 --to 2 --amount 9";
+    for _ in 0..20 {
+        cluster.run(payment).assert_ok();
+    }
+    let old = cluster.stop([0]).root().join("old");
+    fs::rename(cluster.data(0), &old).unwrap();
+    let restore = format!("restore --salvage old --gone 0 --data 0 --to-position {early}");
+    cluster.run(&confirmed(&cluster, &restore)).assert_ok();
+    cluster.start([0]).run("open").assert_ok();
+    cluster.run(payment).assert_ok();
+    await_watermark(&cluster).await;
+
+    let plan = cluster.stop([0]).run("restore --salvage old").assert_ok();
+
+    assert!(plan.contains("machine saw position"), "{plan}");
+    assert!(plan.contains("the machine of replica 0"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_restore_to_before_a_checkpoint_does_not_take_a_current_disk_for_old() {
+    let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
+    let file = cluster.root().join("founding");
+    cluster.add_flags([format!("--founding-file={}", file.display())]);
+    cluster.start([0]).settle().await;
+    open_accounts(&cluster.client()).await;
+    let note = cluster.data(0).join("watermark-path");
+    eventually(async || note.exists().then_some(()).ok_or("no note".into())).await;
+    let early = cluster.replica(0).status().await.unwrap().commit_position;
+    eventually(async || {
+        let payments = (0..1000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1));
+        pay_all(&cluster.client(), payments.collect()).await;
+        let status = cluster.replica(0).status().await.unwrap();
+        (status.checkpoint_position > early)
+            .then_some(())
+            .ok_or("no checkpoint".into())
+    })
+    .await;
+    cluster.run("pay --from 1 --to 2 --amount 9").assert_ok();
+    await_watermark(&cluster).await;
+
+    let restore = format!("restore --salvage 0 --to-position {early}");
+    let plan = cluster.stop([0]).run(&restore).assert_ok();
+
+    assert!(!plan.contains("machine saw position"), "{plan}");
 }

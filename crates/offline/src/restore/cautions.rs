@@ -1,10 +1,11 @@
 //! What a person must know of a plan that no block shows, and so is not on the checker's list.
 
-use mendlog_base::{Head, ReplicaSet};
+use mendlog_base::{Head, Position, ReplicaSet};
 use mendlog_ledger::Control;
 
 use super::choice::Chosen;
 use super::pool::Pool;
+use super::walk::Walk;
 use super::{Caution, Host, RestoreError, Settings, Survey, Target, history, seating};
 
 /// The most history that a restore's plan reads: 4 GiB, or under a minute. No balance depends on
@@ -18,7 +19,7 @@ pub(super) fn find(
     chosen: &Chosen,
     kept: Head,
     is_proven: bool,
-    host: &dyn Host,
+    walk: Walk,
 ) -> Result<Vec<Caution>, RestoreError> {
     let mut cautions = Vec::new();
     let mut add = |applies: bool, caution| {
@@ -37,7 +38,7 @@ pub(super) fn find(
         wants_more && is_time && !is_proven,
         Caution::TimeNotReached(kept.position),
     );
-    let lost = lost_history(pool, settings, chosen, host)?;
+    let lost = lost_history(pool, settings, chosen, walk.host)?;
     add(lost > 0, Caution::LostHistory(lost));
 
     for (founding, archive) in pool.archives() {
@@ -78,12 +79,7 @@ pub(super) fn find(
         || holders == pool.replicas(|it| it.evidence.is_used())
         || !pool.replicas(|it| has_end(it) && has_note(it)).is_empty();
     add(!is_vouched_for, Caution::UnknownEnvironment(holders));
-    let lacked = pool
-        .disks
-        .iter()
-        .filter_map(|it| it.watermark)
-        .filter(|it| it.is_forked || it.head.blocks > end.blocks);
-    if let Some(position) = lacked.map(|it| it.head.position).max() {
+    if let Some(position) = lacked_watermark(pool, chosen, walk)? {
         add(true, Caution::Watermark(position));
     }
     if !settings.is_in_place && !settings.is_rehearsal {
@@ -91,6 +87,36 @@ pub(super) fn find(
         add(!replaced.is_empty(), Caution::ReplacedFounders(replaced));
     }
     Ok(cautions)
+}
+
+/// The furthest watermark that neither its own disk nor the chosen log has, whatever the target.
+fn lacked_watermark(
+    pool: &Pool,
+    chosen: &Chosen,
+    walk: Walk,
+) -> Result<Option<Position>, RestoreError> {
+    let heads = pool.disks.iter().filter_map(|it| Some(it.watermark?.head));
+    let in_chosen = walk.compare(chosen.tip, heads)?;
+    let mut lacked = None;
+    for disk in &pool.disks {
+        let Some(watermark) = disk.watermark else {
+            continue;
+        };
+        let head = watermark.head;
+        let is_held = match in_chosen.includes(head) {
+            Some(true) => true,
+            _ if disk.later_watermark().is_some() => false,
+            None => true,
+            Some(false) => {
+                let own = disk.survey.evidence.last();
+                walk.compare(own, [head])?.includes(head) != Some(false)
+            }
+        };
+        if watermark.is_forked || !is_held {
+            lacked = lacked.max(Some(head.position));
+        }
+    }
+    Ok(lacked)
 }
 
 /// The founders that have no seat in the last roster of the kept log.

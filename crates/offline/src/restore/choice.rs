@@ -218,9 +218,11 @@ impl Chooser<'_> {
         };
         let dissenters: Vec<_> = pool.disks.iter().filter(differs).collect();
         let objects = |disk: &&PooledDisk| self.eligible().any(|it| it.source == disk.name);
+        let left = pool.disks.iter().filter(|it| it.left_for.is_some());
+        let unfit = left.chain(dissenters.iter().copied());
         let witnesses = tail
             .witnesses
-            .minus(dissenters.iter().filter_map(|it| it.replica).collect());
+            .minus(unfit.filter_map(|it| it.replica).collect());
         let kept = self
             .claims
             .iter()

@@ -164,6 +164,7 @@ impl Plan {
                 let now = &it.survey.evidence;
                 (&it.name, now.metadata.log_view(), now.last())
                     == (&old.name, old.log_view, old.last)
+                    && !(old.is_witness && it.left_for.is_some())
             })
         };
         let disks = self.report().disks.iter();

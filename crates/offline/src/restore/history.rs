@@ -7,15 +7,16 @@
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
-use mendlog_archive::{Archive, Outage};
+use mendlog_archive::{Archive, Identity, MetadataError, Outage};
 use mendlog_base::Head;
-use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
+use mendlog_ledger::{Control, Operation};
+use mendlog_state::{Checkpoint, Manifest, SegmentIndex, operations};
 use mendlog_store::{Block, BlockRef, FileName, Store, Table};
 
 use super::extent::{Extent, parts};
 use super::install::write_missing;
-use super::source::Source;
-use super::{History, Host, RestoreError, Stage, map_in_waves, unless_missing};
+use super::source::{Source, Sources};
+use super::{History, Host, Plan, RestoreError, Stage, map_in_waves, unless_missing};
 
 /// Says which of some blocks an archive has: [`Archive::listed`] or [`Archive::intact`].
 type Has = fn(&Archive, &[BlockRef]) -> Result<Vec<bool>, Outage>;
@@ -230,5 +231,41 @@ impl Held {
         let mut extents = Extent::of_tables(source, tables);
         extents.extend(Extent::of_log(source, &segments));
         Ok(Self { extents, unindexed })
+    }
+}
+
+impl Plan {
+    /// Whether the stores have fewer than two copies of the history that [`History::Recent`] leaves
+    /// to them. A store that is known to be incomplete, or is still being filled, is no copy.
+    pub fn lacks_second_copy(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        let Some(base) = self.base.filter(|_| self.has_archive) else {
+            return Ok(false);
+        };
+        let sources = &sources.without_unused_stores()?;
+        let source = self.source(sources)?;
+        let manifest = Manifest::read_listing(source.store(), base);
+        let manifest = manifest.map_err(|it| source.explain(it))?;
+        let archived = archived_blocks(&manifest);
+        let planned = self
+            .new_blocks()
+            .flat_map(operations)
+            .filter_map(|it| match it {
+                Operation::Control(Control::RecordStore(it)) => it.record,
+                _ => None,
+            });
+        let planned = Vec::from_iter(planned);
+        let mut copies = BTreeSet::new();
+        for archive in self.archives(sources, self.parent) {
+            let identity = MetadataError::allow_lost(Identity::read(archive.bucket()))?;
+            let Some(id) = identity.map(|it| it.bucket.0) else {
+                continue;
+            };
+            let is_relied_on =
+                planned.is_empty() || planned.iter().any(|it| it.id == id && !it.is_incomplete);
+            if is_relied_on && archive.last_marked_block()? + 1 >= archived {
+                copies.insert(id);
+            }
+        }
+        Ok(archived > 0 && copies.len() < 2)
     }
 }

@@ -51,6 +51,9 @@ pub struct Destination {
 pub struct Installed {
     /// The replicas whose disks an earlier run had finished, and which were left alone.
     pub already: Vec<ReplicaId>,
+    /// The replicas whose disks leave some history to the archive, although all of it was asked for.
+    /// An earlier run had finished them.
+    pub lack_history: Vec<ReplicaId>,
     /// The replicas that will count as empty until they have caught up, because the new cluster
     /// could have run without them.
     pub late: Vec<ReplicaId>,
@@ -137,7 +140,12 @@ impl Plan {
                     return Err(io::Error::other("the directory has been emptied").into());
                 }
                 Progress::Begun => unfinished.push(destination),
-                Progress::Finished | Progress::Used => installed.already.push(destination.replica),
+                Progress::Finished | Progress::Used => {
+                    installed.already.push(destination.replica);
+                    if history == History::All && self.has_archive && self.is_pruned(destination)? {
+                        installed.lack_history.push(destination.replica);
+                    }
+                }
             }
         }
         if unfinished.is_empty() {
@@ -186,6 +194,12 @@ impl Plan {
             write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, FINISHED)?;
         }
         Ok(installed)
+    }
+
+    fn is_pruned(&self, destination: &Destination) -> io::Result<bool> {
+        let owner = (&self.cluster, destination.replica);
+        let reading = read_own_superblock(&*destination.disk, Some(owner))?;
+        Ok(Superblock::decode(&reading).is_ok_and(|it| it.0.state.critical.floor.blocks > 0))
     }
 
     /// Those of these unfinished disks that must count as empty, because enough other disks have

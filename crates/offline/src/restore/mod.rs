@@ -16,6 +16,7 @@
 //! Every step can be repeated. All calls block. A [`Host`] supplies threads and shows progress, and
 //! has no effect on any result. `docs/design/disaster-recovery.md` explains why this is safe.
 
+mod abandoned;
 mod cautions;
 mod chain;
 mod choice;
@@ -25,6 +26,7 @@ mod extent;
 mod fence;
 mod follow;
 mod history;
+mod homes;
 mod in_place;
 mod install;
 mod lineage;

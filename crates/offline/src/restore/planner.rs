@@ -1,7 +1,7 @@
 //! Makes a [`Plan`]: chooses a log, cuts it, lists what that gives up, and adds the `Restored` entry.
 
 use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
-use mendlog_checker::{Census, KeptLog, LossList, Token, Unknown};
+use mendlog_checker::{Census, KeptLog, Loss, LossList, Token, Unknown};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{Control, CursorLimits, GaveUp, IncarnationFlags, Operation, Restored};
 use mendlog_state::{Checkpoint, Entry};
@@ -16,7 +16,7 @@ use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
     Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
-    cautions, entry, in_place, refusals, undone,
+    abandoned, cautions, entry, in_place, refusals, undone,
 };
 
 impl Plan {
@@ -49,7 +49,7 @@ impl Plan {
             walk,
             bases,
             owners: &owners,
-            claims: pool.claims()?,
+            claims: abandoned::standing_claims(pool, walk)?,
         };
         let chosen = chooser.choose()?;
 
@@ -104,7 +104,7 @@ impl Plan {
             new_batches: partial.into_iter().collect(),
             report: None,
         };
-        let report = plan.list_losses(pool, sources, settings, &chosen, host)?;
+        let report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
         let refused = match settings.forgets_refusals {
             true => Vec::new(),
             false => refusals::cut_off(walk, &plan, &chosen)?,
@@ -121,7 +121,7 @@ impl Plan {
         given: &Sources,
         settings: &Settings,
         chosen: &Chosen,
-        host: &dyn Host,
+        walk: Walk,
     ) -> Result<Report, RestoreError> {
         let sources = pool.for_checker();
         let blocks = chosen.rebuilt.iter().chain(self.new_blocks());
@@ -138,6 +138,9 @@ impl Plan {
         let facts = pool.facts(given, chosen.incarnation, chosen.tip)?;
         let census = Census::take(&sources, &log, &losses, &facts)?;
         losses.extend(census.unread());
+        for disk in &pool.disks {
+            name_later_disks(disk, &mut losses);
+        }
         // A disk says nothing of another cluster. To name an incarnation is to say that there is one.
         let is_witness = |replica: &ReplicaId| {
             settings.from.is_none() && census.clusters.iter().all(|it| it.read.contains(*replica))
@@ -150,7 +153,7 @@ impl Plan {
         let mut report = Report {
             token: Token(Hash::ZERO),
             losses,
-            cautions: cautions::find(pool, settings, chosen, self.kept, self.is_proven(), host)?,
+            cautions: cautions::find(pool, settings, chosen, self.kept, self.is_proven(), walk)?,
             disks: pool
                 .disks
                 .iter()
@@ -174,7 +177,7 @@ impl Plan {
                 .collect(),
         };
         if !self.is_rehearsal {
-            let undone = undone::find(pool, self, chosen, &report.losses, host)?;
+            let undone = undone::find(pool, self, chosen, &report.losses, walk.host)?;
             report.cautions.extend(undone);
         }
         report.leaves_closed = !(settings.is_in_place
@@ -322,6 +325,23 @@ fn is_like_a_cold_start(report: &Report) -> bool {
     let unknowns = &mut report.census.unknowns;
     unknowns.retain(|it| !matches!(it, Unknown::NoStore | Unknown::OtherStores));
     !report.may_lose_entries()
+}
+
+/// Lists the disk for which a member has left this one, and says whose a later incarnation's watermark is.
+fn name_later_disks(disk: &PooledDisk, losses: &mut Vec<Loss>) {
+    let name = &disk.name;
+    let seen = disk.later_watermark().map(|it| it.head.hash);
+    for loss in losses
+        .iter_mut()
+        .filter(|it| it.source == *name && Some(it.id) == seen)
+    {
+        loss.source = format!("a later cluster's disk on the machine of {name}");
+    }
+    if let Some(address) = &disk.left_for {
+        losses.push(Loss::gone(&format!(
+            "the disk on which {name} last ran, at {address}"
+        )));
+    }
 }
 
 fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> DiskReport {

@@ -35,10 +35,20 @@ pub(super) struct PooledDisk {
     pub survey: Survey,
     /// See [`Survey::watermark`].
     pub watermark: Option<mendlog_datadir::Shortfall>,
+    /// Where a store says that its member has run on another disk.
+    pub left_for: Option<String>,
     /// What the report calls it.
     pub name: String,
     /// Its seat, unless it has none, or neither its superblock nor the operator has said whose it is.
     pub replica: Option<ReplicaId>,
+}
+
+impl PooledDisk {
+    /// Its machine's watermark, if that is of a later incarnation, whose log the disk never had.
+    pub fn later_watermark(&self) -> Option<mendlog_datadir::Shortfall> {
+        let own = self.survey.evidence.metadata.founding();
+        self.watermark.filter(|it| Some(it.founding) != own)
+    }
 }
 
 /// A source's word that the log which ends at `head` is committed.
@@ -420,6 +430,7 @@ fn survey_all(
         name: disk_name(survey.replica(), survey.cluster()),
         replica: Some(survey.replica()),
         watermark: None,
+        left_for: None,
         survey,
     };
     let salvage = |nth: usize, assignment| match Survey::take_for_salvage(
@@ -465,11 +476,13 @@ fn survey_all(
             survey: salvage(nth, assignment.as_ref())?,
             name: format!("salvaged disk {}", nth + 1),
             replica: None,
+            left_for: None,
             watermark: None,
         });
     }
     for disk in &mut disks {
         disk.watermark = disk.survey.watermark()?;
+        disk.left_for = super::homes::unknown_to(&disk.survey, &sources.buckets)?;
     }
     Ok(disks)
 }

@@ -9,9 +9,9 @@ mod visit;
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::{BucketId, Home, Place};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_datadir::note::HomesNote;
 use mendlog_ledger::{StoreName, StoreState};
 use mendlog_store::NoteKind;
 
@@ -49,7 +49,7 @@ pub(crate) enum Unsettled {
 pub(super) struct Moves {
     place: Place,
     note: Note,
-    noted: Noted,
+    noted: HomesNote,
     buckets: Vec<BucketState>,
     /// Whether the replica was in a view that is not cleared, at the last poll.
     is_starting: bool,
@@ -61,16 +61,6 @@ pub(super) struct Moves {
     displaced_by: Option<StoreName>,
     /// The home for which this process has drawn a token.
     drawn: Option<Home>,
-}
-
-/// The contents of the `homes` note.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Noted {
-    incarnation: u64,
-    /// Every home that this disk has had or claimed, oldest first.
-    homes: Vec<Home>,
-    /// Each record that this disk has claimed or found to be its own: its bucket, its number and its place.
-    held: Vec<(BucketId, u64, Place)>,
 }
 
 struct BucketState {

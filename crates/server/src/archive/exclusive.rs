@@ -54,7 +54,8 @@ impl<B: Bucket> Bucket for Exclusive<B> {
                 }
             }
         }
-        let detail = "it ignores If-None-Match, so two ledgers could both claim it; use a store with conditional writes";
+        let detail = "it ignores If-None-Match, so two ledgers could both claim it; use a store with conditional writes. \
+            For `restore` or `recover`, copy every object to such a store, give that with --archive, and give this one only with --gone";
         Err(Outage::new(OutageCause::Refused, detail).into())
     }
 

@@ -2,7 +2,8 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_offline::restore::{
-    Caution, History, LossKind, Plan, RestoreError, Sequential, Settings, Sources, Target, Unknown,
+    ArchiveCheck, Caution, History, LossKind, Plan, RestoreError, Sequential, Settings, Sources,
+    Target, Unknown,
 };
 use mendlog_sim::{Cluster, Image, Setup, seconds, transfer};
 use mendlog_store::{Disk, FileName};
@@ -644,4 +645,28 @@ fn a_replaced_cluster_is_always_named_and_is_fenced_again_if_any_of_its_disks_tu
         next.expect_stopped(|it| it.0 != 0),
         Err(RestoreError::NotStopped(0, _))
     ));
+}
+
+#[test]
+fn a_restore_that_ended_before_it_told_the_old_cluster_to_stop_does_not_outrank_its_log() {
+    for has_stored_its_plan in [false, true] {
+        let mut cluster = with_buckets(1);
+        let before = cluster.stop(ALL).bucket(0).keys("");
+        let abandoned = restore_from_the_first_store(&mut cluster, &[]);
+        for key in cluster.bucket(0).keys("") {
+            let is_plan = key.ends_with("plan") || key.ends_with("report");
+            if !(before.contains(&key) || key.contains("/log/") || is_plan && has_stored_its_plan) {
+                cluster.bucket(0).remove(&key);
+            }
+        }
+        let paid = cluster.start(ALL).commit(transfer(1, 2, 5));
+        cluster.run_for(seconds(10)).stop(ALL);
+
+        let next = plan(&cluster, &Settings::default(), &[]).unwrap();
+
+        assert!(next.kept.position >= paid.position && next.kept_incarnation() == 0);
+        assert_lists_and_fences(&next, abandoned.founding.incarnation);
+        let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+        assert_eq!(check.review(&Sequential).unwrap().unrecorded, []);
+    }
 }

@@ -84,9 +84,13 @@ pub struct Args {
     /// Make a copy for a drill: write nothing to the archive, and leave the real cluster running
     #[arg(long)]
     rehearsal: bool,
-    /// How much history to copy to the disks [default: recent, or all for a rehearsal]
+    /// How much history to copy to the disks [default: recent if two stores have the rest, and all otherwise
+    /// or for a rehearsal]
     #[arg(long, value_name = "HOW_MUCH")]
     history: Option<HistoryFlag>,
+    /// Leave old history to the archive even if only one store has it, as the replicas do with this flag
+    #[arg(long, env = "MENDLOG_PRUNE_WITH_ONE_STORE", value_parser = clap::builder::BoolishValueParser::new())]
+    prune_with_one_store: bool,
     /// Carry out the plan without a prompt, if it is a rehearsal, or if it gives up nothing and most of
     /// the old disks show where the log ended
     #[arg(long, conflicts_with = "confirm")]
@@ -182,8 +186,10 @@ pub fn run(args: Args) -> Result {
     plan.claim(&sources, &destinations).map_err(explain)?;
     planning.close_salvaged(&plan)?;
     plan.publish(&sources, &progress).map_err(explain)?;
+    let needs_copy = || Ok(!args.prune_with_one_store && plan.lacks_second_copy(&sources)?);
     let history = match (args.history, plan.is_rehearsal) {
         (Some(HistoryFlag::All), _) | (None, true) => History::All,
+        (None, false) if needs_copy().map_err(explain)? => History::All,
         (Some(HistoryFlag::Recent), _) | (None, false) => History::Recent,
     };
     let installed = plan
@@ -203,7 +209,14 @@ pub fn run(args: Args) -> Result {
         })?;
     // Unlock the new directories, so that their replicas can start meanwhile.
     drop(destinations);
-    planning.secure_history(&plan, &sources)
+    planning.secure_history(&plan, &sources)?;
+    match (args.history, installed.lack_history.first()) {
+        (Some(HistoryFlag::All), Some(replica)) => Err(Error::new(format!(
+            "replica {replica} is already restored without the old history, so none was copied for it"
+        ))
+        .help("if no replica has been started, restore into an empty directory, with --confirm and --never-started")),
+        _ => Ok(()),
+    }
 }
 
 /// The plan of an interrupted restore in these directories, if any. Fails if a directory has files
