@@ -19,6 +19,8 @@ pub struct Walked<T> {
     pub from: u64,
     /// The value that the walk's `keep` function returned for each intact block, newest first.
     pub found: Vec<T>,
+    /// How many of the first values are only what damaged headers agree on, and so may be wrong.
+    pub guessed: usize,
     /// The next block that the walk would have read: the parent of the oldest intact one.
     pub next: BlockRef,
     /// What is wrong with the block `next`, if a bad block is why the walk stopped.
@@ -56,6 +58,7 @@ pub fn walk_past_damage(store: &Store, from: BlockRef, count: u64) -> Walked<Has
             if !walked.found.is_empty() {
                 let between = &path[..path.len().saturating_sub(1)];
                 walked.from += between.len() as u64;
+                walked.guessed = between.len();
                 walked.found.splice(..0, between.iter().copied());
                 return walked;
             }
@@ -93,6 +96,7 @@ pub fn walk_back<T>(
     let mut walked = Walked {
         from: from.address.index(),
         found: Vec::new(),
+        guessed: 0,
         next: from,
         flaw: None,
     };
@@ -150,6 +154,7 @@ pub fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
     let unknown = Walked {
         from: from.address.index(),
         found: Vec::new(),
+        guessed: 0,
         next: from,
         flaw: Some(Flaw::Unreadable),
     };

@@ -18,8 +18,21 @@ use crate::Lane;
 use crate::config::{MIN_STARTUP_CHECK_BLOCKS, STARTUP_CHECK_STEP_BLOCKS};
 use crate::context::Context;
 use crate::job::Generation;
-use crate::log::Tail;
+use crate::log::{Log, Tail};
 use crate::repair::{Cause, Repairer};
+
+/// Ends the search for a lost block if it was named by a guess that the check has since disproved.
+pub(crate) fn drop_misnamed_search(log: &Log, repairer: &mut Repairer) {
+    let summary = repairer.summary();
+    let mut lost = (summary.loss.map(|it| it.0.block).into_iter()).chain(summary.awaiting_archive);
+    let misnamed = lost.find(|block| {
+        let index = block.address.index();
+        index < log.commit().blocks && log.tail().name(index).is_some_and(|it| it != *block)
+    });
+    if let Some(misnamed) = misnamed {
+        repairer.retain(|block, _| *block != misnamed);
+    }
+}
 
 /// The progress of the log check that follows a restart.
 pub(crate) struct Check {

@@ -31,6 +31,7 @@ use mendlog_state::{Checkpoint, Epoch, Handles, Manifest, SegmentIndex, StateMac
 use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableName};
 
 pub(crate) use applier::Applier;
+pub(crate) use log_check::drop_misnamed_search;
 pub(crate) use mendlog_datadir::{ScanRange, Swept, tables_of};
 pub(crate) use pipeline::{Applied, Need, Progress};
 pub(crate) use reload_action::{BaseSearch, ReloadAction, ReloadActions, Situation};

@@ -315,7 +315,7 @@ impl ApplyPipeline {
     /// Starts a job to read committed batches from the disk, beginning at block `from`.
     fn load(&mut self, cx: &mut Context, log: &Log, from: u64) {
         let end = log.commit().blocks.min(from + MAX_BATCH_BLOCKS as u64);
-        let names = log.tail().names(from..end);
+        let names = log.tail().likely_names(from..end);
         if names.is_empty() || from + (names.len() as u64) < end {
             // The blocks cannot be verified until their hashes are known. After a restart, the log
             // check learns the hashes, and it has not reached these blocks yet.

@@ -255,6 +255,7 @@ impl Replica {
         cluster.report_known_time(cx);
         cluster.measure_place(cx);
         upkeep.prune(cx, apply, cluster, fencing);
+        crate::apply::drop_misnamed_search(log, upkeep.repairer_mut());
         if let Some(reload_action) = upkeep.review_losses(cx, node, log, apply, cluster) {
             self.start_over(reload_action);
         }

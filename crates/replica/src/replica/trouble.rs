@@ -399,9 +399,25 @@ impl Replica {
                     "none has lost anything, so look for slow or failing links and disks",
                 )
             };
+            let empty = self.which_are_empty().unwrap_or_default();
             format!(
                 "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \
-                 empty, and hold between them all that may have been acknowledged; {advice}"
+                 empty, and hold between them all that may have been acknowledged; {empty}{advice}"
+            )
+        })
+    }
+
+    /// Names the replicas in touch that count as empty, if any do. Their directories need not look it.
+    fn which_are_empty(&self) -> Option<String> {
+        let peers = self.support.cluster.peers().gossip(&self.cx);
+        let own = (self.cx.me, self.replication.node().trust_level());
+        let all = peers.map(|(peer, it)| (peer, it.trust_level)).chain([own]);
+        let empty = all.filter(|it| it.1 == TrustLevel::Empty && self.cx.roster.is_seat(it.0));
+        let empty: ReplicaSet = empty.map(|it| it.0).collect();
+        (!empty.is_empty()).then(|| {
+            format!(
+                "replicas {empty:?} count as empty, since their disks are new or have lost the record of what they \
+                 acknowledged, and the rest are too few to show that none of their own disks is old; erase no disk; "
             )
         })
     }

@@ -18,6 +18,8 @@ pub struct Tail {
     /// The hashes, in pages of [`PAGE`] keyed by page number. A zero hash stands for an unknown
     /// one.
     pages: BTreeMap<u64, Vec<Hash>>,
+    /// Hashes that only damaged headers give. They are good for asking for a block, and nothing else.
+    guesses: BTreeMap<u64, BlockRef>,
 }
 
 impl Tail {
@@ -26,6 +28,7 @@ impl Tail {
         Self {
             base,
             pages: BTreeMap::new(),
+            guesses: BTreeMap::new(),
         }
     }
 
@@ -47,6 +50,15 @@ impl Tail {
     /// unknown.
     pub fn names(&self, indexes: Range<u64>) -> Vec<BlockRef> {
         indexes.map_while(|index| self.name(index)).collect()
+    }
+
+    /// Like [`Self::names`], but goes on over hashes that have only been guessed.
+    pub fn likely_names(&self, indexes: Range<u64>) -> Vec<BlockRef> {
+        let likely = |index| {
+            self.name(index)
+                .or_else(|| self.guesses.get(&index).copied())
+        };
+        indexes.map_while(likely).collect()
     }
 
     /// The addresses and hashes of the blocks at `indexes`, skipping any whose hash is unknown.
@@ -90,10 +102,12 @@ impl Tail {
     /// Records the hashes that a backward walk has learned.
     pub fn learn_walk(&mut self, walked: &Walked<Hash>) {
         for (&hash, index) in walked.found.iter().zip((0..=walked.from).rev()) {
-            self.learn(BlockRef {
-                address: Address::Log(index),
-                hash,
-            });
+            let address = Address::Log(index);
+            if walked.from - index < walked.guessed as u64 {
+                self.guesses.insert(index, BlockRef { address, hash });
+            } else {
+                self.learn(BlockRef { address, hash });
+            }
         }
         if let Some(damage) = walked.damage() {
             self.learn(damage.block);

@@ -294,3 +294,27 @@ fn a_retry_is_told_of_a_lost_entry_after_a_cold_start_and_not_of_an_overload() {
         Err(Rejection::DataLoss)
     );
 }
+
+#[test]
+fn writes_resume_although_two_damaged_headers_agreed_on_a_wrong_hash() {
+    let mut cluster = six();
+    let paid = [(); 5].map(|()| cluster.commit(transfer(1, 2, 1)).position);
+    cluster.assert_converges().run_for(seconds(1)).crash(ALL);
+    let victim = mendlog_base::ReplicaId(C);
+    let [_, parent, child, ..] = paid.map(|it| cluster.world.find_entry(victim, it).unwrap().0);
+    // A header begins with the block's own hash, and then its parent's.
+    cluster.tamper([C], |drive| {
+        drive.medium.edit(parent, |bytes| bytes[0] ^= 1);
+        drive.medium.edit(child, |bytes| bytes[16] ^= 1);
+    });
+    cluster.damage_with(ALL, paid[3], mendlog_sim::Corruption::FlipBit);
+    cluster
+        .start(ALL)
+        .run_for(seconds(10))
+        .assert_refuses_writes();
+
+    cluster
+        .put_back([A], paid[3])
+        .assert_serves()
+        .assert_converges();
+}

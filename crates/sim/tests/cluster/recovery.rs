@@ -142,6 +142,22 @@ fn known_bug_e73_three_replicas_mend_their_superblocks_although_a_fourth_restart
 }
 
 #[test]
+fn three_lost_superblocks_beside_a_restart_are_named_and_a_recovery_loses_nothing() {
+    let mut cluster = six();
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.crash([A, B, C, D]).lose_superblocks([A, B, C]);
+    cluster.start([A, B, C, D]).run_for(seconds(15));
+    for replica in ALL {
+        let trouble = cluster.status(replica).trouble;
+        assert!(trouble.contains("{0, 1, 2} count as empty"), "{trouble}");
+        assert!(trouble.contains("mendlog recover"), "{trouble}");
+    }
+
+    assert!(cluster.stop(ALL).recover(ALL).report().losses.is_empty());
+    cluster.start(ALL).assert_serves().assert_holds(paid);
+}
+
+#[test]
 fn three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_is_lost() {
     let mut cluster = six();
     let paid = cluster.commit_and_crash(A, transfer(1, 2, 100));

@@ -302,7 +302,9 @@ fn four_serve_beside_any_two_of_a_newer_stamp_a_bad_slot_and_a_lost_log() {
 
 #[test]
 fn a_fifth_replica_ends_the_wait_for_a_disk_whose_bad_slot_may_hide_a_superblock() {
-    let (mut cluster, _) = start_four_with(7);
+    let (mut cluster, trouble) = start_four_with(7);
+    assert!(trouble.contains("{5} count as empty"), "{trouble}");
+    assert!(trouble.contains("start the others"), "{trouble}");
     cluster.start([D]).assert_served_by([A, B, C, D, F]);
 }
 

@@ -155,3 +155,34 @@ fn watermarks_hold_up_no_power_cut_replaced_machine_or_start_with_a_site_down() 
     cluster.assert_serves().start(ALL).assert_converges();
     assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
 }
+
+#[test]
+fn neither_a_restart_nor_a_new_candidate_ends_the_wait_for_a_watermark() {
+    for (is_restarted, candidate) in [(true, A), (true, D), (false, D)] {
+        let mut cluster = running();
+        let old = ALL.map(|it| cluster.disk_image(it));
+        let paid = cluster.commit(transfer(1, 2, 100));
+        cluster.assert_converges().crash(ALL);
+        for replica in [A, B, C, D] {
+            cluster.roll_back(replica, &old[replica as usize]);
+        }
+        renew(&mut cluster, [A, B, C, D]).wipe([F]);
+        cluster
+            .start([A, B, C, F])
+            .run_for(seconds(5))
+            .crash([F])
+            .run_for(seconds(2));
+        if is_restarted {
+            cluster.crash([A, B, C]).start([A, B, C]);
+        }
+
+        assert_objects(
+            cluster.nominate(candidate).start([D]),
+            A,
+            "no disk in touch has",
+        );
+
+        cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+        cluster.heal().start([E]).assert_serves().assert_holds(paid);
+    }
+}

@@ -6,11 +6,12 @@
 
 use std::io;
 
-use mendlog_base::{Head, Level, ReplicaId, ReplicaSet};
+use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet};
 use mendlog_datadir::{Shortfall, Watermark};
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{BootId, Report};
 
+use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::fencing::{Divergence, Inclusion, OwnLog};
 use crate::message::{Body, WatermarkClaim};
@@ -31,6 +32,11 @@ pub(in crate::replica) struct Watermarks {
     contradicted: Option<Head>,
     note: Note,
     noted: Option<Shortfall>,
+    /// Whether this replica claims the noted watermark in place of the machine that had it, which may
+    /// be down. Otherwise a restart, or a candidate that never heard that machine, would end the wait.
+    is_standing_in: bool,
+    /// When a peer last claimed at least the noted watermark.
+    upheld_at: Instant,
 }
 
 impl Watermarks {
@@ -42,15 +48,18 @@ impl Watermarks {
         has_founding_file: bool,
     ) -> Self {
         let (note, noted) = Note::read(&cx.found_notes, (cx.member, ledger), NoteKind::Shortfall);
+        let noted: Option<Shortfall> = noted.flatten();
         Self {
             own,
             has_founding_file,
             is_compared: false,
             claims: Default::default(),
             earlier: ReplicaSet::NONE,
-            contradicted: None,
+            contradicted: noted.filter(|it| it.is_forked).map(|it| it.head),
             note,
-            noted: noted.flatten(),
+            noted,
+            is_standing_in: noted.is_some(),
+            upheld_at: cx.now,
         }
     }
 
@@ -60,13 +69,16 @@ impl Watermarks {
     }
 
     /// Records what an accepted message says about its sender's machine.
-    pub fn hear(&mut self, from: ReplicaId, message: &Message) {
+    pub fn hear(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
         self.earlier = match message.levels.offered < Level::EVIDENCE {
             true => self.earlier.with(from),
             false => self.earlier.without(from),
         };
         if let Body::Watermark(claim) = &message.body {
             self.claims[from.index()] = Some((message.boot, **claim));
+            if claim.head.map(|it| it.blocks) >= self.noted.map(|it| it.head.blocks) {
+                self.upheld_at = cx.now;
+            }
         }
     }
 
@@ -84,7 +96,9 @@ impl Watermarks {
 
     /// Whether this machine or any peer keeps a watermark.
     fn are_in_use(&self) -> bool {
-        self.own != WatermarkFile::NotKept || self.claims.iter().any(Option::is_some)
+        self.own != WatermarkFile::NotKept
+            || self.is_standing_in
+            || self.claims.iter().any(Option::is_some)
     }
 
     fn current(&self, cx: &Context) -> Option<Watermark> {
@@ -93,8 +107,13 @@ impl Watermarks {
 
     fn claim(&self, cx: &Context) -> WatermarkClaim {
         let head = self.current(cx).map(|it| it.head);
+        let inherited =
+            (self.noted).filter(|it| self.is_standing_in && Some(it.founding) == cx.founding);
         WatermarkClaim {
-            head,
+            head: head
+                .into_iter()
+                .chain(inherited.map(|it| it.head))
+                .max_by_key(|it| it.blocks),
             is_new_machine: self.own != WatermarkFile::NotKept
                 && !self.has_founding_file
                 && head.is_none(),
@@ -158,6 +177,8 @@ impl Watermarks {
         if std::mem::replace(&mut self.noted, wanted) != wanted {
             self.note.change();
         }
+        self.is_standing_in =
+            wanted.is_some() && (self.is_standing_in || !is_recent(cx, self.upheld_at));
         self.note.poll(cx, Lane::Read, &self.noted);
     }
 
