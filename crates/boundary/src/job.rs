@@ -250,6 +250,7 @@ pub enum Finished {
     Archive(Payload),
     MarkedSuperseded(io::Result<()>),
     NoteWritten(mendlog_store::NoteKind, io::Result<()>),
+    NotesScrubbed(crate::ScrubReport),
     /// The hashes to keep when the log is pruned up to this block.
     HashesCollected(u64, Vec<BlockRef>),
 

@@ -1,11 +1,16 @@
 //! Keeps a [note](mendlog_datadir::note) up to date while the replica runs.
 
+mod stored;
+
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Instant;
 use mendlog_datadir::note::{self, Found, Notes, Owner};
 use mendlog_store::NoteKind;
+
+use stored::Stored;
+pub use stored::StoredNotes;
 
 use crate::Lane;
 use crate::context::Context;
@@ -101,11 +106,14 @@ impl Note {
         let contents = borsh::to_vec(contents).expect("a note can be encoded");
         let Self { kind, sequence, .. } = *self;
         let owner = (cx.member, cx.store.ledger());
+        let new = Stored {
+            owner,
+            sequence,
+            contents,
+        };
+        let notes = cx.stored_notes.clone();
         cx.run(lane, "write note", move |store| {
-            Finished::NoteWritten(
-                kind,
-                note::write(store.disk(), owner, kind, sequence, &contents),
-            )
+            Finished::NoteWritten(kind, notes.write(store.disk(), kind, new))
         });
     }
 

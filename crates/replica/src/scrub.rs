@@ -11,10 +11,11 @@ use crate::apply::{CheckpointSet, ScanRange, Sweep, Swept};
 use crate::budget::{Budget, RateLimit};
 use crate::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
 use crate::context::Context;
+use crate::job::Finished;
 use crate::log::Log;
 use crate::repair::{Repairer, StepId};
 use crate::superblock_writer::SuperblockWriter;
-use crate::{CallToken, Effect, Reply, ScrubReport};
+use crate::{CallToken, Effect, Lane, Reply, ScrubReport};
 
 /// What the superblock has in place of a segment while some blocks have been skipped. The next
 /// process does not know which, so it scrubs everything. To an earlier release it ends the pass.
@@ -34,6 +35,8 @@ pub(crate) struct Scrubber {
     /// reply.
     waiting: Vec<Option<CallToken>>,
     pass: Option<ScrubPass>,
+    /// How many jobs are checking the notes. Each pass starts one.
+    note_checks: usize,
 }
 
 /// The stage of the background scrub, with the time at which the scrub starts or started.
@@ -127,6 +130,7 @@ impl Scrubber {
             skipped: Skipped::default(),
             waiting,
             pass: None,
+            note_checks: 0,
         }
     }
 
@@ -209,6 +213,7 @@ impl Scrubber {
     ) {
         if self.pass.is_none() && !self.waiting.is_empty() {
             superblock_writer.check_soon();
+            self.scrub_notes(cx);
             let tokens = std::mem::take(&mut self.waiting);
             self.pass = Some(ScrubPass {
                 tokens,
@@ -230,7 +235,7 @@ impl Scrubber {
             &mut budget.sweeps,
         );
         self.skipped.take_from(sweep);
-        if !sweep.is_done() || superblock_writer.is_checking() {
+        if !sweep.is_done() || superblock_writer.is_checking() || self.note_checks > 0 {
             return;
         }
         let mut report = superblock_writer.checked - pass.superblock_before;
@@ -271,6 +276,7 @@ impl Scrubber {
                     Sweep::over(checkpoints.segment_ranges(self.reached)),
                     cx.now,
                 );
+                self.scrub_notes(cx);
                 return self.set_pace(cx, checkpoints, log);
             }
             Round::NotBefore(_) => return,
@@ -294,6 +300,24 @@ impl Scrubber {
                 self.reached = 0;
             }
             _ => {}
+        }
+    }
+
+    fn scrub_notes(&mut self, cx: &mut Context) {
+        self.note_checks += 1;
+        let notes = cx.stored_notes.clone();
+        cx.run(Lane::Background, "scrub notes", move |store| {
+            Finished::NotesScrubbed(notes.scrub(store.disk()))
+        });
+    }
+
+    /// Counts what a check of the notes has found and mended.
+    pub fn on_notes_scrubbed(&mut self, cx: &mut Context, report: ScrubReport) {
+        self.note_checks -= 1;
+        cx.counters.found_damaged_blocks += report.damaged;
+        cx.counters.repaired_blocks += report.repaired;
+        if let Some(pass) = &mut self.pass {
+            pass.report += report;
         }
     }
 

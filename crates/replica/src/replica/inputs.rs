@@ -257,6 +257,7 @@ impl Replica {
             | Finished::Examined(_)
             | Finished::Repaired(..)
             | Finished::Swept(_)
+            | Finished::NotesScrubbed(_)
             | Finished::FetchedFromArchive(_)
             | Finished::Archive(_)
             | Finished::NoteWritten(NoteKind::Homes | NoteKind::Stores, _)

@@ -27,6 +27,7 @@ use crate::levels::Levels;
 use crate::log::Log;
 use crate::members::{KnownRoster, Members};
 use crate::message::Stamp;
+use crate::note::StoredNotes;
 use crate::permits::Permits;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{Config, Counters, Event, Now, OpenError, PruneReason};
@@ -165,6 +166,7 @@ impl Replica {
             key_seed,
             hash_seed,
             store,
+            stored_notes: StoredNotes::new(&found.notes, (member, membership.ledger())),
             found_notes: found.notes,
             may_write: membership.founding().is_none(),
             now: now.instant,

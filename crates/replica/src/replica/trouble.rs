@@ -201,8 +201,8 @@ impl Replica {
             let member = cx.roster.holder(replica).unwrap_or(replica);
             let position = shortfall.head.position;
             return Some(format!(
-                "the machine of replica {member} saw position {position} committed, and no disk in touch has that \
-                 entry, so they are old or a copy's; start any replica that is down, and check which disks are \
+                "the machine of replica {member} saw position {position} committed, or heard that from another, \
+                 and no disk in touch has that entry, so they are old or a copy's; start any replica that is down, and check which disks are \
                  mounted; if the right ones are gone for good, see \"Old disks\" in docs/operations.md"
             ));
         }

@@ -283,6 +283,7 @@ impl Upkeep {
                 self.archiver.on_stores_written(cx, result)
             }
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
+            Finished::NotesScrubbed(report) => self.scrubber.on_notes_scrubbed(cx, report),
             Finished::Swept(step) => {
                 let (id, swept): (StepId, Swept) = step.unpack();
                 apply.on_swept(cx, id, &swept, repairer);

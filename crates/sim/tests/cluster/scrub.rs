@@ -138,3 +138,29 @@ fn the_background_scrub_counts_as_done_the_tables_that_were_dropped_before_it_ca
         .fold(0.0, f64::max);
     assert!((12.9..13.0).contains(&(most * 25.0)), "{most}");
 }
+
+#[test]
+fn both_kinds_of_scrub_mend_notes_even_if_neither_copy_is_intact() {
+    use mendlog_store::{FileName, NoteKind};
+    let copies = [0, 1].map(|copy| FileName::Note(NoteKind::Lineage, copy));
+    for is_requested in [false, true] {
+        let mut cluster = six_scrubbing_every(4);
+        cluster
+            .run_for(seconds(3))
+            .reboot([E])
+            .assert_converges()
+            .run_for(seconds(3));
+        cluster.damage_block([E, F], (copies[0], 0), Corruption::FlipBit);
+        cluster.damage_block([E, F], (copies[1], 0), Corruption::Unreadable);
+
+        for replica in [E, F] {
+            if is_requested {
+                assert_eq!(cluster.scrub(replica).repaired, 2);
+            } else {
+                cluster.run_for(seconds(4));
+            }
+            let medium = cluster.disk_image(replica).medium;
+            assert!(copies.iter().all(|&it| medium.is_whole(it)));
+        }
+    }
+}

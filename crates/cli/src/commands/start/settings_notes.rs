@@ -15,19 +15,17 @@ use crate::output::flush_name;
 const CHECK_PERIOD: Duration = Duration::from_millis(50);
 const RETRY_PERIOD: Duration = Duration::from_secs(10);
 
-/// Makes the file hold `contents`. It waits until the replica has caught up, so a wrong disk is not
-/// changed.
+/// Makes the file hold `contents`, and mends it whenever it does not. It waits until the replica has
+/// caught up, so a wrong disk is not changed.
 pub async fn keep(path: PathBuf, contents: Vec<u8>, replica: Handle) {
     while replica.status().await.role == Role::Recovering {
         tokio::time::sleep(CHECK_PERIOD).await;
     }
     loop {
         let (target, bytes) = (path.clone(), contents.clone());
-        let Ok(Err(error)) = tokio::task::spawn_blocking(move || write(&target, &bytes)).await
-        else {
-            return;
-        };
-        tracing::warn!(%error, "cannot write {}, and will try again", path.display());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write(&target, &bytes)).await {
+            tracing::warn!(%error, "cannot write {}, and will try again", path.display());
+        }
         tokio::time::sleep(RETRY_PERIOD).await;
     }
 }

@@ -37,6 +37,8 @@ pub(in crate::replica) struct Watermarks {
     is_standing_in: bool,
     /// When a peer last claimed at least the noted watermark.
     upheld_at: Instant,
+    /// The peer that first claimed the furthest watermark. Later ones may only be standing in for it.
+    first_claimant: Option<ReplicaId>,
 }
 
 impl Watermarks {
@@ -60,6 +62,7 @@ impl Watermarks {
             noted,
             is_standing_in: noted.is_some(),
             upheld_at: cx.now,
+            first_claimant: None,
         }
     }
 
@@ -75,6 +78,9 @@ impl Watermarks {
             false => self.earlier.without(from),
         };
         if let Body::Watermark(claim) = &message.body {
+            if claim.head.map(|it| it.blocks) > self.highest(cx).map(|it| it.1.blocks) {
+                self.first_claimant = Some(from);
+            }
             self.claims[from.index()] = Some((message.boot, **claim));
             if claim.head.map(|it| it.blocks) >= self.noted.map(|it| it.head.blocks) {
                 self.upheld_at = cx.now;
@@ -128,7 +134,8 @@ impl Watermarks {
 
     /// The furthest watermark that has been heard of, and a replica that has it.
     pub fn highest(&self, cx: &Context) -> Option<(ReplicaId, Head)> {
-        self.heads(cx).max_by_key(|it| it.1.blocks)
+        self.heads(cx)
+            .max_by_key(|it| (it.1.blocks, Some(it.0) == self.first_claimant))
     }
 
     /// Each watermark that has been heard of, by its replica.
