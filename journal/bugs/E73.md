@@ -18,3 +18,4 @@ Superblocks that were only unreadable for a while used to end the same way, whic
 
 **Tried again.** Three other kinds of evidence were considered. The three logs may be intact up to their end marks, but so is that of a disk whose rebuild stopped halfway, and only the superblock tells the two apart.
 A watermark lacks the last 50 ms. `mendlog accept-log` would take the same word as `recover` does, without listing what is given up. So the wait stays.
+The status now names the replicas that count as empty, here and in [A177](A177.md). `three_lost_superblocks_beside_a_restart_are_named_and_a_recovery_loses_nothing` follows its advice.

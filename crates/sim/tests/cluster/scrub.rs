@@ -164,3 +164,19 @@ fn both_kinds_of_scrub_mend_notes_even_if_neither_copy_is_intact() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "verify finds nothing")]
+fn known_bug_t12_verify_finds_a_note_with_no_intact_copy() {
+    use mendlog_store::{FileName, NoteKind};
+    let mut cluster = six();
+    cluster.run_for(seconds(3)).stop([F]);
+    for copy in [0, 1] {
+        cluster.damage_block(
+            [F],
+            (FileName::Note(NoteKind::Lineage, copy), 0),
+            Corruption::Zero,
+        );
+    }
+    assert!(!cluster.verify(F).damage.is_empty(), "verify finds nothing");
+}
