@@ -9,7 +9,7 @@
 **Cause.** The two sides disagreed about its place, so each dropped the other's messages before any hash was compared.
 
 **Fix.** A member that has echoed our boot ID in its claim of a roster has its hashes compared, under the place that our roster gives it. Nothing else in its messages is used.
-The voters then ignore its roster as a forked peer's, and it stops once four of them differ from it.
+It stops once four of its own roster's voters differ from it, and the start then goes on. Having the voters ignore it at once lost payments ([W130](W130.md)).
 
 If the real cluster has committed nothing since the copy, no hash differs. Those are also the disks of a real successor beside old ones, so that start still waits until every seat answers or the standby is stopped, as the status says.
 A forked replica with a later view can still cost one view change when it starts, since its refusal may arrive before its hash.

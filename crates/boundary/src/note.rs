@@ -93,7 +93,9 @@ impl Note {
 
     /// Starts a write of `contents`, if one is due.
     pub fn poll(&mut self, cx: &mut Context, lane: Lane, contents: &impl BorshSerialize) {
-        if !cx.may_write
+        // A plan may be given only this disk, and must learn that its own machine knew it to be old.
+        let may_write = cx.may_write || self.kind == NoteKind::Shortfall;
+        if !may_write
             || !self.is_dirty
             || self.is_writing
             || self.has_failed && !cx.due(self.not_before)

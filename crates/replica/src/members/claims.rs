@@ -178,14 +178,19 @@ impl Claims {
         revision: u64,
         own: &Facts,
     ) -> Verdict<'_> {
-        let is_forked = |member| {
-            cx.roster
-                .place_of(member)
-                .is_some_and(|it| own.forked.contains(it))
+        // A forked member that disputes its place is no witness in a view change, and this disk may be
+        // the wrong one. So its claim stands until a majority of its own roster have made it stop.
+        let is_forked = |member, claim: &RosterClaim| {
+            let place = cx.roster.place_of(member);
+            place == claim.standing.roster.place_of(member)
+                && place.is_some_and(|it| own.forked.contains(it))
         };
         // A removed member's certificate still opens a link, so that it can be told. It brings no news.
-        let is_heeded = |member| !is_forked(member) && !known.roster.is_removed(member);
-        let claims = self.of(cx, known.founding).filter(|it| is_heeded(it.0));
+        let is_heeded =
+            |member, claim| !is_forked(member, claim) && !known.roster.is_removed(member);
+        let claims = self
+            .of(cx, known.founding)
+            .filter(|it| is_heeded(it.0, it.1));
         let mut verdict = Verdict {
             sure: known.roster,
             effective: known.roster,

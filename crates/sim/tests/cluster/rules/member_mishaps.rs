@@ -652,3 +652,24 @@ fn five_voters_with_an_empty_disk_start_after_a_power_cut_at_any_moment_of_a_rep
         cluster.assert_served_by(0..4).assert_holds(paid);
     }
 }
+
+#[test]
+fn three_disks_of_a_copy_and_a_lagging_voter_do_not_outvote_the_real_successors() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 2));
+    copy.reboot(0..8).commit(transfer(2, 1, 7));
+    copy.assert_converges().run_for(seconds(1)).crash(0..8);
+    lead_from(&mut cluster, 5);
+    cluster.crash([2]).run_for(seconds(2));
+    for pair in [(0, 6), (1, 7)] {
+        cluster
+            .change_members(replacement([pair], true))
+            .run_for(seconds(3));
+    }
+    cluster.commit_blocks(20).run_for(seconds(1)).crash(0..8);
+    mount(&mut cluster, &copy, 3..6);
+
+    cluster.start([2, 6, 7]).run_for(seconds(3)).start(3..6);
+
+    assert_eq!(cluster.run_for(seconds(30)).leader(), None);
+    assert!((6..8).all(|it| cluster.status(it).stopped.is_none()));
+}
