@@ -548,9 +548,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T9](T9.md) | Objects count as archived although their flush failed | fixed |
 | [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
 | [T11](T11.md) | A standby whose disk takes no writes is called whole | fixed |
+| [T12](T12.md) | Nothing checks or mends the notes | open |
 | [T13](T13.md) | A store that has gone read-only is healthy, and lacks payments | fixed |
 | [T14](T14.md) | A failed flush of a store's root is never repeated | fixed |
 | [T16](T16.md) | One flipped bit makes a replica sign with another key | fixed |
+| [T17](T17.md) | A restart ends the wait for a watermark | fixed |
+| [T18](T18.md) | Writes stay refused after a lost entry has been repaired | fixed |
 | [U1](U1.md) | A return by ID pays back another payment | fixed |
 | [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
 | [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |
@@ -668,6 +671,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W125](W125.md) | The operator's kept duplicate gives an older use's refusal | fixed |
 | [W126](W126.md) | An old open hold is not carried if its ID's date is far ahead | fixed |
 | [W127](W127.md) | A bank's own look-up misses a dated UETR that the operator paid before the raise | fixed |
+| [W130](W130.md) | Three disks of a copy outvote the real successors | fixed |
+| [W131](W131.md) | One or two waiting replicas do not note their shortfall | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |
