@@ -57,7 +57,7 @@ pub struct Context {
     /// The notes that the disk had at the start. They are dropped once every owner has been opened.
     pub found_notes: mendlog_datadir::note::Notes,
     /// What the notes' files should hold.
-    pub stored_notes: crate::note::StoredNotes,
+    pub stored_notes: crate::stored_notes::StoredNotes,
     /// Whether the disk may be changed. A replica that hears too few peers only loads its state, since
     /// its disk may be one that was mounted by mistake, or that a recovery has left out.
     pub may_write: bool,

@@ -26,6 +26,7 @@ pub mod message;
 pub mod note;
 mod slow_write;
 mod status;
+pub mod stored_notes;
 mod wait;
 
 pub use api::{

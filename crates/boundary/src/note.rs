@@ -1,7 +1,5 @@
 //! Keeps a [note](mendlog_datadir::note) up to date while the replica runs.
 
-mod stored;
-
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,12 +7,10 @@ use mendlog_base::Instant;
 use mendlog_datadir::note::{self, Found, Notes, Owner};
 use mendlog_store::NoteKind;
 
-use stored::Stored;
-pub use stored::StoredNotes;
-
 use crate::Lane;
 use crate::context::Context;
 use crate::job::Finished;
+use crate::stored_notes::Stored;
 
 /// Keeps one note on the disk up to date.
 pub struct Note {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::Level;
+use mendlog_boundary::stored_notes::StoredNotes;
 use mendlog_datadir::superblock::{Recovered, Superblock};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
@@ -27,7 +28,6 @@ use crate::levels::Levels;
 use crate::log::Log;
 use crate::members::{KnownRoster, Members};
 use crate::message::Stamp;
-use crate::note::StoredNotes;
 use crate::permits::Permits;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{Config, Counters, Event, Now, OpenError, PruneReason};

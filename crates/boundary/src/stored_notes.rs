@@ -21,7 +21,7 @@ struct Slot {
 }
 
 /// One version of a note.
-pub(super) struct Stored {
+pub(crate) struct Stored {
     pub owner: Owner,
     pub sequence: u64,
     pub contents: Vec<u8>,
@@ -58,7 +58,7 @@ impl StoredNotes {
     }
 
     /// Writes both copies of a note.
-    pub(super) fn write(&self, disk: &dyn Disk, kind: NoteKind, new: Stored) -> io::Result<()> {
+    pub(crate) fn write(&self, disk: &dyn Disk, kind: NoteKind, new: Stored) -> io::Result<()> {
         let slot = self.0.iter().find(|it| it.kind == kind);
         let mut stored = slot.expect("each kind has a slot").lock();
         *stored = None;
