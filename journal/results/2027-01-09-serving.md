@@ -17,6 +17,8 @@ The *upgrade* has eight machines, starts on b6526551, raises the level, replaces
 | The second fix | Long faults and exports, 300 s | **Void,** since a SIGHUP from outside ended three frozen replicas |
 | With the archive's threads kept ([K75](../bugs/K75.md)) | The upgrade, 600 s | *History* held. 2 and 2 such views. **Failed *linearizable* and *once*,** by mistakes in the checker |
 | All the fixes | The upgrade, 600 s, with 108 faults | **Passed** |
+| The same | Long faults and exports, 1,000 a second, 300 s | **Passed** |
+| The same | All faults and the gray ones, standbys, 3,000 a second, 240 s | **Passed** |
 
 That run was the first to take the operator to its million undated IDs. Porcupine's model did not know that refusal, and the window's model wanted the horizon to cover such a transfer's date, although it claims no ID.
 
