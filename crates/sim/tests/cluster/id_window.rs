@@ -786,3 +786,46 @@ fn known_bug_k49_the_window_has_its_usual_length_again_once_a_future_date_has_pa
     pay_for(&mut cluster, seconds(15));
     assert!(horizon(&cluster, A) >= end, "the window is still longer");
 }
+
+/// Sends 150,000 transfers to a replica that has 3 MiB above its reserve, or as many as it takes.
+/// Returns whether it then takes a payment whose ID it need not keep.
+fn pays_after_many_ids_on_a_small_disk(are_dated: bool) -> bool {
+    let mut cluster = Cluster::with(Setup {
+        id_window: Some(WINDOW),
+        ..archived(1, Duration::ZERO)
+    });
+    forget_dated_ids(&mut cluster);
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster.leave_room([A], reserve + (3 << 20));
+    for _ in 0..300 {
+        let mut payment = transfer(3, 4, 1);
+        if are_dated {
+            payment = dated_now(&cluster, payment);
+        }
+        let request = cluster.request_all([Operation::Transfer(payment); 500]);
+        if cluster.ask(A, Call::Write(request)).is_err() {
+            cluster.run_for(seconds(1));
+        }
+        cluster.run_for(millis(500));
+    }
+
+    cluster.run_for(seconds(60));
+    let request = cluster.request(dated_now(&cluster, transfer(1, 2, 1)));
+    let answer = cluster.ask(A, Call::Write(request));
+    assert!(matches!(answer, Ok(_) | Err(Rejection::DisksFull)));
+    answer.is_ok()
+}
+
+#[test]
+fn ids_that_are_forgotten_leave_room_on_a_small_disk() {
+    assert!(pays_after_many_ids_on_a_small_disk(true));
+}
+
+#[test]
+#[should_panic(expected = "the disk stays full")]
+fn known_bug_k64_ids_that_are_kept_for_good_leave_room_for_other_payments() {
+    assert!(
+        pays_after_many_ids_on_a_small_disk(false),
+        "the disk stays full"
+    );
+}

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use mendlog_client::{Change, Uuid};
 
-use super::once::at_level;
+use super::once::{at_level, raise};
 use super::{banks, hold, pay};
 use crate::cluster::{Cluster, eventually};
 use crate::id_window::forget;
@@ -119,4 +119,24 @@ async fn a_pruned_hold_is_listed_while_the_archive_is_down() {
         .iter()
         .map(|it| (&*it.reference, it.reference_unavailable));
     assert_eq!(Vec::from_iter(references), [("", true), ("rent", false)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the payment needs the archive")]
+async fn known_bug_k63_a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down() {
+    let mut cluster = at_level(3).await;
+    forget(&cluster).await;
+    raise(&mut cluster, 5).await;
+    prune_and_lose_the_store(&mut cluster).await;
+
+    let line = "pay --from 1 --to 2 --amount 5";
+    run_as(&cluster, "bank-1", line).assert_ok();
+    let with_id = format!("{line} --id {} --deadline 15s", pay(1, 2, 5).id);
+    let ran = run_as(&cluster, "bank-1", &with_id);
+    assert!(
+        !ran.stderr.contains("archive"),
+        "the payment needs the archive: {}",
+        ran.stderr
+    );
+    ran.assert_ok();
 }

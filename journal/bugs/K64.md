@@ -1,0 +1,13 @@
+# K64: IDs that are kept for good can keep a small disk full
+
+**Status:** open
+
+**Found by** the black-box check `room`, [at level 4](../results/2027-01-08-promises-at-level-4.md). A million undated IDs filled its disks of 80 MiB in two runs of three, and the check was changed to date its transfers.
+
+**How it shows.** Every write is refused for full disks, also one whose ID would not be kept, although the archive answers and all that can be pruned is gone.
+
+**Cause.** An undated ID takes about 23 bytes of each disk for good, and twice that during a merge. Its limit is a count for each bank, which knows nothing of the disks' size.
+
+**A fix, not yet tried.** Refuse undated IDs while there is still room for other payments to end an epoch and prune it.
+
+**Test.** `known_bug_k64_ids_that_are_kept_for_good_leave_room_for_other_payments`. Its control is `ids_that_are_forgotten_leave_room_on_a_small_disk`.
