@@ -50,6 +50,33 @@ async fn a_denial_that_would_leave_no_quorum_is_refused_until_the_certificates_a
 }
 
 #[tokio::test]
+async fn the_retry_of_a_denial_gets_its_first_answer_although_a_new_one_would_be_refused() {
+    let mut cluster = Cluster::secure(3).await;
+    let serial = serial_of(&cluster, 2);
+    let control = serde_json::json!({"setAccess": {"certificateSerial": serial.trim_start_matches("serial=")}});
+    let request = serde_json::json!({"clientId": mendlog_client::Uuid::new_v4(), "requestNumber": 1, "controls": [control]});
+    let send = async |cluster: &Cluster| {
+        eventually(async || {
+            cluster
+                .curl("certs/operator", "LedgerService/ApplyControls", &request)
+                .and_then(|it| match it.get("code") {
+                    None => Ok(it),
+                    Some(_) => Err(it.to_string()),
+                })
+        })
+        .await
+    };
+    let first = send(&cluster).await;
+    through(&cluster, 0, &format!("access allow {serial}")).assert_ok();
+    cluster.settle().await;
+    cluster.kill([1]);
+
+    through(&cluster, 0, &format!("access deny {serial}")).assert_fails(3, "nothing was denied");
+    assert_eq!(send(&cluster).await, first);
+    pay(&cluster).await;
+}
+
+#[tokio::test]
 async fn denials_that_are_sent_together_to_different_replicas_leave_a_quorum() {
     let cluster = Cluster::secure(6).await;
     let lines = [3, 4, 5].map(|it| format!("access deny {}", serial_of(&cluster, it)));

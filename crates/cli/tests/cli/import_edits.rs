@@ -114,6 +114,27 @@ async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the post has no reference")]
+async fn known_bug_u26_an_imported_post_gets_its_holds_reference() {
+    let cluster = with_accounts(1).await;
+    let timeout = std::time::Duration::from_secs(900);
+    let hold = Transfer::hold(AccountId(1), AccountId(2), 5, timeout).with_reference("Invoice 7");
+    cluster.client().pay(hold.clone()).await.unwrap();
+    let file = format!("from,to,amount,kind,hold_id\n1,2,5,post,{}\n", hold.id);
+    fs::write(cluster.root().join("post.csv"), file).unwrap();
+    cluster.run("import post.csv --name posts").assert_ok();
+
+    let statement = cluster
+        .client()
+        .statement(AccountId(1), None, 1)
+        .await
+        .unwrap();
+    let post = statement.entries[0].transfer().unwrap();
+    assert_eq!(post.kind.hold_id(), Some(hold.id));
+    assert_eq!(post.reference, hold.reference, "the post has no reference");
+}
+
+#[tokio::test]
 async fn a_fund_line_does_not_take_the_id_of_a_paid_line() {
     let cluster = with_accounts(1).await;
     let [pay, fund] = [",1,2,500,pay,\n", ",1,2,500,fund,\n"];

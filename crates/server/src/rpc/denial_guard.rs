@@ -72,10 +72,12 @@ pub(super) async fn write(
             return Ok(Err(rejection));
         }
         let denials = shared.replica.denials().denials;
-        check(shared, &denials, &serials).await?;
-        let write = Call::WriteAtRevision(request.clone(), denials.revision());
+        let checked = check(shared, &denials, &serials).await;
+        // At a revision that never comes nothing is logged, but a retry still gets its first answer.
+        let revision = checked.as_ref().map_or(u64::MAX, |()| denials.revision());
+        let write = Call::WriteAtRevision(request.clone(), revision);
         match dispatcher.call(caller_context, write).await {
-            Ok(Reply::DenialsChanged) => {}
+            Ok(Reply::DenialsChanged) => checked?,
             reply => return Ok(reply),
         }
     }

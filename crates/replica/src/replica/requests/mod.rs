@@ -120,7 +120,9 @@ impl Requests {
                 }
             }
             Call::WriteAtRevision(request, revision) => {
-                if revision != self.denials().revision() {
+                let state_machine = support.apply.state_machine();
+                let has_run = state_machine.is_some_and(|it| it.has_run(request.id()));
+                if revision != self.denials().revision() && !has_run {
                     let reply = Ok(crate::Reply::DenialsChanged);
                     return cx.effects.push(crate::Effect::Reply(source.token, reply));
                 }
