@@ -102,12 +102,16 @@ async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
         )
         .assert_ok();
     };
-    limit(1);
     let line = format!("{},1,2,5,pay,\n", Uuid::new_v4());
-    let ran = import_as(&cluster, "bank-1", "--json", &line);
+    // The lowest limits stop the import at its markers, before it has a summary.
+    let mut runs = (0..20).map(|ids| {
+        limit(ids);
+        import_as(&cluster, "bank-1", "--json", &line)
+    });
+    let ran = runs.find(|it| !it.stdout.is_empty()).unwrap();
     assert!(!ran.stderr.contains("is final"), "{}", ran.stderr);
     ran.assert_fails(5, "have not used their IDs");
-    limit(9);
+    limit(99);
     let before = balance(&cluster, 2).await;
     import_as(&cluster, "bank-1", "--json", &line).assert_ok();
     assert_eq!(balance(&cluster, 2).await, before + 5);
