@@ -551,6 +551,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T12](T12.md) | Nothing checks or mends the notes | open |
 | [T13](T13.md) | A store that has gone read-only is healthy, and lacks payments | fixed |
 | [T14](T14.md) | A failed flush of a store's root is never repeated | fixed |
+| [T15](T15.md) | The retry of a denial that ran is told that nothing was denied | fixed |
 | [T16](T16.md) | One flipped bit makes a replica sign with another key | fixed |
 | [T17](T17.md) | A restart ends the wait for a watermark | fixed |
 | [T18](T18.md) | Writes stay refused after a lost entry has been repaired | fixed |
@@ -577,6 +578,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U23](U23.md) | The operator's repeat of a passed-on UETR hides its second leg | fixed |
 | [U24](U24.md) | `receipt get --keys` accuses an honest replica | fixed |
 | [U25](U25.md) | The payee's gateway settles for an IBAN that is commented out | fixed |
+| [U26](U26.md) | An imported post does not get its hold's reference | open |
 | [U27](U27.md) | A bank pays again the operator's future-dated ID from before the raise | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
