@@ -249,13 +249,15 @@ impl Nemesis {
         let wrong = off_by(millis(250));
         // Smaller errors make no replica doubt a clock, so the cluster must serve in spite of them.
         let is_any_far_off = !off_by(seconds(10)).is_empty();
-        if voters.minus(wrong).len() >= cluster.world.setup.quorum() || !is_any_far_off {
+        if voters.minus(wrong).len() < cluster.world.setup.quorum() && is_any_far_off {
+            for replica in wrong.iter() {
+                cluster.world.machine(replica).clock.skew = 0;
+            }
+            cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup));
+        } else if cluster.world.setup.everyone().len() > 1 {
+            // Only a replica with no peers can still doubt an earlier correction.
             return;
         }
-        for replica in wrong.iter() {
-            cluster.world.machine(replica).clock.skew = 0;
-        }
-        cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup));
         let doubting = cluster.world.those(|machine| {
             let warnings = machine.status().map(|it| it.warnings.concat());
             warnings.is_some_and(|it| it.contains("jumped forward"))
