@@ -18,7 +18,7 @@ for each bank ([U23](bugs/U23.md)). As an owner it had to be unique, and be forg
 | Key the operator's transfers by the bank alone | One ID with a changed debit account would be paid twice, where every release has refused it |
 | **A separate repeat key, of ID and bank, that owns nothing** | 2.5 bytes of memory for good for each such repeat, under no limit. Only the operator can make one, and repeating its own payment in the window makes none |
 
-The look-up then runs the bank's own look-up over the same history. It no longer asks which entry came before which, and no duplicate is kept. Each of the operator's transfers over TLS
+The look-up then runs the bank's own look-up over the same history. It no longer asks which entry came before which, and no duplicate points to a bank. Keeping none at all was a mistake ([W140](bugs/W140.md)). Each of the operator's transfers over TLS
 now looks up three keys on the apply thread instead of one. An ID can give several entries, so the clients match by the transfer. A client of an earlier release calls the second leg a conflict.
 
 ## A bank that loses to the operator

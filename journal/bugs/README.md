@@ -469,6 +469,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | fixed |
 | [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | fixed |
 | [K62](K62.md) | A renewal that drops a host raises no alert | fixed |
+| [K63](K63.md) | On an upgraded ledger, a payment with a given ID needs the archive | open |
+| [K64](K64.md) | IDs that are kept for good can keep a small disk full | open |
 | [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | fixed |
 | [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | fixed |
 | [K67](K67.md) | A crowded primary keeps the lead | fixed |
@@ -675,6 +677,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W127](W127.md) | A bank's own look-up misses a dated UETR that the operator paid before the raise | fixed |
 | [W130](W130.md) | Three disks of a copy outvote the real successors | fixed |
 | [W131](W131.md) | One or two waiting replicas do not note their shortfall | fixed |
+| [W140](W140.md) | The operator's unchanged repeat is paid after the window | fixed |
+| [W141](W141.md) | `post --sender own` posts another bank's hold | fixed |
+| [W142](W142.md) | `return --sender operator` returns a bank's payment | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

@@ -8,7 +8,7 @@
 
 **Cause.** The fix of [U10](U10.md) kept the duplicate for good, and followed it only to an earlier entry.
 
-**Fix.** No duplicate is kept. The operator's look-up is the debited bank's. [The design](../shared-ids.md) has the options.
+**Fix.** No duplicate points to a bank. The operator's look-up is the debited bank's. [The design](../shared-ids.md) has the options.
 
 **Test.** `the_operators_repeat_gets_the_banks_present_use_of_an_id`
 

@@ -250,6 +250,7 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 	}
 	if isLost {
 		m.lost[item.Position] = true
+		m.keptAt[item.Position] = isShared && isUndated && !m.window.IsBefore(item.Entry)
 		return duplicate
 	}
 	if isShared {

@@ -95,6 +95,9 @@ impl SenderFilter {
     /// has one, but an intermediary has both an incoming and an outgoing transfer under one UETR.
     pub async fn candidates(&self, client: &Client, id: Uuid) -> Result<Candidates> {
         let mut found = client.search_transfers(self.search(), &[id]).await?;
+        client
+            .drop_other_legs(self.sender, &mut found.entries)
+            .await?;
         let mut own = None;
         if self.sender.is_none() {
             own = client.transfers_from(Sender::Own, &[id]).await?.pop();
@@ -141,7 +144,9 @@ impl SenderFilter {
             until: time(times.end()),
             ..self.search()
         };
-        Ok(client.search_transfers(search, &[id]).await?.entries)
+        let mut found = client.search_transfers(search, &[id]).await?.entries;
+        client.drop_other_legs(self.sender, &mut found).await?;
+        Ok(found)
     }
 }
 
@@ -398,7 +403,10 @@ pub async fn has_later_hold(client: &Client, id: Uuid, entry: &Entry) -> Result<
 
 /// Fails with the true reason if a hold that was not found is older than the ID window.
 async fn check_no_old_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result {
-    let found = client.find_transfers(sender.sender, &[id]).await?;
+    let mut found = client.find_transfers(sender.sender, &[id]).await?;
+    client
+        .drop_other_legs(sender.sender, &mut found.entries)
+        .await?;
     for entry in found
         .entries
         .iter()

@@ -153,6 +153,7 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
             .all(|it| it.outcome != Some(Outcome::Accepted))
     {
         found = client.find_transfers(sender, &[id]).await?;
+        client.drop_other_legs(sender, &mut found.entries).await?;
     }
     let is_payment = |entry: &&Entry| {
         let kind = entry.transfer().map(|transfer| transfer.kind);

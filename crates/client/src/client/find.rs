@@ -143,7 +143,24 @@ impl Client {
         }
         let mut entries = uses.whole().entries;
         entries.retain(|it| it.outcome == Some(Outcome::Accepted));
+        self.drop_other_legs(sender, &mut entries).await?;
         Ok(entries)
+    }
+
+    /// Removes the banks' entries from what a look-up of the operator's IDs found. They are there
+    /// because the operator repeated them, and may be other legs of the payment that it means.
+    pub async fn drop_other_legs(
+        &self,
+        sender: Option<Sender>,
+        found: &mut Vec<Entry>,
+    ) -> Result<()> {
+        let has_banks = found.iter().any(|it| it.sender_bank.is_some());
+        if sender == Some(Sender::Operator)
+            || sender == Some(Sender::Own) && has_banks && !self.is_bank().await?
+        {
+            found.retain(|it| it.sender_bank.is_none());
+        }
+        Ok(())
     }
 
     /// Looks the IDs up in the replicas' index, and then in the archive unless they were accepted.

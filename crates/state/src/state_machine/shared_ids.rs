@@ -9,8 +9,8 @@
 //! that is not open has no bank, so the operator then takes the ID on that account alone.
 //!
 //! A transfer that loses to the other sender still takes its own sender's key, within the ID window.
-//! The operator's also leaves a [repeat key](Key::repeat), by which [look-ups](super::lookup) know
-//! which bank's ID it meant.
+//! The operator's keeps it for good if no date would refuse a repeat. It also leaves a
+//! [repeat key](Key::repeat), by which [look-ups](super::lookup) know which bank's ID it meant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -91,6 +91,11 @@ impl SharedIds {
                 };
                 open.claim(key.map(|it| (it, position)).as_slice());
                 taken[nth] = owner.is_some();
+                // The bank may forget its own use, and then nothing else would refuse this transfer.
+                if taken[nth] && sent_for.is_some() && ledger.has_undated_id(sender, transfer, time)
+                {
+                    open.claim_for_good(own_key, position);
+                }
             }
             let may_repeat_bank = match owner {
                 Some(_) => owner != self.owner(open, own_key),

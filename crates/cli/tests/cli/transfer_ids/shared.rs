@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use mendlog_client::{Client, Error, Outcome, Search, Sender, Uuid};
+use mendlog_client::{Client, Error, HoldState, Outcome, Search, Sender, Uuid};
 
 use super::once::{at_level, balance, dated_now, raise};
 use super::{banks, hold, outcome, pay};
@@ -279,5 +279,66 @@ async fn the_receipt_of_a_shared_id_is_accepted_whichever_sender_is_named() {
             &cluster,
             &format!("receipt get {} --sender {named} --keys keys", payment.id),
         );
+    }
+}
+
+#[tokio::test]
+async fn the_operators_undated_repeat_is_not_paid_when_the_bank_forgets_the_id() {
+    let mut cluster = at_level(5).await;
+    operate(&cluster, "limits set --bank 1 --id-with-date 1");
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    let first = banks(&cluster)[0].pay(dated_now(&payment)).await.unwrap();
+    assert_eq!(cluster.client().pay(payment.clone()).await.unwrap(), first);
+    forget(&cluster).await;
+    cluster.kill([0]).start([0]).settle().await;
+    assert_eq!(cluster.client().pay(payment).await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn the_operator_closes_its_own_hold_and_not_the_leg_that_it_repeated() {
+    let cluster = at_level(5).await;
+    let operator = cluster.client();
+    for (verb, sender) in [("post", "own"), ("void", "operator")] {
+        let id = Uuid::new_v4();
+        let own = operator.pay(hold(1, 2, 5).with_id(id)).await.unwrap();
+        let leg = hold(2, 3, 4).with_id(id);
+        forget(&cluster).await;
+        let other = banks(&cluster)[1].pay(leg.clone()).await.unwrap();
+        assert_eq!(operator.pay(leg).await.unwrap(), other);
+        let line = format!("{verb} {id} --sender {sender}");
+        operate(&cluster, &line);
+        run_as(&cluster, "operator", &line);
+        let state = async |it| operator.hold(it).await.unwrap().unwrap().state;
+        assert_ne!(state(own).await, HoldState::Open);
+        assert_eq!(state(other).await, HoldState::Open);
+    }
+}
+
+#[tokio::test]
+async fn the_operator_returns_its_own_payment_and_not_the_leg_that_it_repeated() {
+    let cluster = at_level(5).await;
+    let operator = cluster.client();
+    // There is no account 9.
+    for payee in [2, 9] {
+        let id = Uuid::new_v4();
+        let own = operator.pay(pay(1, payee, 5).with_id(id)).await.ok();
+        let leg = pay(2, 3, 4).with_id(id);
+        let other = banks(&cluster)[1].pay(leg.clone()).await.unwrap();
+        assert_eq!(operator.pay(leg).await.unwrap(), other);
+        for sender in [Sender::Own, Sender::Operator] {
+            let found = operator.returnable_by_id(sender, id).await;
+            assert_eq!(found.ok().map(|it| it.original.position), own);
+        }
+        for flags in ["operator".to_owned(), format!("own --position {other}")] {
+            run_as(
+                &cluster,
+                "operator",
+                &format!("return {id} --sender {flags}"),
+            );
+        }
+        assert!(operator.returns(other).await.unwrap().is_empty());
+        if let Some(own) = own {
+            assert_eq!(operator.returns(own).await.unwrap().len(), 1);
+        }
     }
 }

@@ -78,12 +78,26 @@ final class FirstIds {
 
   /** The position of a sender's accepted entry, if its ID is in use or it is near a date. */
   static CompletableFuture<Long> positionOf(Client client, Sender sender, UUID id, Instant date) {
+    return isOperator(client, sender)
+        .thenCompose(operator -> find(client, sender, operator, id, date));
+  }
+
+  private static CompletableFuture<Boolean> isOperator(Client client, Sender sender) {
+    if (!(sender instanceof Sender.Own)) {
+      return completedFuture(sender instanceof Sender.Operator);
+    }
+    // Only the operator is given the defaults.
+    return client.limits().thenApply(all -> all.stream().anyMatch(it -> it.bank().isEmpty()));
+  }
+
+  private static CompletableFuture<Long> find(
+      Client client, Sender sender, boolean operator, UUID id, Instant date) {
     Search search = Search.of(id).sentBy(sender);
     return client
         .transfers(search.includingKept())
         .thenCompose(
             found -> {
-              List<Entry> recent = accepted(found);
+              List<Entry> recent = accepted(found, operator);
               // A random ID that is in use may have had an earlier use, which has been forgotten.
               boolean mayBeReused =
                   id.version() != 7 && found.windowStart().filter(date::isAfter).isEmpty();
@@ -92,7 +106,7 @@ final class FirstIds {
               }
               return client
                   .transfers(search.since(date.minus(DAY)).until(date.plus(DAY)))
-                  .thenApply(near -> meant(recent, accepted(near), date));
+                  .thenApply(near -> meant(recent, accepted(near, operator), date));
             })
         .thenApply(entries -> sole(entries, id));
   }
@@ -109,8 +123,11 @@ final class FirstIds {
     return exact.isEmpty() ? List.copyOf(all.values()) : exact;
   }
 
-  private static List<Entry> accepted(Search.Found found) {
-    return found.entries().stream().filter(Entry::accepted).toList();
+  /** The operator is also shown the banks' transfers that it repeated, which may be other legs. */
+  private static List<Entry> accepted(Search.Found found, boolean operator) {
+    return found.entries().stream()
+        .filter(entry -> entry.accepted() && (!operator || entry.senderBank().isEmpty()))
+        .toList();
   }
 
   private static long sole(List<Entry> entries, UUID id) {
