@@ -34,6 +34,7 @@ struct Peer {
 
 /// What a member says before there is a link back to it.
 struct Introduction {
+    roster: Roster,
     addresses: Addresses,
     /// The last cold start that its disk has been through.
     last_start: Option<StartName>,
@@ -76,6 +77,7 @@ impl Claims {
         }
         if message.founding == cx.founding && claim.echo != Some(cx.boot) {
             peer.introduction = Some(Introduction {
+                roster: claim.standing.roster,
                 addresses: claim.addresses.clone(),
                 last_start: claim.lineage.as_ref().and_then(|it| it.names().last()),
                 heard_at: cx.now,
@@ -100,6 +102,22 @@ impl Claims {
             .filter(|it| lineage.names().any(|name| Some(name) == it.last_start))
             .map(|it| &it.addresses)
             .max_by_key(|it| it.revision)
+    }
+
+    /// The members that are too new for the `known` roster, have not been reached, and claim seats.
+    fn unreached_successors(&self, cx: &Context, known: &Roster) -> Vec<(MemberId, Roster)> {
+        let new = self
+            .0
+            .iter()
+            .filter(|it| *it.0 >= known.next_member() && it.1.verified.is_none());
+        new.filter_map(|(&member, peer)| {
+            let Introduction {
+                roster, heard_at, ..
+            } = peer.introduction.as_ref()?;
+            (is_recent(cx, *heard_at) && roster.is_sane() && seats(roster, member))
+                .then_some((member, *roster))
+        })
+        .collect()
     }
 
     /// A member that keeps sending to this one, and is too new for this one to reach.
@@ -304,6 +322,17 @@ impl Claims {
                 && verdict.addresses.map_or(revision, |it| it.revision) < claim.addresses.revision
             {
                 verdict.addresses = Some(&claim.addresses);
+            }
+        }
+        // Such a member may be a copy's, or may hold what old disks here have lost.
+        for (member, roster) in self.unreached_successors(cx, &known.roster) {
+            if own.trust == Trust::Suspect
+                && !is_warm
+                && is_later(&roster, &verdict.effective)
+                && !reinstates(&roster, &known.roster)
+                && deniers(&roster, witnesses.clone()) != cx.members.voters()
+            {
+                verdict.doubted = Some(member);
             }
         }
         if let Some((member, _)) = hearsay

@@ -673,3 +673,30 @@ fn three_disks_of_a_copy_and_a_lagging_voter_do_not_outvote_the_real_successors(
     assert_eq!(cluster.run_for(seconds(30)).leader(), None);
     assert!((6..8).all(|it| cluster.status(it).stopped.is_none()));
 }
+
+#[test]
+fn three_old_disks_and_a_lagging_voter_wait_for_successors_that_they_cannot_call_back() {
+    let mut cluster = Cluster::with(Setup {
+        spares: 2,
+        ..Setup::of(6)
+    });
+    lead_from(&mut cluster, 5);
+    let old = [3, 4, 5].map(|it| (it, cluster.disk_image(it)));
+    cluster.crash([2]).run_for(seconds(2)).add_standbys(6..8);
+    for pair in [(0, 6), (1, 7)] {
+        cluster
+            .change_members(replacement([pair], true))
+            .run_for(seconds(3));
+    }
+    cluster.crash(0..8).start(3..8).commit(transfer(1, 2, 5));
+    cluster.crash(0..8).cut(2..6, 6..8);
+    for (member, image) in &old {
+        cluster.roll_back(*member, image);
+    }
+
+    cluster.start(6..8).run_for(seconds(3)).start(2..6);
+
+    assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+    let trouble = cluster.status(2).trouble;
+    assert!(trouble.contains("members have changed"), "{trouble}");
+}
