@@ -175,7 +175,8 @@ impl Replica {
             return Some(format!(
                 "writes are refused: member {member} says that the cluster's members have changed, but its disk has \
                  been through a start that others do not know; if that disk is from a copy of the cluster, stop \
-                 member {member}; if the change was real, stop the members that it retired, and start their successors"
+                 member {member}; if the change was real, stop the members that it retired, start their successors, \
+                 and give --peers the members that now have seats"
             ));
         }
         let cluster = &self.support.cluster;
