@@ -428,14 +428,16 @@ async fn known_bug_w64_a_machine_that_joined_under_an_earlier_release_counts_in_
 
     cluster.start([0]);
 
-    assert!(serves(&cluster).await, "it takes itself for a left machine");
+    assert!(
+        serves(&cluster, &["has been left behind"]).await,
+        "it takes itself for a left machine"
+    );
 }
 
 /// Waits until a lone replica serves, or says that another has gone on without it.
-async fn serves(cluster: &Cluster) -> bool {
+async fn serves(cluster: &Cluster, troubles: &[&str]) -> bool {
     eventually(async || match cluster.replica(0).status().await {
-        Ok(status) if status.trouble.contains("has been left behind") => Ok(false),
-        Ok(status) if status.trouble.contains("entries that the disks lack") => Ok(false),
+        Ok(status) if troubles.iter().any(|it| status.trouble.contains(it)) => Ok(false),
         _ if cluster.run("account show 1 --deadline 1s").code == Some(0) => Ok(true),
         other => Err(format!("{other:?}")),
     })
@@ -457,7 +459,11 @@ async fn an_empty_store_lets_only_one_site_start_from_a_plan() {
 
     accept_writes(&store);
 
-    assert_ne!(serves(&sites[0]).await, serves(&sites[1]).await);
+    let lost = ["has been left behind", "entries that the disks lack"];
+    assert_ne!(
+        serves(&sites[0], &lost).await,
+        serves(&sites[1], &lost).await
+    );
 }
 
 /// Starts replicas that reach only these of the two stores.
