@@ -12,9 +12,22 @@ use crate::payments::balance;
 const PAY: &str = "pay --from 1 --to 2 --amount 1";
 
 pub async fn uploaded(cluster: &Cluster) {
+    // Replica 0 may not have heard of the last commit yet.
+    let mut committed = 0;
+    for replica in cluster.all() {
+        if let Ok(status) = cluster
+            .replica(replica)
+            .with_deadline(std::time::Duration::from_secs(2))
+            .status()
+            .await
+        {
+            committed = committed.max(status.commit_position);
+        }
+    }
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
-        let is_done = status.archive.stores[0].uploaded_position >= status.commit_position;
+        let is_done =
+            status.archive.stores[0].uploaded_position >= status.commit_position.max(committed);
         is_done.then_some(()).ok_or(format!("{status:?}"))
     })
     .await;
