@@ -12,22 +12,9 @@ use crate::payments::balance;
 const PAY: &str = "pay --from 1 --to 2 --amount 1";
 
 pub async fn uploaded(cluster: &Cluster) {
-    // Replica 0 may not have heard of the last commit yet.
-    let mut committed = 0;
-    for replica in cluster.all() {
-        if let Ok(status) = cluster
-            .replica(replica)
-            .with_deadline(std::time::Duration::from_secs(2))
-            .status()
-            .await
-        {
-            committed = committed.max(status.commit_position);
-        }
-    }
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
-        let is_done =
-            status.archive.stores[0].uploaded_position >= status.commit_position.max(committed);
+        let is_done = status.archive.stores[0].uploaded_position >= status.commit_position;
         is_done.then_some(()).ok_or(format!("{status:?}"))
     })
     .await;
@@ -377,6 +364,8 @@ async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart()
         .start(0..3)
         .run("account create 1 2 --bank 1 --currency GBP --overdraft-limit 100")
         .assert_ok();
+    // Replica 0 may not have heard of that commit yet.
+    cluster.assert_converges().await;
     uploaded(&cluster).await;
     cluster.stop(0..3);
     (0..3).for_each(|it| fs::remove_dir_all(cluster.data(it)).unwrap());
