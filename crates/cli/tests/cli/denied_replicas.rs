@@ -169,6 +169,8 @@ async fn a_restored_founder_says_that_its_certificate_is_denied_and_joins_with_a
 
     cluster.start([0, 2]);
 
+    // OpenSSL pads the number to whole bytes, and the status does not.
+    let serial = serial.replace("=0", "=");
     eventually(async || match cluster.replica(2).status().await {
         Ok(status) if status.trouble.contains(&format!("{serial}, is denied")) => Ok(()),
         other => Err(format!("{other:?}")),
