@@ -681,6 +681,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W141](W141.md) | `post --sender own` posts another bank's hold | fixed |
 | [W142](W142.md) | `return --sender operator` returns a bank's payment | fixed |
 | [W132](W132.md) | Three old machines start without the successors that are calling them | fixed |
+| [W160](W160.md) | The runbook's cure for a copy's watermark does not end the wait | fixed |
+| [W161](W161.md) | A restart of a replica that lagged lets a clone's disk win | fixed |
+| [W162](W162.md) | Dropping a host from every certificate holds up a rolling restart | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

@@ -10,6 +10,7 @@
 
 **Fix.** A replica claims its noted watermark as its own after a restart, or once no peer has claimed it lately, until it serves.
 It does not do so at once, because a replica that merely lags would then seem to be behind its own machine, and could no longer help to expose a clone's disk.
+A restart had that same effect, so the two are now kept apart: [W161](W161.md).
 
 **Test.** `neither_a_restart_nor_a_new_candidate_ends_the_wait_for_a_watermark`
 

@@ -1041,6 +1041,7 @@ fn bodies() -> Vec<Body> {
         },
         Body::Watermark(Box::new(crate::message::WatermarkClaim {
             head: Some(head(1)),
+            heard: Some(head(2)),
             is_new_machine: true,
         })),
         Body::CommitRecorded { blocks: 1 },

@@ -327,6 +327,8 @@ impl Body {
 pub struct WatermarkClaim {
     /// The machine's watermark, if it has one for the sender's founding.
     pub head: Option<Head>,
+    /// A watermark, perhaps another machine's, that the sender's disk lacked when it heard of it.
+    pub heard: Option<Head>,
     /// Whether the machine would remember having served this ledger, and does not.
     pub is_new_machine: bool,
 }

@@ -8,7 +8,7 @@ use mendlog_client::{AccountId, Transfer};
 use crate::cluster::{Cluster, eventually};
 use crate::load::{open_accounts, pay_all};
 use crate::recover::copy_directory;
-use crate::restore::confirmed;
+use crate::restore::{confirmed, declaring_gone};
 
 async fn with_founding_files(replicas: usize) -> Cluster {
     let mut cluster = Cluster::formatted(replicas);
@@ -28,6 +28,14 @@ async fn await_watermark(cluster: &Cluster) {
             Some((_, it)) if it.head.position.0 >= committed => Ok(()),
             other => Err(format!("{other:?}")),
         }
+    })
+    .await;
+}
+
+async fn await_objection(cluster: &Cluster) {
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.trouble.contains("no disk in touch has") => Ok(()),
+        other => Err(format!("{other:?}")),
     })
     .await;
 }
@@ -69,11 +77,7 @@ async fn machines_that_boot_on_their_old_volumes_wait_until_they_have_the_new_on
 
     cluster.start(0..3);
 
-    eventually(async || match cluster.replica(0).status().await {
-        Ok(status) if status.trouble.contains("no disk in touch has") => Ok(()),
-        other => Err(format!("{other:?}")),
-    })
-    .await;
+    await_objection(&cluster).await;
     cluster.stop(0..3);
     let plan = cluster.run("recover --data 0 1 2").assert_ok();
     assert!(plan.contains("machine saw position"), "{plan}");
@@ -238,4 +242,41 @@ async fn a_restore_to_before_a_checkpoint_does_not_take_a_current_disk_for_old()
     let plan = cluster.stop([0]).run(&restore).assert_ok();
 
     assert!(!plan.contains("machine saw position"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_plan_ends_the_wait_for_a_copys_watermark_and_keeps_every_payment() {
+    let mut cluster = with_founding_files(3).await;
+    let root = cluster.root().to_owned();
+    let watermark = |replica| root.join(format!("founding.watermark-{replica}"));
+    let pay = |reference| format!("pay --from 1 --to 2 --amount 9 --reference {reference}");
+    cluster.run(&pay("REAL")).assert_ok();
+    cluster.assert_converges().await;
+    cluster.stop(0..3);
+    let real = [1, 2].map(|it| (watermark(it), fs::read(watermark(it)).unwrap()));
+    copy_volumes(&root, "", "real");
+    cluster.start(0..3).run(&pay("COPY")).assert_ok();
+    cluster.assert_converges().await;
+    await_watermark(&cluster).await;
+    cluster.stop(0..3);
+    copy_volumes(&root, "real", "");
+    for (path, bytes) in real {
+        fs::write(path, bytes).unwrap();
+    }
+    await_objection(cluster.start(0..3)).await;
+    cluster.stop([0]);
+    fs::remove_file(watermark(0)).unwrap();
+    await_objection(cluster.start([0])).await;
+
+    let plan = cluster.stop(0..3).run("recover --data 0 1 2").assert_ok();
+    let token = &plan.split_once("TOKEN: ").unwrap().1[..32];
+    declaring_gone(&cluster, &format!("recover --data 0 1 2 --confirm {token}"));
+
+    cluster.start(0..3).run("open").assert_ok();
+    cluster.run(&pay("NEXT")).assert_ok();
+    let statement = cluster.run("statement 1").assert_ok();
+    assert!(
+        statement.contains("REAL") && !statement.contains("COPY"),
+        "{statement}"
+    );
 }

@@ -129,7 +129,7 @@ impl Replica {
             if message.body.is_counted() && !self.support.members.may_count(&self.cx, &message) {
                 return;
             }
-            self.replication.hear(&self.cx, from, &message);
+            self.replication.hear(from, &message);
             let fencing = &mut self.support.fencing;
             fencing.hear(&mut self.cx, from, &message);
             let promised = self.replication.node().hard_state().view;

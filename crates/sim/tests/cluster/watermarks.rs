@@ -23,6 +23,28 @@ fn running() -> Cluster {
     cluster
 }
 
+/// Such a cluster, which has taken a payment since `absent` went down.
+fn running_without(absent: Option<u8>) -> Cluster {
+    let mut cluster = running();
+    cluster.crash(absent).assert_serves().run_for(seconds(2));
+    cluster
+}
+
+/// Stops `cluster`, and gives `replica` its disk from a `copy` that has taken one more payment.
+fn mount_a_clones_disk<'a>(
+    cluster: &'a mut Cluster,
+    copy: &mut Cluster,
+    replica: u8,
+) -> &'a mut Cluster {
+    copy.commit(transfer(2, 1, 7));
+    let disk = copy.run_for(seconds(2)).crash(ALL).disk_image(replica);
+    cluster
+        .crash(ALL)
+        .world
+        .mount_foreign(ReplicaId(replica), &disk);
+    cluster
+}
+
 fn assert_objects(cluster: &mut Cluster, replica: u8, text: &str) {
     cluster.run_for(seconds(20));
     assert_eq!(cluster.leader(), None);
@@ -94,15 +116,8 @@ fn a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start() {
 #[test]
 fn a_clones_disk_does_not_win_beside_a_replaced_machine_or_one_that_lagged() {
     for has_lagged in [false, true] {
-        let [mut copy, mut cluster] = [(); 2].map(|()| {
-            let mut cluster = running();
-            cluster.crash(has_lagged.then_some(C)).assert_serves();
-            cluster.run_for(seconds(2));
-            cluster
-        });
-        copy.commit(transfer(2, 1, 7));
-        let disk = copy.run_for(seconds(2)).crash(ALL).disk_image(E);
-        cluster.crash(ALL).world.mount_foreign(ReplicaId(E), &disk);
+        let [mut copy, mut cluster] = [(); 2].map(|()| running_without(has_lagged.then_some(C)));
+        mount_a_clones_disk(&mut cluster, &mut copy, E);
 
         match has_lagged {
             true => cluster.start([C, D, E, F]),
@@ -185,4 +200,15 @@ fn neither_a_restart_nor_a_new_candidate_ends_the_wait_for_a_watermark() {
         cluster.always_end_waits(mendlog_replica::WaitKind::Log);
         cluster.heal().start([E]).assert_serves().assert_holds(paid);
     }
+}
+
+#[test]
+fn a_restart_of_a_replica_that_lagged_lets_no_clones_disk_win() {
+    let [mut copy, mut cluster] = [(); 2].map(|()| running_without(Some(C)));
+    mount_a_clones_disk(&mut cluster, &mut copy, E).start([C, D, E, F]);
+    assert_objects(&mut cluster, D, "either their disks are a copy's");
+
+    cluster.crash([C]).start([C]);
+
+    assert_objects(&mut cluster, D, "either their disks are a copy's");
 }

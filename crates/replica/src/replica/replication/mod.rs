@@ -286,9 +286,9 @@ impl Replication {
     }
 
     /// Notes what an accepted message says about its sender's record of the commit point.
-    pub fn hear(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
+    pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         self.commit_recorder.hear(from, message);
-        self.watermarks.hear(cx, from, message);
+        self.watermarks.hear(from, message);
         self.node.set_earlier_peers(self.watermarks.earlier_peers());
     }
 

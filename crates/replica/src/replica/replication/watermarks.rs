@@ -6,12 +6,11 @@
 
 use std::io;
 
-use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet};
+use mendlog_base::{Head, Level, ReplicaId, ReplicaSet};
 use mendlog_datadir::{Shortfall, Watermark};
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{BootId, Report};
 
-use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::fencing::{Divergence, Inclusion, OwnLog};
 use crate::message::{Body, WatermarkClaim};
@@ -31,14 +30,9 @@ pub(in crate::replica) struct Watermarks {
     /// The watermark that the last log which this replica examined as a candidate has left.
     contradicted: Option<Head>,
     note: Note,
+    /// A watermark that this disk lacks. The replica passes it on, since the machine that had it may go
+    /// down. Otherwise a restart, or a candidate that never heard that machine, would end the wait.
     noted: Option<Shortfall>,
-    /// Whether this replica claims the noted watermark in place of the machine that had it, which may
-    /// be down. Otherwise a restart, or a candidate that never heard that machine, would end the wait.
-    is_standing_in: bool,
-    /// When a peer last claimed at least the noted watermark.
-    upheld_at: Instant,
-    /// The peer that first claimed the furthest watermark. Later ones may only be standing in for it.
-    first_claimant: Option<ReplicaId>,
 }
 
 impl Watermarks {
@@ -60,9 +54,6 @@ impl Watermarks {
             contradicted: noted.filter(|it| it.is_forked).map(|it| it.head),
             note,
             noted,
-            is_standing_in: noted.is_some(),
-            upheld_at: cx.now,
-            first_claimant: None,
         }
     }
 
@@ -72,19 +63,13 @@ impl Watermarks {
     }
 
     /// Records what an accepted message says about its sender's machine.
-    pub fn hear(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
+    pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         self.earlier = match message.levels.offered < Level::EVIDENCE {
             true => self.earlier.with(from),
             false => self.earlier.without(from),
         };
         if let Body::Watermark(claim) = &message.body {
-            if claim.head.map(|it| it.blocks) > self.highest(cx).map(|it| it.1.blocks) {
-                self.first_claimant = Some(from);
-            }
             self.claims[from.index()] = Some((message.boot, **claim));
-            if claim.head.map(|it| it.blocks) >= self.noted.map(|it| it.head.blocks) {
-                self.upheld_at = cx.now;
-            }
         }
     }
 
@@ -103,7 +88,7 @@ impl Watermarks {
     /// Whether this machine or any peer keeps a watermark.
     fn are_in_use(&self) -> bool {
         self.own != WatermarkFile::NotKept
-            || self.is_standing_in
+            || self.noted.is_some()
             || self.claims.iter().any(Option::is_some)
     }
 
@@ -113,13 +98,10 @@ impl Watermarks {
 
     fn claim(&self, cx: &Context) -> WatermarkClaim {
         let head = self.current(cx).map(|it| it.head);
-        let inherited =
-            (self.noted).filter(|it| self.is_standing_in && Some(it.founding) == cx.founding);
+        let noted = self.noted.filter(|it| Some(it.founding) == cx.founding);
         WatermarkClaim {
-            head: head
-                .into_iter()
-                .chain(inherited.map(|it| it.head))
-                .max_by_key(|it| it.blocks),
+            head,
+            heard: noted.map(|it| it.head),
             is_new_machine: self.own != WatermarkFile::NotKept
                 && !self.has_founding_file
                 && head.is_none(),
@@ -132,13 +114,14 @@ impl Watermarks {
         heard.chain([(cx.me, self.claim(cx))])
     }
 
-    /// The furthest watermark that has been heard of, and a replica that has it.
+    /// The furthest watermark that has been heard of, and the replica whose machine has it, or else one
+    /// that passes it on.
     pub fn highest(&self, cx: &Context) -> Option<(ReplicaId, Head)> {
-        self.heads(cx)
-            .max_by_key(|it| (it.1.blocks, Some(it.0) == self.first_claimant))
+        let passed_on = self.all(cx).filter_map(|it| Some((it.0, it.1.heard?)));
+        passed_on.chain(self.heads(cx)).max_by_key(|it| it.1.blocks)
     }
 
-    /// Each watermark that has been heard of, by its replica.
+    /// Each machine's own watermark, by its replica.
     pub fn heads(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Head)> {
         self.all(cx).filter_map(|it| Some((it.0, it.1.head?)))
     }
@@ -184,8 +167,6 @@ impl Watermarks {
         if std::mem::replace(&mut self.noted, wanted) != wanted {
             self.note.change();
         }
-        self.is_standing_in =
-            wanted.is_some() && (self.is_standing_in || !is_recent(cx, self.upheld_at));
         self.note.poll(cx, Lane::Read, &self.noted);
     }
 
