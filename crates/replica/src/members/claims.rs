@@ -104,12 +104,12 @@ impl Claims {
             .max_by_key(|it| it.revision)
     }
 
-    /// The members that are too new for the `known` roster, have not been reached, and claim seats.
+    /// The members that claim seats which the `known` roster does not give them, and have not been reached.
     fn unreached_successors(&self, cx: &Context, known: &Roster) -> Vec<(MemberId, Roster)> {
         let new = self
             .0
             .iter()
-            .filter(|it| *it.0 >= known.next_member() && it.1.verified.is_none());
+            .filter(|&(&member, peer)| !seats(known, member) && peer.verified_boot != peer.boot);
         new.filter_map(|(&member, peer)| {
             let Introduction {
                 roster, heard_at, ..

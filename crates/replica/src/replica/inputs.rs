@@ -265,10 +265,14 @@ impl Replica {
             | Finished::Listed(_) => {
                 let peers = support.cluster.peers();
                 let recorded = replication.superblock_writer().critical();
-                let reason =
-                    support
-                        .upkeep
-                        .on_finished(cx, finished, &mut support.apply, peers, recorded);
+                let reason = support.upkeep.on_finished(
+                    cx,
+                    finished,
+                    replication.log(),
+                    &mut support.apply,
+                    peers,
+                    recorded,
+                );
                 match reason {
                     Some(StopReason::Superseded(by)) => self.supersede(by),
                     Some(reason) => self.stop(reason),

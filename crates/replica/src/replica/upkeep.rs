@@ -246,6 +246,7 @@ impl Upkeep {
         &mut self,
         cx: &mut Context,
         finished: Finished,
+        log: &Log,
         apply: &mut Apply,
         peers: &Peers,
         recorded: Option<&Critical>,
@@ -258,7 +259,8 @@ impl Upkeep {
                 }
             }
             Finished::Examined(examined) => {
-                repairer.on_examined(cx, examined.unpack(), apply.checkpoints().head_at_floor())
+                let pruned = apply.checkpoints().head_at_floor();
+                repairer.on_examined(cx, examined.unpack(), pruned, |it| log.tail().is_guess(it))
             }
             Finished::FetchedFromArchive(fetched) => {
                 repairer.on_fetched_from_archive(cx, fetched.unpack())

@@ -61,6 +61,12 @@ impl Tail {
         indexes.map_while(likely).collect()
     }
 
+    /// Whether only damaged headers give this block's hash.
+    pub fn is_guess(&self, block: BlockRef) -> bool {
+        let index = block.address.index();
+        self.guesses.get(&index) == Some(&block) && self.name(index) != Some(block)
+    }
+
     /// The addresses and hashes of the blocks at `indexes`, skipping any whose hash is unknown.
     pub fn known(&self, indexes: Range<u64>) -> impl Iterator<Item = BlockRef> {
         let Range { start, end } = indexes;

@@ -495,11 +495,17 @@ impl Repairer {
     }
 
     /// Handles the result of rereading a block from the local disk. `pruned` is the head of the log
-    /// at the prune floor.
-    pub fn on_examined(&mut self, cx: &mut Context, examined: Examined, pruned: Head) {
+    /// at the prune floor. `is_guess` tells the wanted blocks whose hashes may be wrong.
+    pub fn on_examined(
+        &mut self,
+        cx: &mut Context,
+        examined: Examined,
+        pruned: Head,
+        is_guess: impl Fn(BlockRef) -> bool,
+    ) {
         self.examining -= 1;
         self.review_at = cx.now;
-        let parent = self.wanted_before(examined.block);
+        let parent = self.wanted_before(examined.block, is_guess);
         if let Some(repair) = self
             .wants
             .get_mut(&examined.block)
@@ -546,7 +552,7 @@ impl Repairer {
     /// The hash of the committed block just before `block`, if that earlier block is being repaired
     /// too. Splicing `block` needs only the hash, which is known even if the earlier block is never
     /// found.
-    fn wanted_before(&self, block: BlockRef) -> Option<Hash> {
+    fn wanted_before(&self, block: BlockRef, is_guess: impl Fn(BlockRef) -> bool) -> Option<Hash> {
         let Address::Log(index) = block.address else {
             return None;
         };
@@ -559,7 +565,7 @@ impl Repairer {
         );
         let mut committed =
             there.filter(|(name, repair)| name.address == address && repair.cause.is_own());
-        committed.next().map(|(name, _)| name.hash)
+        committed.find(|it| !is_guess(*it.0)).map(|it| it.0.hash)
     }
 
     /// Writes repaired blocks in place. This needs no locking: the blocks are committed log blocks

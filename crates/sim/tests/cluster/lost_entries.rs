@@ -297,13 +297,22 @@ fn a_retry_is_told_of_a_lost_entry_after_a_cold_start_and_not_of_an_overload() {
 
 #[test]
 fn writes_resume_although_two_damaged_headers_agreed_on_a_wrong_hash() {
+    assert_resumes_with_agreeing_headers_on(&[C]);
+}
+
+#[test]
+fn writes_resume_although_every_replicas_headers_agreed_on_a_wrong_hash() {
+    assert_resumes_with_agreeing_headers_on(&ALL);
+}
+
+fn assert_resumes_with_agreeing_headers_on(victims: &[u8]) {
     let mut cluster = six();
     let paid = [(); 5].map(|()| cluster.commit(transfer(1, 2, 1)).position);
     cluster.assert_converges().run_for(seconds(1)).crash(ALL);
     let victim = mendlog_base::ReplicaId(C);
     let [_, parent, child, ..] = paid.map(|it| cluster.world.find_entry(victim, it).unwrap().0);
     // A header begins with the block's own hash, and then its parent's.
-    cluster.tamper([C], |drive| {
+    cluster.tamper(victims.to_vec(), |drive| {
         drive.medium.edit(parent, |bytes| bytes[0] ^= 1);
         drive.medium.edit(child, |bytes| bytes[16] ^= 1);
     });

@@ -588,6 +588,16 @@ fn a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks() {
 }
 
 #[test]
+#[should_panic(expected = "the standby holds up the cold start")]
+fn known_bug_k57_a_copys_disk_on_a_standby_holds_up_no_idle_cluster() {
+    let [mut cluster, copy] = with_a_copy();
+    mount(cluster.crash(0..8), &copy, [6]);
+    cluster.start([6]).run_for(seconds(3)).start(0..5);
+    let leader = cluster.run_for(Cluster::RECOVERY).leader();
+    assert!(leader.is_some(), "the standby holds up the cold start");
+}
+
+#[test]
 fn a_copys_disk_on_a_standby_stops_whichever_log_is_longer() {
     for (blocks, is_cold) in [(1, true), (1, false), (30, true), (30, false)] {
         let [mut cluster, copy] = with_a_copy();
@@ -676,13 +686,28 @@ fn three_disks_of_a_copy_and_a_lagging_voter_do_not_outvote_the_real_successors(
 
 #[test]
 fn three_old_disks_and_a_lagging_voter_wait_for_successors_that_they_cannot_call_back() {
+    assert_old_disks_wait_for_unreached_successors(false);
+}
+
+#[test]
+fn old_disks_also_wait_for_unreached_successors_that_they_know_as_standbys() {
+    assert_old_disks_wait_for_unreached_successors(true);
+}
+
+fn assert_old_disks_wait_for_unreached_successors(are_known: bool) {
     let mut cluster = Cluster::with(Setup {
         spares: 2,
         ..Setup::of(6)
     });
     lead_from(&mut cluster, 5);
+    if are_known {
+        cluster.add_standbys(6..8).assert_converges();
+    }
     let old = [3, 4, 5].map(|it| (it, cluster.disk_image(it)));
-    cluster.crash([2]).run_for(seconds(2)).add_standbys(6..8);
+    cluster.crash([2]).run_for(seconds(2));
+    if !are_known {
+        cluster.add_standbys(6..8);
+    }
     for pair in [(0, 6), (1, 7)] {
         cluster
             .change_members(replacement([pair], true))
