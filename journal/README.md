@@ -156,4 +156,5 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [retired-keys.md](retired-keys.md) | Retired receipt keys |
 | [loss-notes.md](loss-notes.md) | Consent to a loss names its blocks |
 | [checks-of-waits.md](checks-of-waits.md) | Making the tests of waits strict again |
+| [contradictions.md](contradictions.md) | Settling the documents' contradictions |
 | [shared-ids.md](shared-ids.md) | Finding an ID that a bank and the operator share |

@@ -1,6 +1,6 @@
 # K57: a copy's disk on a standby holds up a cold start
 
-**Status:** fixed
+**Status:** open, partly fixed
 
 **Found by** a review of the known limits, by a model.
 
@@ -14,6 +14,6 @@ It stops once four of its own roster's voters differ from it, and the start then
 If the real cluster has committed nothing since the copy, no hash differs. Those are also the disks of a real successor beside old ones, so that start still waits until every seat answers or the standby is stopped, as the status says.
 A forked replica with a later view can still cost one view change when it starts, since its refusal may arrive before its hash.
 
-**Test.** `a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks`, `a_copys_disk_on_a_standby_stops_whichever_log_is_longer`
+**Test.** `a_copys_disk_on_a_standby_holds_up_no_cold_start_of_five_right_disks`, `a_copys_disk_on_a_standby_stops_whichever_log_is_longer`. What remains: `known_bug_k57_a_copys_disk_on_a_standby_holds_up_no_idle_cluster`
 
 **Cost.** One more look-up of a boot ID for each message.

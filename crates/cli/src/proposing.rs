@@ -12,7 +12,7 @@ pub const HOW_TO_PROPOSE: &str = "run this with --propose, and ask another opera
 /// The flag that turns a change into a proposal.
 #[derive(clap::Args, Clone, Copy)]
 pub struct Proposing {
-    /// Only propose this, for another operator to approve: see `mendlog approval`
+    /// Only propose this; refused for a change that needs no second person: see `mendlog approval`
     #[arg(long)]
     pub propose: bool,
 }

@@ -26,9 +26,9 @@ pub struct WaiveStore {
 /// Let a cluster start from the latest log, when its disks disagree and none is from a copy
 ///
 /// The replicas cannot tell old disks from those of a copy of the cluster, such as a staging one.
-/// Old disks are harmless here, and you need not know which they are. A copy's disk is not: its
-/// entries could replace real ones. So first start every replica that is down, and stop any whose
-/// disk is a copy's.
+/// A copy's entries could replace real ones. So first start every replica that is down, and stop any
+/// whose disk is a copy's. If the status says that too few replicas have kept their state, you must
+/// also be sure that no disk has been rolled back, or acknowledged payments can be lost.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -46,6 +46,7 @@ mod readme;
 mod receipt_commands;
 mod receipt_keys;
 mod recover;
+mod recover_examples;
 mod reference;
 mod removed_members;
 mod renewals;

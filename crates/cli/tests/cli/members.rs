@@ -659,24 +659,8 @@ async fn a_member_can_be_replaced_after_a_recovery_has_finished_a_replacement() 
         .assert_ok();
 }
 
-#[tokio::test]
-async fn a_member_that_missed_three_replacements_finds_the_successors() {
-    let mut cluster = founded(9).await;
-    open_accounts(&cluster.client()).await;
-    cluster.assert_converges().await;
-    cluster.stop([5]).settle().await;
-    add(&mut cluster, 6..9);
-    operate(&cluster, "member replace 0=6 1=7 2=8 --force").assert_ok();
-    cluster.assert_converges().await;
-
-    cluster.kill(0..5).start([5]);
-    pay(&cluster).await;
-    assert_eq!(balance(&cluster).await, 5);
-}
-
-/// These successors could as well be those of a copy of the cluster.
-#[tokio::test]
-async fn a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_what_to_do() {
+/// A cluster in which members 6 to 8 have taken three seats while member 5 was down.
+async fn replaced_without_member_5() -> Cluster {
     let mut cluster = founded(9).await;
     open_accounts(&cluster.client()).await;
     cluster.assert_converges().await;
@@ -685,13 +669,43 @@ async fn a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_w
     operate(&cluster, "member replace 0=6 1=7 2=8 --force").assert_ok();
     cluster.assert_converges().await;
     cluster
-        .kill(0..5)
-        .kill(6..9)
-        .start([3, 4, 6, 7, 8])
-        .settle()
-        .await;
+}
 
+/// The same after a cold start, once member 5 has returned to the successors alone.
+async fn restarted_without_member_5() -> Cluster {
+    let mut cluster = replaced_without_member_5().await;
+    cluster.kill(0..5).kill(6..9);
+    cluster.start([3, 4, 6, 7, 8]).settle().await;
     cluster.kill([3, 4]).start([5]);
+    cluster
+}
+
+#[tokio::test]
+async fn a_member_that_missed_three_replacements_finds_the_successors() {
+    let mut cluster = replaced_without_member_5().await;
+
+    cluster.kill(0..5).start([5]);
+    pay(&cluster).await;
+    assert_eq!(balance(&cluster).await, 5);
+}
+
+#[tokio::test]
+#[should_panic(expected = "four voters with right disks do not serve")]
+async fn known_bug_k55_a_member_that_missed_a_cold_start_too_is_the_fourth() {
+    let cluster = restarted_without_member_5().await;
+
+    let paid = operate(&cluster, "pay --from 1 --to 2 --amount 5 --deadline 5s");
+    assert_eq!(
+        paid.code,
+        Some(0),
+        "four voters with right disks do not serve"
+    );
+}
+
+/// These successors could as well be those of a copy of the cluster.
+#[tokio::test]
+async fn a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_what_to_do() {
+    let mut cluster = restarted_without_member_5().await;
     eventually(async || match cluster.replica(5).status().await {
         Ok(status) if status.trouble.contains("give --peers the members") => Ok(()),
         other => Err(format!("{other:?}")),
