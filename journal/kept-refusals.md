@@ -34,6 +34,18 @@ It assumed that every refusal could be logged again by itself, and that the rest
 | A paid line took the ID of an identical, refused one ([U22](bugs/U22.md)) | Keep every count of identical lines: a restore that undoes a doubled line would then advise putting it back | Keep a count only with a refused line that has its accounts and amount |
 | An import's record of a refused line went with the other markers, which brought [U17](bugs/U17.md) back | Keep any marker whose hold is a kept line's ID: the turn of a one-line file is such a marker | Those records have an amount over 1, as counts do |
 
+## Chains with several refusals
+
+Beside the member that failed, any of a chain's 10,000 members can be `TOO_OLD` ([W220](bugs/W220.md)). Only the last option was built, and it was not timed.
+
+| Option | Against it |
+|---|---|
+| Split the chain where its outcomes change | A request cannot end with a link, and an unlinked member makes its retry a conflict |
+| A bit for each member in the request's number | Wrong again for a chain of more than a few dozen |
+| Log the old horizon first | It would also refuse the accepted payments that banks must send again |
+| An outcome in each entry | A new layout and leaf |
+| **Name the latest member before the window, and the earliest after it** | It relies on `TOO_OLD` depending only on a member's dates |
+
 ## What cannot be kept
 
 Take two histories with the same archive, after which every disk is lost. In one a transfer was refused after the last upload. In the other it was accepted, or never arrived. The restored ledgers are

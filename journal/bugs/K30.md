@@ -16,6 +16,6 @@ a refusal that no source has, that follows a hole or is on another branch, or th
 
 **Cost.** A plan with a target loads its checkpoint and replays the log, up to 2 GiB in memory, and grows by up to about 16 MiB. This has not been timed.
 
-**The simulator's check** takes a kept refusal's outcome and annex from the plan's own entry, so a plan that logged an accepted payment as refused would pass. A review of the tests, by a model, found that.
-A check against the given-up receipts was tried, and undone. It failed seed 15 of one replica wrongly: the plan asked for `TooOld`, as the receipt said, but a kept entry owned the ID, so the new entry got `DuplicateId`.
-It must compare the refusal that the plan asks for, link by link. It also failed seeds 77, 1030 and 1036 of six replicas, which were not examined. The last two had `ChainFailed`, and may show that a chain with several different refusals keeps only one.
+**The simulator's check** at first took a kept refusal's outcome and annex from the plan's own entry, so a plan that logged an accepted payment as refused would have passed. A review of the tests, by a model, found that.
+The sender must now have sent that transfer and annex, and its given-up receipt must have that outcome. That check was once removed when seeds failed, which hid [W220](W220.md).
+If the sender had no receipt when a plan was carried out, any refusal still passes. Closing that would take a replay of each given-up log through the model, which was not built.

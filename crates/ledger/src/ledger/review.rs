@@ -151,14 +151,12 @@ impl Ledger {
         mut emit: impl FnMut(Applied),
     ) {
         let withheld = withheld.into();
-        let mut link = 0;
+        let chains = operations.chunk_by(are_linked);
+        let outcomes = chains.flat_map(|chain| withheld.outcomes_of(chain));
         let mut ids = NewIds::default();
         let unused = self.unused_ids(first.caller, operations, first.time);
-        for (nth, operation) in operations.iter().enumerate() {
+        for (nth, (operation, outcome)) in operations.iter().zip(outcomes).enumerate() {
             let position = first.position + nth as u64;
-            let continues_chain = nth > 0 && are_linked(&operations[nth - 1], operation);
-            link = if continues_chain { link + 1 } else { 1 };
-            let outcome = withheld.outcome_of(link);
             let mut posting = Posting::from(outcome);
             if let Prepared::Transfer(transfer) = operation {
                 let doubt = self.check_is_new(first, transfer, taken[nth]).err();

@@ -49,10 +49,7 @@ impl Ledger {
         // The refusals that a restore keeps have no seed and a public client ID.
         if self.restores.is_closed()
             && self.level >= Level::EVIDENCE
-            && id
-                .client
-                .kept_refusal(self.restores.incarnation())
-                .is_some()
+            && id.kept_refusal(self.restores.incarnation()).is_some()
         {
             return;
         }

@@ -10,8 +10,7 @@ use std::sync::Arc;
 use mendlog_base::{Head, Level, Position};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{
-    Author, Caller, ClientId, Operation, Outcome, Request, RequestId, Step, Transfer, TransferId,
-    Withheld,
+    Author, Caller, Operation, Outcome, Request, RequestId, Step, Transfer, TransferId, Withheld,
 };
 use mendlog_state::{Entry, MAX_BATCH_WEIGHT, weight};
 use mendlog_store::{BLOCK_SIZE, Batch, MemoryDisk};
@@ -246,38 +245,21 @@ fn remove_markers(refused: &mut Vec<Entry>) {
     });
 }
 
-/// What gives a chain's members their outcomes again.
-fn outcomes_of(chain: &[Entry]) -> Withheld {
-    let outcomes = || chain.iter().map(|it| result_of(it).1);
-    let (outcome, link) = outcomes()
-        .zip(1..)
-        .min_by_key(|&(it, _)| (it == Outcome::ChainFailed, it == Outcome::TooOld))
-        .expect("a chain has a member");
-    match outcomes().all(|it| it == outcome) {
-        true => outcome.into(),
-        false => Withheld { outcome, link },
-    }
-}
-
 /// Builds the batches that log what [`cut_off`] found, after `head`.
 pub(super) fn seal(founding: Founding, mut head: Head, refused: &[Entry]) -> Vec<Batch> {
-    let mut by_client = BTreeMap::<_, Vec<&[Entry]>>::new();
+    let mut by_first_id = BTreeMap::<_, Vec<&[Entry]>>::new();
     for chain in refused.split_inclusive(|it| !result_of(it).0.linked) {
         let caller = chain[0].sender().expect("it is a client's transfer");
-        let client = ClientId::for_kept_refusals(outcomes_of(chain), founding.incarnation);
-        by_client.entry((caller, client)).or_default().push(chain);
+        let refusal = Withheld::of_chain(&Vec::from_iter(chain.iter().map(result_of)));
+        let first = RequestId::for_kept_refusals(caller, refusal, founding.incarnation);
+        by_first_id.entry(first).or_default().push(chain);
     }
     let mut requests = Vec::new();
-    for ((caller, client), chains) in by_client {
+    for (first, chains) in by_first_id {
         let by_author = chains.chunk_by(|a, b| a[0].author == b[0].author);
         let packed = by_author.flat_map(|it| pack(it, |chain| chain.len(), REQUEST_TRANSFERS));
-        for (chains, number) in packed.zip(1..) {
-            let id = RequestId {
-                caller,
-                client,
-                number,
-            };
-            requests.push(request_of(id, &chains.concat()));
+        for (chains, number) in packed.zip(first.number..) {
+            requests.push(request_of(RequestId { number, ..first }, &chains.concat()));
         }
     }
     let view = founding.first_view();

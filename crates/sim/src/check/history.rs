@@ -53,6 +53,11 @@ struct Write {
     contents: Vec<(Request, Position)>,
     acknowledged: Option<(Request, Receipt)>,
     told_number_used: Vec<Request>,
+    /// The acknowledgments that plans have given up.
+    given_up: Vec<(Request, Receipt)>,
+    awaits_receipt: bool,
+    /// Whether a plan was carried out while the request awaited a receipt.
+    outcome_was_unknown: bool,
 }
 
 impl History {
@@ -64,7 +69,9 @@ impl History {
     /// Records the start of a call, and returns its token.
     pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> CallToken {
         if let Call::Write(request) | Call::WriteAtRevision(request, _) = &call {
-            let contents = &mut self.writes.entry(request.id()).or_default().contents;
+            let write = self.writes.entry(request.id()).or_default();
+            write.awaits_receipt = write.acknowledged.is_none();
+            let contents = &mut write.contents;
             if contents.iter().all(|(earlier, _)| earlier != request) {
                 contents.push((request.clone(), self.seen));
             }
@@ -121,6 +128,9 @@ impl History {
     /// Records that a plan logs a `Restored` entry for this incarnation.
     pub(crate) fn observe_recovery(&mut self, incarnation: u64) {
         self.recoveries.insert(incarnation);
+        for write in self.writes.values_mut() {
+            write.outcome_was_unknown |= write.awaits_receipt;
+        }
     }
 
     /// Records a call's response, and makes the checks that do not need the log.
@@ -215,9 +225,8 @@ impl History {
 
         self.signed_trees.forget_from(lost);
         for write in self.writes.values_mut() {
-            write
-                .acknowledged
-                .take_if(|(_, receipt)| receipt.first > last);
+            let given_up = write.acknowledged.take_if(|it| it.1.first > last);
+            write.given_up.extend(given_up);
             write
                 .contents
                 .iter_mut()
@@ -314,7 +323,37 @@ impl History {
 }
 
 impl Write {
+    /// Whether this request may have given the transfer of `entry` this outcome, in a log that a
+    /// plan gave up. If its sender got a receipt, that decides.
+    fn may_have_given(&self, entry: &Entry, outcome: Outcome) -> bool {
+        let places = |request: &Request| {
+            let items = request.annexed_items().enumerate();
+            Vec::from_iter(items.zip(request.operations()).filter_map(
+                |((nth, item), operation)| {
+                    let transfer = *operation.as_transfer()?;
+                    // A chain ends early if its last member's ID was another entry's.
+                    let last = mendlog_ledger::Transfer {
+                        linked: false,
+                        ..transfer
+                    };
+                    let is_same = [transfer, last]
+                        .map(Operation::Transfer)
+                        .contains(&entry.result?.0);
+                    (is_same && item.1 == entry.annex.get()).then_some(nth)
+                },
+            ))
+        };
+        let was_told = self.given_up.iter().any(|(request, receipt)| {
+            places(request)
+                .iter()
+                .any(|&nth| receipt.outcomes[nth] == outcome)
+        });
+        let mut sent = self.contents.iter();
+        was_told || self.outcome_was_unknown && sent.any(|it| !places(&it.0).is_empty())
+    }
+
     fn acknowledge(&mut self, request: &Request, receipt: &Receipt) {
+        self.awaits_receipt = false;
         let id = request.id();
         let first = receipt.first;
         let (ran, original) = self
@@ -542,34 +581,30 @@ impl Replay<'_> {
     }
 
     /// The request of `entries`, if a plan has logged it to keep refusals. Its sender must have sent
-    /// each transfer.
+    /// each transfer with that annex, and have got that refusal or no answer in a given-up log.
     fn kept_refusals(&self, id: RequestId, entries: &[Entry]) -> Option<Request> {
-        self.model.kept_refusal(&entries[0])?;
-        let writes = self
-            .history
-            .writes
-            .iter()
-            .filter(|it| it.0.caller == id.caller);
-        let requests = writes.flat_map(|it| &it.1.contents);
-        let sent = requests
-            .flat_map(|it| it.0.operations())
-            .filter_map(|it| it.as_transfer().copied());
         let operations = Vec::from_iter(entries.iter().filter_map(|it| Some(it.result?.0)));
-        let mut unsent = operations.clone();
-        for transfer in sent {
-            // A chain ends early if its last member's ID was another entry's.
-            let last = mendlog_ledger::Transfer {
-                linked: false,
-                ..transfer
+        let asked = self.model.asked_refusals(&entries[0], &operations)?;
+        for (entry, asked) in entries.iter().zip(asked) {
+            // The restored ID window is older, so it may have an owner of the ID that the given-up
+            // log had forgotten. The model checks that it has.
+            let refusal = match entry.result?.1 {
+                Outcome::DuplicateId if asked == Outcome::TooOld => asked,
+                logged => logged,
             };
-            unsent.retain(|it| ![transfer, last].map(Operation::Transfer).contains(it));
+            let mut writes = self.history.writes.iter();
+            ensure!(
+                writes.any(|it| it.0.caller == id.caller && it.1.may_have_given(entry, refusal)),
+                Guarantee::Verified,
+                "a plan keeps a refusal that no given-up log had: {entry:?}"
+            );
         }
         let mut request =
             Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()));
         if let Some(author) = &entries[0].author {
             request = request.and_then(|it| it.with_author(**author));
         }
-        request.ok().filter(|_| unsent.is_empty())
+        request.ok()
     }
 
     /// Replays the next entry, which must be the expiry of a hold whose deadline had passed.

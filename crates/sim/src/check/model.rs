@@ -152,6 +152,36 @@ impl Model {
         self.refusal_kept_by(entry.request?)
     }
 
+    /// The refusal that such a plan asks for each of the `operations` of the request that starts
+    /// with `entry`.
+    pub(crate) fn asked_refusals(
+        &self,
+        entry: &Entry,
+        operations: &[Operation],
+    ) -> Option<Vec<Outcome>> {
+        let refusal = self.kept_refusal(entry)?;
+        let id = entry.request?;
+        let [culprit, before, after] =
+            [(id.client.0 >> 72) as u64, id.number >> 32, id.number >> 48]
+                .map(|it| usize::from(it as u16).checked_sub(1));
+        let age = |it: &Transfer| [it.created_at, date_in(it.id)].into_iter().flatten().min();
+        let transfers = Vec::from_iter(operations.iter().filter_map(Operation::as_transfer));
+        let mut asked = Vec::new();
+        for chain in transfers.split_inclusive(|it| !it.linked) {
+            for (nth, member) in chain.iter().enumerate() {
+                let is_before =
+                    age(member).is_some() && age(member) <= before.and_then(|it| age(chain[it]));
+                let is_after = after.is_some_and(|it| member.created_at >= chain[it].created_at);
+                asked.push(match culprit {
+                    _ if is_before || is_after => Outcome::TooOld,
+                    Some(other) if other != nth => Outcome::ChainFailed,
+                    _ => refusal,
+                });
+            }
+        }
+        Some(asked)
+    }
+
     fn refusal_kept_by(&self, id: RequestId) -> Option<Outcome> {
         let client = id.client.0.to_be_bytes();
         let is_plans = self.is_closed()
@@ -435,19 +465,10 @@ impl Model {
         let first = entry.position;
         let time = entry.time;
         let author = entry.author.as_deref().copied();
-        let kept_refusal = self.kept_refusal(entry);
-        let withheld = match entry.sender() {
-            _ if kept_refusal.is_some() => {
-                let culprit = entry.request.map_or(0, |it| (it.client.0 >> 72) as u16);
-                let chains =
-                    operations.split_inclusive(|it| it.as_transfer().is_none_or(|it| !it.linked));
-                let links = chains.flat_map(|chain| 1..=chain.len() as u16);
-                Vec::from_iter(links.map(|link| match [0, link].contains(&culprit) {
-                    true => kept_refusal,
-                    false => Some(Outcome::ChainFailed),
-                }))
-            }
-            Some(Caller::Operator) => {
+        let kept_refusals = self.asked_refusals(entry, operations);
+        let withheld = match (&kept_refusals, entry.sender()) {
+            (Some(asked), _) => asked.iter().copied().map(Some).collect(),
+            (None, Some(Caller::Operator)) => {
                 self.approvals
                     .review(author, (first, time), operations, self.level())
             }
@@ -472,7 +493,7 @@ impl Model {
             Caller::Operator => None,
         };
         let refuses_undated = self.window.bounds_undated
-            && kept_refusal.is_none()
+            && kept_refusals.is_none()
             && self.undated_ids(caller) >= self.money.limit(bank, Limit::UndatedIds);
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {

@@ -1,7 +1,7 @@
 //! Tests of the refusals that a restore cuts off and logs again.
 
 use mendlog_base::Position;
-use mendlog_ledger::{Control, Limit, Operation, Outcome, SetLimit, Transfer};
+use mendlog_ledger::{Control, Limit, Operation, Outcome, SetLimit, Transfer, TransferId};
 use mendlog_offline::restore::{Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
@@ -142,5 +142,71 @@ fn a_refusal_that_is_dated_over_an_hour_after_the_target_keeps_its_outcome() {
     let mut results = cluster.read_log().into_iter().filter_map(|it| it.result);
     let again = results.rfind(|it| it.0.as_transfer().is_some());
     assert_eq!(again.unwrap().1, first);
+    cluster.assert_guarantees_hold();
+}
+
+/// Bug W220.
+#[test]
+fn the_members_of_a_refused_chain_that_were_too_old_stay_too_old() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    let then = dated_now(&cluster, transfer(1, 2, 1)).created_at.unwrap();
+    forget(&mut cluster);
+    let now = dated_now(&cluster, transfer(1, 2, 1)).created_at.unwrap();
+    let dated = |date| Transfer {
+        created_at: Some(date),
+        ..transfer(1, 2, 5)
+    };
+    let member = |kind, nth: u128| match kind {
+        0 => dated(now + seconds(600)),
+        1 => transfer(1, 9, 5),
+        2 => dated(then),
+        3 => dated(now + seconds(7200)),
+        _ => {
+            let new = dated(now + seconds(900));
+            let version_7 = u128::from(then.0 / 1_000_000) << 80 | 7 << 76 | 2 << 62;
+            let id = TransferId(version_7 | nth);
+            Transfer { id, ..new }
+        }
+    };
+    // Every chain of three such members.
+    let links = (0..125).flat_map(|it| [(it / 25, true), (it / 5 % 5, true), (it % 5, false)]);
+    let request = cluster.request_all(links.zip(0..).map(|((kind, linked), nth)| {
+        Operation::Transfer(Transfer {
+            linked,
+            ..member(kind, nth)
+        })
+    }));
+    let outcomes = cluster.write(&request).outcomes;
+    let too_old = outcomes.iter().filter(|&&it| it == Outcome::TooOld);
+    assert_eq!(too_old.count(), 225);
+
+    for _ in 0..2 {
+        restore(&mut cluster, kept);
+        let results = Vec::from_iter(cluster.read_log().into_iter().filter_map(|it| it.result));
+        for (operation, &first) in request.operations().zip(outcomes.iter()) {
+            let again = results.iter().find(|it| it.0 == operation);
+            let refusal = Some(first).filter(|&it| it != Outcome::Accepted);
+            assert_eq!(again.map(|it| it.1), refusal, "{operation:?}");
+        }
+    }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn the_late_retry_of_a_payment_that_is_kept_is_logged_again_as_its_duplicate() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    forget_dated_ids(&mut cluster);
+    let paid = dated_now(&cluster, transfer(1, 2, 100));
+    let paid = cluster.commit(paid);
+    forget(&mut cluster);
+    assert_eq!(outcome(&mut cluster, paid.transfer), Outcome::TooOld);
+
+    restore(&mut cluster, paid.position);
+
+    let results = cluster.read_log().into_iter().filter_map(|it| it.result);
+    let uses = results.filter(|it| it.0 == Operation::Transfer(paid.transfer));
+    let outcomes = Vec::from_iter(uses.map(|it| it.1));
+    assert_eq!(outcomes, [Outcome::Accepted, Outcome::DuplicateId]);
     cluster.assert_guarantees_hold();
 }

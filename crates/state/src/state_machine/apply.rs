@@ -362,7 +362,7 @@ impl Writer {
                 && *level >= Level::EVIDENCE
                 && first_control.is_none()
                 && let Some(id) = group.request
-                && let Some(refusal) = id.client.kept_refusal(ledger.restores().incarnation())
+                && let Some(refusal) = id.kept_refusal(ledger.restores().incarnation())
             {
                 ledger.withhold(operations, first, taken, refusal, |it| results.add(it));
                 results.answer(group);
