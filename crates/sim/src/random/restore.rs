@@ -20,8 +20,8 @@ const TRIES: usize = 3;
 impl Nemesis {
     /// Destroys every disk, restores the cluster and opens it for writes. If there is nothing to
     /// restore from, the disks are left as they are. Returns false, meaning that the run must end,
-    /// if part of the restored history has no copy left, or if a store hid entries from the plan
-    /// and halts the cluster.
+    /// if part of the restored history has no copy left. It also ends if a store hid entries from the
+    /// plan and halts the cluster, but only after a recovery to the cluster's own log, and the final checks.
     pub(super) fn destroy_and_restore(&mut self, cluster: &mut Cluster) -> bool {
         let everyone = cluster.world.setup.everyone();
         let span = self.rng.span(millis(50), seconds(1));
@@ -68,7 +68,12 @@ impl Nemesis {
             }
             cluster.start(cluster.all()).open(&plan);
         }
-        is_whole && !(is_blind && self.halts_once_healed(cluster))
+        if is_whole && is_blind && self.halts_once_healed(cluster) {
+            mend_buckets(&mut cluster.world);
+            self.finish(cluster.end_wait(WaitKind::OldDisks));
+            return false;
+        }
+        is_whole
     }
 
     /// Whether the cluster halts when it can see all that its stores hold. Only another plan ends that.
