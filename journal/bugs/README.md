@@ -687,6 +687,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W170](W170.md) | Old disks start without successors that they know as standbys | fixed |
 | [W171](W171.md) | A lost entry cannot be put back behind two headers that agree on a wrong hash | fixed |
 | [W220](W220.md) | A restore logs a chain's `TOO_OLD` members again as `CHAIN_FAILED` | fixed |
+| [W152](W152.md) | A site passes over the payments of a rival restore | fixed |
+| [W153](W153.md) | A restore onto an incomplete copy of a store relies on the original | fixed |
+| [W150](W150.md) | A restore from one store fails if an old index is lost | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

@@ -18,6 +18,7 @@
 
 mod archive;
 mod bucket;
+mod generation;
 mod homes;
 mod key;
 mod memory;
@@ -29,6 +30,7 @@ mod unreadable;
 
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
+pub use generation::{PLAN_BITS, generation};
 pub use homes::{Home, Homes, ListedHomes, Place};
 pub use key::{Object, is_archive_key, part_blocks};
 pub use memory::MemoryBucket;

@@ -17,7 +17,7 @@ use std::io;
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
-use mendlog_archive::MetadataError;
+use mendlog_archive::{MetadataError, generation};
 use mendlog_base::{Hash, Level, View};
 use mendlog_ledger::{Control, Operation};
 use mendlog_state::operations;
@@ -149,10 +149,11 @@ impl Record {
         if record.add_stored_list(kept, incarnation)? || has_token {
             return Ok(record);
         }
+        // The mark of a rival or a later restore says nothing of what this incarnation's was given.
+        let counts = |by| by == incarnation || generation(by) < generation(incarnation);
         for prefix in kept.prefixes() {
             match prefix.archive.superseded_by() {
-                // A later restore's mark says nothing of what this incarnation's was given.
-                Ok(Some(by)) if by <= incarnation && !record.add_stored_list(kept, by)? => {
+                Ok(Some(by)) if counts(by) && !record.add_stored_list(kept, by)? => {
                     let store = prefix.store().to_owned();
                     record.superseded.push((store, prefix.incarnation));
                 }

@@ -10,15 +10,12 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::{PLAN_BITS, generation};
 use mendlog_base::{Hash, Head, Level, View};
 use mendlog_ledger::{Caller, ClientId, IncarnationFlags, RequestId};
 use mendlog_receipt::Origin;
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
-
-/// How many low bits of an incarnation number identify the recovery plan that created the
-/// incarnation. The remaining high bits count recoveries.
-const PLAN_BITS: u32 = 48;
 
 /// The bit of an incarnation number that marks a copy of the ledger restored as a rehearsal (a
 /// drill). The bit stays set if that copy is later recovered or restored again.
@@ -123,7 +120,7 @@ impl Founding {
 
     /// How many offline recoveries and restores the ledger has been through.
     pub fn generation(self) -> u64 {
-        self.incarnation >> PLAN_BITS
+        generation(self.incarnation)
     }
 
     /// The first view number of this incarnation. Every view that this incarnation's replicas start

@@ -3,9 +3,9 @@
 use mendlog_base::Hash;
 
 use super::Archive;
-use crate::Outage;
 use crate::key::Prefix;
 use crate::metadata::{self, MetadataError};
+use crate::{Outage, generation};
 
 impl Archive {
     /// Notes these blocks of one part of the log, each by its index and hash, as given up.
@@ -27,7 +27,9 @@ impl Archive {
             incarnation,
         } = self.prefix;
         let listed = metadata::incarnations(self.bucket())?.into_iter();
-        let earlier = listed.filter(|it| it.ledger == ledger && it.incarnation < incarnation);
+        let earlier = listed.filter(|it| {
+            it.ledger == ledger && generation(it.incarnation) < generation(incarnation)
+        });
         let mut blocks = Vec::new();
         for incarnation in earlier.map(|it| it.incarnation).chain([incarnation]) {
             for number in 0.. {

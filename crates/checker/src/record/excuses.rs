@@ -1,6 +1,6 @@
 //! Whether any plan in a log has given up the branches in a store that the latest plan did not read.
 
-use mendlog_archive::{Archive, Bucket, Identity, MetadataError};
+use mendlog_archive::{Archive, Bucket, Identity, MetadataError, generation};
 use mendlog_base::{Head, View};
 use mendlog_ledger::{Control, Operation, StoreName};
 use mendlog_state::operations;
@@ -35,8 +35,8 @@ pub fn were_given_up(
         };
         let record = Record::read(&kept, plan, view)?;
         branches.retain(|it| !record.ids.contains(&it.id));
-        // The store may have come back since, and taken later incarnations' entries.
-        let is_older = |it: &Loss| it.incarnation < Some(plan);
+        // The store may have come back since, and taken the entries of a rival or a later incarnation.
+        let is_older = |it: &Loss| it.incarnation.map(generation) < Some(generation(plan));
         if branches.iter().any(is_older) {
             let before = KeptLog {
                 head: last.as_ref().map_or(Head::GENESIS, LogBlock::head),

@@ -8,7 +8,7 @@ mod drop_store;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use mendlog_archive::{Bucket, BucketId, Identity};
+use mendlog_archive::{Bucket, BucketId, Identity, generation};
 use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_checker::Loss;
 use mendlog_client::Control;
@@ -309,10 +309,10 @@ impl Verify {
         let check = ArchiveCheck::open(buckets, self.incarnation).map_err(explain)?;
         let mut review = check.review(&Progress::default()).map_err(explain)?;
         // An incarnation that is checked by name need not have the entries of those after it.
-        if self.incarnation.is_some() {
+        if let Some(named) = self.incarnation {
             review
                 .unrecorded
-                .retain(|it| it.incarnation <= self.incarnation);
+                .retain(|it| it.incarnation.map(generation) <= Some(generation(named)));
         }
         for loss in &review.recorded {
             self.print_loss(loss, true)?;
@@ -321,7 +321,7 @@ impl Verify {
             self.print_loss(loss, false)?;
         }
         let incarnation = check.founding().incarnation;
-        let is_earlier = |it: &Loss| it.incarnation < Some(incarnation);
+        let is_earlier = |it: &Loss| it.incarnation.map(generation) < Some(generation(incarnation));
         if self.incarnation.is_none() && review.unrecorded.iter().any(is_earlier) {
             eprintln!(
                 "To record those entries as given up, run `mendlog open --confirm {}`",

@@ -51,6 +51,7 @@ mod reference;
 mod removed_members;
 mod renewals;
 mod restore;
+mod restore_stores;
 mod roles;
 mod s3;
 mod scheme;

@@ -46,7 +46,7 @@ pub(super) fn find(
         let mut later = pool
             .plans
             .iter()
-            .filter(|it| it.founding.incarnation > founding.incarnation);
+            .filter(|it| it.founding.generation() > founding.generation());
         let is_settled = later.any(|it| {
             it.report
                 .as_ref()

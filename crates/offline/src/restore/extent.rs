@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, FileName, Table};
 
@@ -60,6 +61,14 @@ impl Extent {
         }
     }
 
+    /// The table that the extent is part of, or that indexes it.
+    pub fn table(&self) -> Table {
+        match self.owner {
+            Owner::Table(table) => table,
+            Owner::Log(segment) => segment.table,
+        }
+    }
+
     /// The address of the extent's first block.
     pub fn start(&self) -> Address {
         match self.owner {
@@ -105,6 +114,8 @@ pub(super) struct Needed {
     pub tables: Vec<Table>,
     /// The segments whose log blocks are to be copied.
     pub segments: Vec<SegmentIndex>,
+    /// The first block and the end of each epoch that has lost the list of its segments.
+    pub unindexed: Vec<(u64, Head)>,
 }
 
 impl Needed {
@@ -117,12 +128,13 @@ impl Needed {
     ) -> Result<Self, RestoreError> {
         let epochs: &[Epoch] = &manifest.epochs[from_epoch..];
         let mut segments = Vec::new();
+        let mut unindexed = Vec::new();
         for epoch in epochs {
-            segments.extend(
-                epoch
-                    .segments(source.store())
-                    .map_err(|damage| source.explain(damage))?,
-            );
+            let listed = epoch.segments(source.store());
+            match super::unless_missing(listed.map_err(|it| source.explain(it)))? {
+                Some(listed) => segments.extend(listed),
+                None => unindexed.push((epoch.start.blocks, epoch.end)),
+            }
         }
         segments.extend(&manifest.segments);
         let indexes = epochs
@@ -134,7 +146,11 @@ impl Needed {
         let mut tables: Vec<Table> = manifest.tables().chain(indexes).chain(runs).collect();
         tables.sort_by_key(|it| it.name);
         tables.dedup();
-        Ok(Self { tables, segments })
+        Ok(Self {
+            tables,
+            segments,
+            unindexed,
+        })
     }
 }
 

@@ -1,5 +1,5 @@
 //! Checks the history before a plan's base checkpoint, and copies the part of it that only the salvaged
-//! disks still have to the archive, or to the disks that a recovery takes over.
+//! disks or a store that is left behind still have to the archive, or to the disks that a recovery takes over.
 //!
 //! A restored cluster reads old history from the archive, and the old disks may then be erased. So
 //! an object that the archive has lost since it was read back would otherwise be lost for good.
@@ -9,19 +9,20 @@ use std::ops::RangeBounds;
 
 use mendlog_archive::{Archive, Identity, MetadataError, Outage};
 use mendlog_base::Head;
-use mendlog_ledger::{Control, Operation};
-use mendlog_state::{Checkpoint, Manifest, SegmentIndex, operations};
+use mendlog_ledger::StoreName;
+use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
 use mendlog_store::{Block, BlockRef, FileName, Store, Table};
 
 use super::extent::{Extent, parts};
 use super::install::write_missing;
 use super::source::{Source, Sources};
+use super::walk::follow_back;
 use super::{History, Host, Plan, RestoreError, Stage, map_in_waves, unless_missing};
 
 /// Says which of some blocks an archive has: [`Archive::listed`] or [`Archive::intact`].
 type Has = fn(&Archive, &[BlockRef]) -> Result<Vec<bool>, Outage>;
 
-/// Uploads to `archives` each block of `held` that the disks have and that none of `parents` has.
+/// Uploads to `archives` each block of `held` that some source has and that none of `parents` has.
 pub(super) fn upload_lacking(
     source: &Source,
     host: &dyn Host,
@@ -158,26 +159,7 @@ pub(super) fn count_unlinked(source: &Source, first: u64, end: Head) -> Result<u
     follow_back(source, first, end, |_| Ok(()))
 }
 
-/// Like [`count_unlinked`], and gives the blocks of each part that it reaches to `visit`.
-fn follow_back(
-    source: &Source,
-    first: u64,
-    mut end: Head,
-    visit: impl Fn(&[Block]) -> Result<(), RestoreError>,
-) -> Result<u64, RestoreError> {
-    while end.blocks > first {
-        let start = first.max((end.blocks - 1) / source.part_blocks() * source.part_blocks());
-        let Some(blocks) = unless_missing(source.log_run(start, end))? else {
-            break;
-        };
-        visit(&blocks)?;
-        end.blocks = start;
-        end.hash = blocks[0].parent();
-    }
-    Ok(end.blocks - first)
-}
-
-/// The tables and log of the epochs of which some disk has a log file.
+/// The tables and log of the epochs that a source which is about to be erased may hold.
 pub(super) struct Held {
     extents: Vec<Extent>,
     /// The first block and the end of each epoch that has lost the list of its segments.
@@ -195,13 +177,15 @@ impl Held {
 
     /// What the disks may hold of the history before a checkpoint, in the epochs that end `within` these
     /// lengths of the log. The checkpoint's own tables count as history that ends where it does.
+    /// If the plan `leaves_a_store`, that store may hold any epoch.
     pub fn of(
         source: &Source,
         manifest: &Manifest,
         within: impl RangeBounds<u64>,
+        leaves_a_store: bool,
     ) -> Result<Self, RestoreError> {
         let file_blocks = u64::from(source.store().geometry().log_file_blocks);
-        let mut first_held = u64::MAX;
+        let mut first_held = if leaves_a_store { 0 } else { u64::MAX };
         for disk in source.disks() {
             for file in disk.disk().list()? {
                 if let FileName::LogFile(number) = file {
@@ -235,6 +219,21 @@ impl Held {
 }
 
 impl Plan {
+    /// The sources without the stores that the new cluster can do without, and which may therefore be
+    /// erased. It needs those that the plan records, or else those that the operator has named.
+    pub(super) fn lasting_sources(&self, sources: &Sources) -> Sources {
+        let recorded = self.recorded_stores();
+        let mut lasting = sources.clone();
+        lasting.buckets.retain(|bucket| match recorded.is_empty() {
+            true => sources.unnamed.iter().all(|it| it != bucket.name()),
+            false => (recorded.iter()).any(|it| it.name == StoreName::of(bucket.name())),
+        });
+        match lasting.buckets.is_empty() {
+            true => sources.clone(),
+            false => lasting,
+        }
+    }
+
     /// Whether the stores have fewer than two copies of the history that [`History::Recent`] leaves
     /// to them. A store that is known to be incomplete, or is still being filled, is no copy.
     pub fn lacks_second_copy(&self, sources: &Sources) -> Result<bool, RestoreError> {
@@ -246,16 +245,9 @@ impl Plan {
         let manifest = Manifest::read_listing(source.store(), base);
         let manifest = manifest.map_err(|it| source.explain(it))?;
         let archived = archived_blocks(&manifest);
-        let planned = self
-            .new_blocks()
-            .flat_map(operations)
-            .filter_map(|it| match it {
-                Operation::Control(Control::RecordStore(it)) => it.record,
-                _ => None,
-            });
-        let planned = Vec::from_iter(planned);
+        let planned = self.recorded_stores();
         let mut copies = BTreeSet::new();
-        for archive in self.archives(sources, self.parent) {
+        for archive in self.archives(&self.lasting_sources(sources), self.parent) {
             let identity = MetadataError::allow_lost(Identity::read(archive.bucket()))?;
             let Some(id) = identity.map(|it| it.bucket.0) else {
                 continue;

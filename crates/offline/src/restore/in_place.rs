@@ -271,7 +271,7 @@ impl Plan {
         for checkpoint in checkpoints {
             let floor = state.critical.floor.blocks;
             let held = match source.manifest(checkpoint)? {
-                Some(manifest) => Held::of(source, &manifest, floor + 1..)?,
+                Some(manifest) => Held::of(source, &manifest, floor + 1.., false)?,
                 None => Held::unindexed(floor.min(checkpoint.head.blocks), checkpoint.head),
             };
             copy_lacking(source, held, store)?;

@@ -18,13 +18,14 @@ use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
 use mendlog_datadir::{Membership, RecordedLevels};
 use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Writer};
-use mendlog_store::{Address, Block, BlockRef, Disk, PruneFloor, Store};
+use mendlog_store::{Address, Block, BlockRef, Disk, PruneFloor, Store, Table};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::chain::Run;
 use super::extent::{Extent, Needed, pruned_epochs};
 use super::marker::{FLAG_BLOCK, Marker, write_padded};
 use super::source::{Source, Sources};
+use super::walk::follow_back;
 use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 
 /// The marker's flag once the restore is finished.
@@ -176,7 +177,9 @@ impl Plan {
                 .last()
                 .map_or(floor, |epoch| epoch.floor_after());
             let needed = Needed::of(&source, &manifest, first_epoch)?;
-            installed.lost_blocks = copy_checkpoint(&source, host, &stores, needed)?;
+            let recent = Needed::of(&source, &manifest, History::Recent.first_epoch(&manifest))?;
+            installed.lost_blocks =
+                copy_checkpoint(&source, host, &stores, needed, &recent.tables)?;
         }
         map_in_waves(host, Stage::CopyingLog, &self.runs(0), Run::blocks, |run| {
             Ok(write_missing(&stores, &run.read(&source)?)?)
@@ -372,35 +375,59 @@ impl Plan {
 }
 
 /// Copies a checkpoint's tables and history to each of `stores`, and returns the indexes of the log
-/// blocks that could not be found.
+/// blocks that could not be found. Any table but the `essential` ones, which are sorted, may be lost too:
+/// it indexes old history, and the replicas compute it again from the log.
 fn copy_checkpoint(
     source: &Source,
     host: &dyn Host,
     stores: &[Store],
     needed: Needed,
+    essential: &[Table],
 ) -> Result<Vec<u64>, RestoreError> {
     let mut extents = Extent::of_tables(source, needed.tables);
     extents.extend(Extent::of_log(source, &needed.segments));
-    let lost = map_in_waves(
-        host,
-        Stage::CopyingCheckpoint,
-        &extents,
-        Extent::blocks,
-        |extent| {
-            let mut blocks = Vec::new();
-            let mut lost = Vec::new();
-            for result in source.store().read_each(&extent.names(source)?) {
-                match result.map_err(|damage| source.explain(damage)) {
-                    Ok(block) => blocks.push(block),
-                    Err(RestoreError::Missing(Address::Log(index))) => lost.push(index),
-                    Err(error) => return Err(error),
-                }
+    // Returns the extent's lost log blocks, or `None` if their hashes are lost.
+    let copy = |extent: &Extent| {
+        let table = extent.table().name;
+        let may_be_lost = essential
+            .binary_search_by_key(&table, |it| it.name)
+            .is_err();
+        let names = match extent.names(source) {
+            Err(RestoreError::Missing(_)) if may_be_lost => return Ok(None),
+            names => names?,
+        };
+        let mut blocks = Vec::new();
+        let mut lost = Vec::new();
+        for result in source.store().read_each(&names) {
+            match result.map_err(|damage| source.explain(damage)) {
+                Ok(block) => blocks.push(block),
+                Err(RestoreError::Missing(Address::Log(index))) => lost.push(index),
+                Err(RestoreError::Missing(_)) if may_be_lost => {}
+                Err(error) => return Err(error),
             }
-            write_missing(stores, &blocks)?;
-            Ok(lost)
-        },
-    )?;
-    Ok(lost.concat())
+        }
+        write_missing(stores, &blocks)?;
+        Ok(Some(lost))
+    };
+    let stage = Stage::CopyingCheckpoint;
+    let copied = map_in_waves(host, stage, &extents, Extent::blocks, copy)?;
+
+    let mut lost = Vec::new();
+    let mut unindexed = needed.unindexed;
+    for (extent, copied) in extents.iter().zip(copied) {
+        match copied {
+            Some(blocks) => lost.extend(blocks),
+            None => unindexed.extend(extent.segment().map(|it| (it.start.blocks, it.end))),
+        }
+    }
+    unindexed.dedup();
+    for (first, end) in unindexed {
+        let unlinked = follow_back(source, first, end, |it| Ok(write_missing(stores, it)?))?;
+        lost.extend(first..first + unlinked);
+    }
+    lost.sort_unstable();
+    lost.dedup();
+    Ok(lost)
 }
 
 /// Makes the blocks durable on each disk. Those that it already has are written again, safely against

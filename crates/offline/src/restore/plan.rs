@@ -2,10 +2,11 @@
 //! machines, so that the machines agree even if the sources change meanwhile.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::generation;
 use mendlog_base::{Hash, Head, Level, ReplicaId, View};
 use mendlog_checker::KeptLog;
 use mendlog_datadir::{Cluster, Founding};
-use mendlog_ledger::{Control, Operation, Restored};
+use mendlog_ledger::{Control, Operation, Restored, StoreRecord};
 use mendlog_state::{Checkpoint, operations};
 use mendlog_store::{Batch, Block, LogBlock};
 
@@ -124,7 +125,7 @@ impl Plan {
             (None, Some(from)) => {
                 // What precedes a hole may be an earlier incarnation's log.
                 let kept = self.kept_incarnation();
-                kept == from || kept < from && self.stranded_blocks > 0
+                kept == from || generation(kept) < generation(from) && self.stranded_blocks > 0
             }
             // A log that was cut short is itself on the list, but only from the cut on.
             (Some(branch), _) => {
@@ -152,6 +153,16 @@ impl Plan {
             .flat_map(operations)
             .filter(|it| it.as_transfer().is_some())
             .count()
+    }
+
+    /// The stores that the plan records as the new cluster's.
+    pub(super) fn recorded_stores(&self) -> Vec<StoreRecord> {
+        let logged = self.new_blocks().flat_map(operations);
+        let records = logged.filter_map(|it| match it {
+            Operation::Control(Control::RecordStore(it)) => it.record,
+            _ => None,
+        });
+        records.collect()
     }
 
     /// The log blocks that the restore itself creates.

@@ -153,12 +153,19 @@ impl Plan {
         let manifest = Manifest::read_listing(source.store(), base);
         let manifest = manifest.map_err(|it| source.explain(it))?;
         // After a recovery in place, the replicas write the origin and upload the later epochs.
-        let (end, parents) = match self.is_in_place() {
-            true => (history::archived_blocks(&manifest), source.archives()),
-            false => (u64::MAX, &own[..]),
+        let (end, mut parents) = match self.is_in_place() {
+            true => (
+                history::archived_blocks(&manifest),
+                source.archives().to_vec(),
+            ),
+            false => (u64::MAX, own.clone()),
         };
-        let held = Held::of(&source, &manifest, ..=end)?;
-        history::upload_lacking(&source, host, held, parents, &own, Archive::intact)
+        let sources = &sources.without_unused_stores()?;
+        let lasting = self.lasting_sources(sources).buckets;
+        parents.retain(|parent| lasting.iter().any(|it| it.name() == parent.bucket().name()));
+        let leaves_a_store = lasting.len() < sources.buckets.len();
+        let held = Held::of(&source, &manifest, ..=end, leaves_a_store)?;
+        history::upload_lacking(&source, host, held, &parents, &own, Archive::intact)
     }
 
     /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
@@ -195,16 +202,19 @@ impl Plan {
                 .iter()
                 .try_for_each(|archive| archive.put_and_verify(blocks))?)
         };
-        let parents = self.archives(sources, self.parent);
-        if let Some(base) = self.base.filter(|_| !sources.disks.is_empty()) {
+        let parents = self.archives(&self.lasting_sources(sources), self.parent);
+        let leaves_a_store = parents.len() < sources.buckets.len();
+        let has_other_sources = leaves_a_store || !sources.disks.is_empty();
+        if let Some(base) = self.base.filter(|_| has_other_sources) {
             let manifest = Manifest::read_listing(source.store(), base);
-            let held = Held::of(&source, &manifest.map_err(|it| source.explain(it))?, ..)?;
+            let manifest = manifest.map_err(|it| source.explain(it))?;
+            let held = Held::of(&source, &manifest, .., leaves_a_store)?;
             // Compare only keys here, since the disks may hold days of history.
             history::upload_lacking(&source, host, held, &parents, archives, Archive::listed)?;
         }
-        // A disk may have filled a hole before the fork, and the other machines cannot read it.
+        // Such a source may have filled a hole before the fork, and the other machines cannot read it.
         let mut inherited = self.runs(0);
-        inherited.retain(|it| it.first < self.fork.blocks && !sources.disks.is_empty());
+        inherited.retain(|it| it.first < self.fork.blocks && has_other_sources);
         map_in_waves(host, Stage::Publishing, &inherited, Run::blocks, |run| {
             let blocks = run.read(&source)?;
             let shared = &blocks[..(run.end.blocks.min(self.fork.blocks) - run.first) as usize];

@@ -55,6 +55,8 @@ pub struct Sources {
     pub surveys: Vec<Survey>,
     /// The names of the stores that the operator has declared gone.
     pub gone: Vec<String>,
+    /// The names of the buckets that are read only because a disk names them.
+    pub unnamed: Vec<String>,
 }
 
 impl Sources {

@@ -223,6 +223,26 @@ impl Prefixes {
     }
 }
 
+/// Follows the log back from `end` to block `first` by its parent hashes, and gives the blocks of each
+/// part that it reaches to `visit`. Returns how many blocks it cannot reach.
+pub(super) fn follow_back(
+    source: &Source,
+    first: u64,
+    mut end: Head,
+    visit: impl Fn(&[Block]) -> Result<(), RestoreError>,
+) -> Result<u64, RestoreError> {
+    while end.blocks > first {
+        let start = first.max((end.blocks - 1) / source.part_blocks() * source.part_blocks());
+        let Some(blocks) = unless_missing(source.log_run(start, end))? else {
+            break;
+        };
+        visit(&blocks)?;
+        end.blocks = start;
+        end.hash = blocks[0].parent();
+    }
+    Ok(end.blocks - first)
+}
+
 /// The head of the log before a block. Its time is the block's own, which is no earlier.
 fn head_before(block: &LogBlock) -> Head {
     match block.index() {

@@ -146,6 +146,9 @@ impl Planning {
                 sources.buckets.extend(opened.map_err(|it| it.help(help))?);
             }
         }
+        let named = self.named_stores();
+        let read = sources.buckets.iter().map(|it| it.name().to_owned());
+        sources.unnamed = read.filter(|it| !named.contains(it)).collect();
         Ok(sources)
     }
 

@@ -1,0 +1,151 @@
+//! Tests of restores whose stores are incomplete, or have been used by another restore.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::archive::read_log;
+use crate::cluster::{Cluster, eventually};
+use crate::load::open_accounts;
+use crate::opening::uploaded;
+use crate::recover::copy_directory;
+use crate::restore::{confirmed, declaring_gone};
+use crate::s3::files_under;
+
+const PAY: &str = "pay --from 1 --to 2 --amount 1";
+
+fn url(store: &Path) -> String {
+    format!("file://{}", store.display())
+}
+
+fn set_stores<'a>(cluster: &'a mut Cluster, urls: &str) -> &'a mut Cluster {
+    let flag = format!("--archive={urls}");
+    cluster.flags = Box::new(move |_| vec!["--insecure".into(), flag.clone()]);
+    cluster
+}
+
+/// A running cluster of one, whose stores have its accounts.
+async fn running(urls: &str) -> Cluster {
+    let cluster = Cluster::archiving(1, urls).await;
+    open_accounts(&cluster.client()).await;
+    eventually(async || {
+        let status = cluster.replica(0).status().await.unwrap();
+        let stores = &status.archive.stores;
+        let is_done = status.archive.recorded_stores.len() == stores.len()
+            && (stores.iter()).all(|it| it.uploaded_position >= status.commit_position);
+        is_done.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+    cluster
+}
+
+/// The directory in a store that has the first incarnation's blocks.
+fn first_incarnation(store: &Path) -> PathBuf {
+    let paths = store.read_dir().unwrap().map(|it| it.unwrap().path());
+    paths.filter(|it| it.join("log").exists()).min().unwrap()
+}
+
+#[tokio::test]
+async fn a_store_that_was_declared_gone_halts_a_site_if_a_rival_restore_has_paid_there() {
+    let root = tempfile::tempdir().unwrap();
+    let [a, b] = ["a", "b"].map(|it| url(&root.path().join(it)));
+    let both = format!("{a},{b}");
+    running(&both).await.destroy();
+    let mut sites = Vec::new();
+    for (own, other) in [(&a, &b), (&b, &a)] {
+        let mut site = Cluster::unformatted(1, &["--geometry=tiny"]);
+        let plan = site.confirm_restore(&format!("--archive {own} --gone {other} --data 0"));
+        set_stores(&mut site, own).start_and_open().await;
+        site.run(PAY).assert_ok();
+        uploaded(&site).await;
+        site.stop([0]);
+        sites.push((plan["incarnation"].as_u64().unwrap(), own, site));
+    }
+    // The rival's number is the lower one, but that does not make it the earlier.
+    sites.sort_by_key(|it| it.0);
+    let (_, own, mut site) = sites.pop().unwrap();
+    let recover = confirmed(&site, &format!("recover --archive {own} --data 0"));
+    declaring_gone(&site, &recover).assert_ok();
+    site.start([0]).run("open").assert_ok();
+    site.run(PAY).assert_ok();
+
+    set_stores(site.stop([0]), &both).start([0]);
+
+    eventually(async || {
+        let paid = site.run(&format!("{PAY} --deadline 1s"));
+        assert_ne!(paid.code, Some(0), "the rival's payment is passed over");
+        match site.replica(0).status().await {
+            Ok(status) if status.wait.kind == "old_disks" => Ok(()),
+            other => Err(format!("{other:?}")),
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_onto_an_incomplete_copy_of_a_store_adds_what_only_the_original_has() {
+    for flags in ["--prune-with-one-store", "--history all"] {
+        let root = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|it| root.path().join(it));
+        let mut cluster = running(&url(&original)).await;
+        cluster.until_pruned(&url(&original)).await;
+        cluster.run(PAY).assert_ok();
+        uploaded(&cluster).await;
+        let history = read_log(&cluster.client(), 0).await.unwrap();
+        cluster.destroy();
+        copy_directory(&original, &copy);
+        // The disk has pruned some of these objects' blocks, and still holds others.
+        let objects = files_under(&first_incarnation(&copy).join("log"));
+        for (nth, (path, bytes)) in objects.into_iter().enumerate() {
+            match nth % 3 {
+                0 => fs::remove_file(path).unwrap(),
+                1 => fs::write(path, &bytes[..bytes.len() / 2]).unwrap(),
+                _ => {}
+            }
+        }
+
+        let copy = url(&copy);
+        let restore = format!("restore --archive {copy} --salvage old-0 --gone 0 --data 0 {flags}");
+        cluster.run(&confirmed(&cluster, &restore)).assert_ok();
+
+        fs::remove_dir_all(original).unwrap();
+        let verify = format!("archive verify --archive {copy}");
+        cluster.run(&verify).assert_ok();
+        set_stores(&mut cluster, &copy).start_and_open().await;
+        let restored = read_log(&cluster.client(), 0).await.unwrap();
+        assert!(restored.starts_with(&history));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_copies_all_history_from_a_single_store_that_has_lost_an_old_index() {
+    let root = tempfile::tempdir().unwrap();
+    let [store, whole] = ["store", "whole"].map(|it| root.path().join(it));
+    let mut cluster = running(&url(&store)).await;
+    cluster.until_pruned(&url(&store)).await;
+    uploaded(&cluster).await;
+    let history = read_log(&cluster.client(), 0).await.unwrap();
+    cluster.destroy();
+    copy_directory(&store, &whole);
+
+    for kind in ["epoch", "segment", "run"] {
+        let end = if kind == "segment" { 1 } else { 8 };
+        let oldest = format!("tables/{kind}/0000000/{kind}-00000000-{end:08}");
+        println!("without {oldest}");
+        fs::remove_dir_all(first_incarnation(&store).join(oldest)).unwrap();
+
+        cluster.confirm_restore(&format!("--archive {} --data 0", url(&store)));
+
+        assert!(cluster.data(0).join("log-00000000").exists());
+        set_stores(&mut cluster, &url(&store))
+            .start_and_open()
+            .await;
+        let restored = read_log(&cluster.client(), 0).await.unwrap();
+        assert!(restored.starts_with(&history));
+        cluster.run(PAY).assert_ok();
+        cluster.run("scrub").assert_ok();
+        cluster.settle().await;
+        cluster.stop([0]).run("verify --data 0").assert_ok();
+        fs::remove_dir_all(cluster.data(0)).unwrap();
+        copy_directory(&whole, &store);
+    }
+}
