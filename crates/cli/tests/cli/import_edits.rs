@@ -118,8 +118,7 @@ async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the post has no reference")]
-async fn known_bug_u26_an_imported_post_gets_its_holds_reference() {
+async fn an_imported_post_gets_its_holds_reference() {
     let cluster = with_accounts(1).await;
     let timeout = std::time::Duration::from_secs(900);
     let hold = Transfer::hold(AccountId(1), AccountId(2), 5, timeout).with_reference("Invoice 7");
@@ -136,6 +135,38 @@ async fn known_bug_u26_an_imported_post_gets_its_holds_reference() {
     let post = statement.entries[0].transfer().unwrap();
     assert_eq!(post.kind.hold_id(), Some(hold.id));
     assert_eq!(post.reference, hold.reference, "the post has no reference");
+    let again = cluster.run("import post.csv --name posts").assert_ok();
+    assert!(again.contains("1 accepted earlier"), "{again}");
+}
+
+#[tokio::test]
+async fn a_rerun_finishes_a_file_whose_first_post_was_logged_without_its_holds_reference() {
+    let cluster = with_accounts(1).await;
+    let client = cluster.client();
+    let timeout = std::time::Duration::from_secs(900);
+    let hold = || Transfer::hold(AccountId(1), AccountId(2), 5, timeout).with_reference("Rent");
+    let pairs = [hold(), hold()].map(|it| (it.post(5).with_reference(""), it));
+    let mut file = "id,from,to,amount,kind,timeout_seconds,hold_id,reference\n".to_owned();
+    for (post, hold) in &pairs {
+        file += &format!("{},1,2,5,hold,900,,Rent\n", hold.id);
+        file += &format!("{},1,2,5,post,,{},\n", post.id, hold.id);
+    }
+    fs::write(cluster.root().join("posts.csv"), file).unwrap();
+    let (post, hold) = pairs[0].clone();
+    client
+        .submit(vec![hold, post])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+
+    for summary in ["2 accepted, 2 accepted earlier", "4 accepted earlier"] {
+        let said = cluster.run("import posts.csv").assert_ok();
+        assert!(said.contains(summary), "{said}");
+    }
+    let post = client.transfer(pairs[1].0.id).await.unwrap().unwrap();
+    assert_eq!(post.transfer().unwrap().reference, "Rent");
+    assert_eq!(balance(&cluster, 2).await, 10);
 }
 
 #[tokio::test]

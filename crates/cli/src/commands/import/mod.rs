@@ -8,6 +8,7 @@ mod amount_comma;
 mod announce;
 mod derived_id;
 mod earlier;
+mod hold_references;
 mod markers;
 mod records;
 mod refused;
@@ -213,18 +214,20 @@ async fn write_transfers(
     refused: &RefCell<refused::Refused>,
     range: Range<usize>,
 ) -> Written {
+    let mut lines = Vec::from_iter(range.clone().map(|index| file.to_send(index)));
+    hold_references::fill(client, uses, &mut lines).await;
     let mut earlier = Vec::new();
-    for chain in file.lines.items[range.clone()].split_inclusive(|it| !it.linked) {
+    for chain in lines.split_inclusive(|it| !it.linked) {
         match uses.receipts(chain) {
             Some(receipts) => earlier.extend(receipts.into_iter().map(Some)),
             None => earlier.extend(chain.iter().map(|_| None)),
         }
     }
-    let unsent = range
-        .clone()
+    let unsent = lines
+        .into_iter()
         .zip(&earlier)
         .filter(|(_, receipt)| receipt.is_none());
-    let unsent: Vec<_> = unsent.map(|(index, _)| file.to_send(index)).collect();
+    let unsent: Vec<_> = unsent.map(|(line, _)| line).collect();
     let mut sent = Vec::new();
     if !unsent.is_empty() {
         sent.extend(client.submit(unsent).await?.iter());

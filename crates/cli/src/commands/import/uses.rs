@@ -74,10 +74,20 @@ impl Uses {
         &mut self.senders
     }
 
-    /// What became of `id`. Of several entries, the first that was accepted counts.
-    pub fn of(&self, id: Uuid) -> Option<Use> {
+    /// The entry that used `id`. Of several, the first that was accepted counts.
+    fn entry(&self, id: Uuid) -> Option<&Entry> {
         let entries = self.entries.get(&id)?.iter();
-        let entry = entries.min_by_key(|it| (!is_accepted(it), it.position))?;
+        entries.min_by_key(|it| (!is_accepted(it), it.position))
+    }
+
+    /// The transfer that used `id`.
+    pub fn transfer(&self, id: Uuid) -> Option<&Transfer> {
+        self.entry(id)?.transfer()
+    }
+
+    /// What became of `id`.
+    pub fn of(&self, id: Uuid) -> Option<Use> {
+        let entry = self.entry(id)?;
         let transfer = entry.transfer()?;
         Some(Use {
             accepted: is_accepted(entry),
