@@ -136,6 +136,7 @@ type Model struct {
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
 	repeats     map[ID][]uint32         // the banks for which the operator has repeated each ID
+	repeatedAt  map[SentID]uint64       // where it first did so for each
 	earlyDebits map[EarlyDebit][]uint64 // the operator's uses of an ID on an account that was not open
 	lost        map[uint64]bool         // the duplicates that lost to the other sender, and so are their own sender's first use
 	toldToPayer map[uint64]api.Outcome  // what the debited bank would have been told, if standing stopped the operator's transfer
@@ -151,7 +152,7 @@ func NewModel(entries uint64, level uint32) *Model {
 		level:    level,
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
-		repeats: map[ID][]uint32{}, earlyDebits: map[EarlyDebit][]uint64{},
+		repeats: map[ID][]uint32{}, repeatedAt: map[SentID]uint64{}, earlyDebits: map[EarlyDebit][]uint64{},
 		lost: map[uint64]bool{}, toldToPayer: map[uint64]api.Outcome{},
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
 		keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
@@ -250,7 +251,9 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 	}
 	if isLost {
 		m.lost[item.Position] = true
-		m.keptAt[item.Position] = isShared && isUndated && !m.window.IsBefore(item.Entry)
+		_, hasDate := dateInID(item.Entry)
+		isOnAccount := item.SenderBank != operator && !m.isInUse(SentID{operator, item.id.id}, m.carried[1])
+		m.keptAt[item.Position] = (isShared || isOnAccount) && isUndated && !m.window.IsBefore(item.Entry) || isOnAccount && !hasDate
 		return duplicate
 	}
 	if isShared {
@@ -290,7 +293,7 @@ func (m *Model) chainHasUndatedID(items []Item) bool {
 	return false
 }
 
-// noteRepeat records that the operator has sent an ID for a bank that has used it, or may have before the window.
+// noteRepeat records that the operator has sent an ID for a bank that has used it, or without taking it.
 func (m *Model) noteRepeat(item Item) {
 	if item.CertificateSerial == "" || item.TransferOrNote() == nil {
 		return
@@ -300,7 +303,8 @@ func (m *Model) noteRepeat(item Item) {
 		return
 	}
 	owner := m.ownerInUse(SentID{bank, item.id.id}, item.Position)
-	if owner == 0 && m.window.IsBefore(item.Entry) || owner != 0 && owner != m.ownerInUse(item.id, item.Position) {
+	if owner == 0 && m.window.IsBefore(item.Entry) || owner != m.ownerInUse(item.id, item.Position) {
+		m.repeatedAt[SentID{bank, item.id.id}] = item.Position
 		m.repeats[item.id.id] = append(m.repeats[item.id.id], bank)
 	}
 }

@@ -6,6 +6,7 @@
 pub(crate) mod find;
 mod repeats;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -422,7 +423,7 @@ impl Client {
             .filter(|&(_, &outcome)| outcome == Outcome::DuplicateId)
             .map(|(transfer, _)| transfer.created_at.or(date_in(transfer.id)).unwrap_or(0))
             .min();
-        let look_up = self.owners_before(end, &ids, earliest.unwrap_or(0), due);
+        let look_up = self.owners_before(end, transfers, &ids, earliest.unwrap_or(0), due);
         // Box the look-up, to keep the future of an ordinary payment small.
         let cause = match Box::pin(look_up).await {
             Ok(owners) if ids.iter().all(|&id| owners.contains(id)) => {
@@ -453,6 +454,7 @@ impl Client {
     async fn owners_before(
         &self,
         end: u64,
+        transfers: &[Transfer],
         ids: &[Uuid],
         earliest: u64,
         due: Instant,
@@ -465,13 +467,18 @@ impl Client {
             Scope::During(Some(0), None),
         ] {
             let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
-            let mut found = with_time_left
+            let look_up = with_time_left
                 .look_up(Some(Sender::Own), scope, &missing)
-                .await?
-                .found;
+                .await?;
+            let lacks_some = matches!(scope, Scope::InUse) && look_up.forgotten.is_some();
+            let mut found = look_up.found;
             found.entries.retain(|entry| entry.position < end);
             owners.extend(found.entries);
-            missing.retain(|&id| !owners.contains(id));
+            let hidden = transfers
+                .iter()
+                .filter(|it| lacks_some && owners.may_hide_first_use(it, found.window_start));
+            let hidden = BTreeSet::from_iter(hidden.map(|it| it.id));
+            missing.retain(|id| !owners.contains(*id) || hidden.contains(id));
             if missing.is_empty() || found.window_start == 0 {
                 break;
             }

@@ -64,6 +64,17 @@ impl Owners {
         uses.any(|(_, receipt)| receipt.outcome == Outcome::Accepted)
     }
 
+    /// Whether `transfer` may have run and been forgotten, before its ID was used again with another
+    /// date. That later use's refusal, or its other contents, would then be a false answer.
+    pub(crate) fn may_hide_first_use(&self, transfer: &Transfer, window_start: u64) -> bool {
+        let mut uses = self.uses.get(&transfer.id).into_iter().flatten();
+        transfer.created_at.is_some_and(|it| it <= window_start)
+            && !uses.any(|(owner, it)| {
+                owner.created_at == transfer.created_at
+                    || it.outcome == Outcome::Accepted && transfer.is_repeat_of(owner)
+            })
+    }
+
     /// The position of the first earlier transfer with `id` whose outcome was not `TooOld`. A
     /// `TooOld` outcome is skipped because it does not show whether the ID had been used before.
     fn first_decided_at(&self, id: Uuid) -> Option<u64> {
@@ -97,14 +108,15 @@ impl Owners {
                 .filter(|(owner, it)| {
                     transfer.is_repeat_of(owner) && it.outcome != Outcome::DuplicateId
                 })
-                .map(|&(_, receipt)| receipt)
-                .filter(|it| it.outcome == Outcome::Accepted || !is_untrue(it));
-            receipts.min_by_key(|it| {
+                .filter(|(_, it)| it.outcome == Outcome::Accepted || !is_untrue(it));
+            let first = receipts.min_by_key(|(owner, it)| {
                 (
                     it.outcome != Outcome::Accepted,
                     it.outcome == Outcome::TooOld,
+                    owner.created_at != transfer.created_at,
                 )
-            })
+            });
+            first.map(|&(_, receipt)| receipt)
         };
         let is_accepted =
             |receipt: &Option<Receipt>| receipt.is_some_and(|it| it.outcome == Outcome::Accepted);

@@ -34,6 +34,23 @@ def duplicate_ids(transfers: Sequence[api.Transfer], receipts: Sequence[Receipt]
     return {transfer.id.lower() for transfer, receipt in sent if receipt.outcome == api.OUTCOME_DUPLICATE_ID}
 
 
+def hidden_ids(
+    transfers: Sequence[api.Transfer], owners: dict[str, list[api.Entry]], found: api.GetTransfersResponse
+) -> set[str]:
+    """The IDs of the transfers that may have run and been forgotten, before a use with another date.
+
+    That later use's refusal, or its other contents, would be a false answer.
+    """
+
+    def settles(use: api.Entry, transfer: api.Transfer) -> bool:
+        owner = transfer_or_note(use)
+        is_paid = use.outcome == api.OUTCOME_ACCEPTED and _is_repeat(transfer, owner)
+        return is_paid or owner.created_at == transfer.created_at
+
+    old = (it for it in transfers if found.forgotten.epochs and 0 < it.created_at <= found.window_start)
+    return {it.id.lower() for it in old if not any(settles(use, it) for use in owners.get(it.id.lower(), []))}
+
+
 def with_first_outcomes(
     transfers: Sequence[api.Transfer], receipts: Sequence[Receipt], owners: dict[str, list[api.Entry]]
 ) -> list[Receipt]:
@@ -67,7 +84,14 @@ def _first_receipt(transfer: api.Transfer, uses: list[api.Entry]) -> Receipt | N
     same = [it for it in uses if it.outcome != api.OUTCOME_DUPLICATE_ID and _is_repeat(transfer, transfer_or_note(it))]
     if not same:
         return None
-    first = next((it for it in same if it.outcome == api.OUTCOME_ACCEPTED), same[-1])
+    first = min(
+        same,
+        key=lambda it: (
+            it.outcome != api.OUTCOME_ACCEPTED,
+            it.outcome == api.OUTCOME_TOO_OLD,
+            transfer_or_note(it).created_at != transfer.created_at,
+        ),
+    )
     # A refusal says that no money has moved under the ID. That is untrue if a different transfer was accepted
     # under it, other than another bank's leg of the same payment.
     if first.outcome != api.OUTCOME_ACCEPTED and any(

@@ -4,6 +4,7 @@
 //! Bank N owns account N. Bank 1 pays bank 2, and bank 3 is hostile.
 
 mod archive_down;
+mod histories;
 mod once;
 mod shared;
 

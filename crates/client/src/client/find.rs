@@ -53,7 +53,7 @@ pub(crate) struct LookUp {
     /// Whether the ledger keeps new undated IDs for good.
     pub keeps_undated: bool,
     /// When random IDs were logged that have been forgotten, and how many epochs that covers.
-    forgotten: Option<(RangeInclusive<u64>, u32)>,
+    pub forgotten: Option<(RangeInclusive<u64>, u32)>,
 }
 
 /// Where the archive may have a use of an ID that the replicas have forgotten.

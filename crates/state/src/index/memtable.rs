@@ -44,8 +44,9 @@ pub struct Memtable {
     /// position `first_kept`.
     kept: Vec<u64>,
     first_kept: Position,
-    /// The keys that are kept for good whether or not their entries' IDs are, without their banks.
-    kept_keys: BTreeSet<Key>,
+    /// The keys that are kept for good whether or not their entries' IDs are. A position stands for each
+    /// key's bank, which a search among all banks does not know.
+    kept_keys: BTreeSet<(Key, Position)>,
 }
 
 /// The result of searching [`Memtable::table`].
@@ -237,14 +238,15 @@ impl Memtable {
     /// Inserts a key that is kept for good, unlike the other keys of its entry.
     pub fn claim_for_good(&mut self, key: Key, position: Position) {
         self.claim(key, position);
-        self.kept_keys.insert(key.without_bank());
+        self.kept_keys.insert((key.without_bank(), position));
     }
 
     /// Whether `key`, which maps to `position`, is a transfer ID that is kept for good.
     #[inline]
     pub fn is_kept(&self, key: Key, position: Position) -> bool {
         key.is_transfer()
-            && (self.keeps_id_at(position) || self.kept_keys.contains(&key.without_bank()))
+            && (self.keeps_id_at(position)
+                || self.kept_keys.contains(&(key.without_bank(), position)))
     }
 
     /// Whether the entry at `position` owns its transfer ID for good.

@@ -172,11 +172,9 @@ impl StateMachine {
         let is_senders =
             |it: &Entry| sender.is_none() || it.sender() == sender || self.sent_for(it) == sender;
         found.retain(|it| is_during(it, times) && (caller == Caller::Operator || is_senders(it)));
-        let lost = Vec::from_iter(
-            found
-                .extract_if(.., |it| is_duplicate(it))
-                .map(|it| it.position),
-        );
+        let lost = found.iter().filter(|it| self.may_have_lost(it));
+        let lost = Vec::from_iter(lost.map(|it| it.position));
+        found.retain(|it| !is_duplicate(it));
         if caller != Caller::Operator && sender == Some(caller) && !lost.is_empty() {
             let horizon = self.read(position, |it| Ok(it.catalog.horizon_epochs))?;
             found.extend(self.first_uses(position, caller, (horizon..u32::MAX, true), lost)?);

@@ -9,7 +9,7 @@
 //! that is not open has no bank, so the operator then takes the ID on that account alone.
 //!
 //! A transfer that loses to the other sender still takes its own sender's key, within the ID window.
-//! The operator's keeps it for good if no date would refuse a repeat. It also leaves a
+//! It keeps it for good if a repeat or a look-up will need it. The operator's also leaves a
 //! [repeat key](Key::repeat), by which [look-ups](super::lookup) know which bank's ID it meant.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,15 +91,24 @@ impl SharedIds {
                 };
                 open.claim(key.map(|it| (it, position)).as_slice());
                 taken[nth] = owner.is_some();
-                // The bank may forget its own use, and then nothing else would refuse this transfer.
-                if taken[nth] && sent_for.is_some() && ledger.has_undated_id(sender, transfer, time)
-                {
+                let must_last = || match sender {
+                    // The bank may forget its own use, and then nothing else would refuse this transfer.
+                    Caller::Operator => {
+                        sent_for.is_some() && ledger.has_undated_id(sender, transfer, time)
+                    }
+                    // Only this key leads the bank's look-up to the account, and no date says where it is.
+                    Caller::Bank(_) => {
+                        id.date().is_none() || ledger.has_undated_id(sender, transfer, time)
+                    }
+                };
+                if taken[nth] && must_last() {
                     open.claim_for_good(own_key, position);
                 }
             }
             let may_repeat_bank = match owner {
                 Some(_) => owner != self.owner(open, own_key),
-                None => ledger.is_before_window(sender, transfer, time),
+                // The bank's use may have been forgotten, or be still to come.
+                None => taken[nth] || ledger.is_before_window(sender, transfer, time),
             };
             if let Some(bank) = sent_for.filter(|_| may_repeat_bank) {
                 let key = Key::repeat(bank, id);

@@ -12,8 +12,8 @@ use crate::id_window::forget;
 use crate::load::pay_all;
 use crate::roles::run_as;
 
-/// Prunes what has been logged so far, and takes the store down.
-async fn prune_and_lose_the_store(cluster: &mut Cluster) {
+/// Prunes what has been logged so far.
+pub async fn prune(cluster: &mut Cluster) {
     cluster.add_flags(["--keep=0s", "--prune-with-one-store"].map(String::from));
     cluster.kill([0]).start([0]).settle().await;
     forget(cluster).await;
@@ -24,8 +24,13 @@ async fn prune_and_lose_the_store(cluster: &mut Cluster) {
         is_pruned.then_some(()).ok_or("not pruned".to_owned())
     })
     .await;
-    // The restart empties the caches. It comes first, since a cold start waits for the store.
+    // The restart empties the caches.
     cluster.kill([0]).start([0]).settle().await;
+}
+
+async fn prune_and_lose_the_store(cluster: &mut Cluster) {
+    prune(cluster).await;
+    let operator = cluster.client();
     operator.pay(pay(3, 4, 1)).await.unwrap();
     let store = cluster.root().join("archive");
     fs::rename(&store, cluster.root().join("away")).unwrap();
@@ -139,4 +144,20 @@ async fn known_bug_k63_a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_ar
         ran.stderr
     );
     ran.assert_ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the look-up needs the archive")]
+async fn known_bug_w148_the_operator_finds_a_recent_leg_while_the_archive_is_down() {
+    let mut cluster = at_level(5).await;
+    let first = pay(1, 2, 5).with_id(Uuid::new_v4());
+    banks(&cluster)[0].pay(first.clone()).await.unwrap();
+    cluster.client().pay(first.clone()).await.unwrap();
+    prune_and_lose_the_store(&mut cluster).await;
+
+    let second = pay(2, 3, 5).with_id(first.id);
+    let position = banks(&cluster)[1].pay(second.clone()).await.unwrap();
+    let operator = cluster.client().with_deadline(Duration::from_secs(10));
+    let repeated = operator.pay(second).await;
+    assert_eq!(repeated.expect("the look-up needs the archive"), position);
 }

@@ -342,3 +342,60 @@ async fn the_operator_returns_its_own_payment_and_not_the_leg_that_it_repeated()
         }
     }
 }
+
+#[tokio::test]
+async fn a_bank_finds_an_old_refusal_for_an_account_that_was_not_open() {
+    let cluster = at_level(5).await;
+    let payments = [pay(9, 2, 5).with_id(Uuid::new_v4()), pay(9, 2, 5)];
+    let refused = cluster.client().submit(payments.to_vec()).await.unwrap();
+    operate(&cluster, "account create 9 --bank 1 --currency GBP");
+    forget(&cluster).await;
+    let [payer, ..] = banks(&cluster);
+    let told = payer.submit(payments.to_vec()).await.unwrap().outcomes;
+    assert_eq!(told, [Outcome::AccountNotFound, Outcome::TooOld]);
+    forget(&cluster).await;
+    let mut are_found = Vec::new();
+    for (payment, position) in payments.iter().zip(refused.first_position..) {
+        are_found.push(own_uses(&payer, payment.id).await.contains(&position));
+    }
+    assert_eq!(are_found, [true, true]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the look-up misses a payment")]
+async fn known_bug_w149_a_look_up_finds_both_payments_under_a_reused_id() {
+    let cluster = at_level(5).await;
+    operate(&cluster, "limits set --bank 1 --id-with-date 1");
+    let [payer, ..] = banks(&cluster);
+    let id = Uuid::new_v4();
+    let first = payer
+        .pay(dated_now(&pay(1, 2, 5).with_id(id)))
+        .await
+        .unwrap();
+    forget(&cluster).await;
+    let second = cluster
+        .client()
+        .pay(pay(1, 3, 7).with_id(id))
+        .await
+        .unwrap();
+    assert_eq!(
+        own_uses(&payer, id).await,
+        [first, second],
+        "the look-up misses a payment"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the next leg is refused")]
+async fn known_bug_w210_a_bank_passes_on_what_the_operator_paid_before_the_raise() {
+    let mut cluster = at_level(4).await;
+    let id = Uuid::new_v4();
+    cluster
+        .client()
+        .pay(pay(1, 2, 5).with_id(id))
+        .await
+        .unwrap();
+    raise(&mut cluster, 5).await;
+    let told = outcome(&banks(&cluster)[1], pay(2, 3, 5).with_id(id)).await;
+    assert_eq!(told, Outcome::Accepted, "the next leg is refused");
+}

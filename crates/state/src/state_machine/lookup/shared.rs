@@ -13,7 +13,7 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Caller, Ledger, MAX_DATE_LEAD, Outcome, Transfer, TransferId};
 use mendlog_store::Damage;
 
-use super::{entries_at, epochs_during, owners, owners_of, searched_times};
+use super::{entries_at, epochs_during, is_duplicate, owners, owners_of, searched_times};
 use crate::index::{AnyBankKey, Key};
 use crate::{Entry, StateMachine};
 
@@ -50,9 +50,35 @@ impl StateMachine {
             found.extend(reader.look_up_kept_any_bank(&keys)?);
             Ok(found)
         })?;
-        let entries = self.entries_in_order(position, found)?;
-        let repeat = |it| Some((self.sent_for(it)?, transfer_of(it)?.id));
-        Ok(entries.iter().filter_map(repeat).collect())
+        let mut repeats = Vec::new();
+        for entry in self.entries_in_order(position, found)? {
+            if let (Some(bank), Some(transfer)) = (self.sent_for(&entry), transfer_of(&entry))
+                && !self.ran_before_raise(position, bank, transfer)?
+            {
+                repeats.push((bank, transfer.id));
+            }
+        }
+        Ok(repeats)
+    }
+
+    /// Whether `transfer` itself still owns the operator's ID, from before the raise to level 5. What
+    /// `bank` sent under that ID was then another payment, and its outcome must not replace this one's.
+    fn ran_before_raise(
+        &self,
+        position: Position,
+        bank: Caller,
+        transfer: Transfer,
+    ) -> Result<bool, Damage> {
+        let horizon = self.read(position, |it| Ok(it.catalog.horizon_epochs))?;
+        let in_use = (horizon..u32::MAX, true);
+        let early = self.sent_before_raise(position, bank, in_use, &[transfer.id])?;
+        let entries = self.entries_in_order(position, early)?;
+        let mut decided = entries
+            .iter()
+            .filter(|it| is_decided(it))
+            .filter_map(transfer_of);
+        let created_at = transfer.created_at;
+        Ok(decided.any(|it| Transfer { created_at, ..it } == transfer))
     }
 
     /// The entries among `owners` that lost their IDs to the other sender.
@@ -70,6 +96,16 @@ impl StateMachine {
         let outcomes = doubtful.into_iter().zip(records);
         let lost = outcomes.filter(|(_, it)| it.outcome() == Some(Outcome::DuplicateId));
         Ok(lost.map(|(at, _)| at).collect())
+    }
+
+    /// Whether an entry that has its sender's key may repeat one that only [`Self::first_uses`] finds.
+    pub(super) fn may_have_lost(&self, entry: &Entry) -> bool {
+        let was_debited_early = |it: Transfer| {
+            self.with_ledger(|ledger| ledger.was_debited_early(it.debit))
+                .1
+        };
+        is_duplicate(entry)
+            || !is_decided(entry) && transfer_of(entry).is_some_and(was_debited_early)
     }
 
     /// The positions at which the operator used these IDs for `bank` before the raise to level 5, when
@@ -174,6 +210,12 @@ impl StateMachine {
                     owners(it, epoch..epoch + 1, false, bank, &[id])
                 })?[0],
             );
+            found.extend(self.sent_before_raise(
+                position,
+                bank,
+                (epoch..epoch + 1, false),
+                &[id],
+            )?);
         }
         let entries = self.entries_in_order(position, found)?;
         Ok(entries

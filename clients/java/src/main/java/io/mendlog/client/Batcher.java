@@ -9,6 +9,7 @@ import io.mendlog.v1.WriteResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -131,10 +132,6 @@ final class Batcher {
     long last;
   }
 
-  Batcher(Route route, int maxInFlight, int maxQueued) {
-    this(route, maxInFlight, maxQueued, new Numbering());
-  }
-
   private Batcher(Route route, int maxInFlight, int maxQueued, Numbering numbering) {
     this.numbering = numbering;
     this.route = route;
@@ -143,9 +140,14 @@ final class Batcher {
     window = maxInFlight;
   }
 
-  /** Another batcher of the same client, with a queue and a window of its own. */
-  Batcher sibling() {
-    return new Batcher(route, maxInFlight, maxQueued, numbering);
+  /** A new client's batchers, each with a queue and a window of its own. */
+  static Map<Lane, Batcher> perLane(Route route, int maxInFlight, int maxQueued) {
+    var numbering = new Numbering();
+    Map<Lane, Batcher> batchers = new EnumMap<>(Lane.class);
+    for (Lane lane : Lane.values()) {
+      batchers.put(lane, new Batcher(route, maxInFlight, maxQueued, numbering));
+    }
+    return batchers;
   }
 
   void submit(Write write) {
@@ -410,7 +412,7 @@ final class Batcher {
     }
     finish(batch, receipts, Map.of());
     if (!batch.waiting.isEmpty()) {
-      lookUpOwners(batch, receipts, new HashMap<>(), GetTransfersRequest.newBuilder());
+      lookUpOwners(batch, receipts, new HashMap<>(), List.of(), GetTransfersRequest.newBuilder());
     }
   }
 
@@ -429,6 +431,7 @@ final class Batcher {
       Batch batch,
       List<Receipt> receipts,
       Map<String, List<io.mendlog.v1.Entry>> owners,
+      List<io.mendlog.v1.Entry> laterUses,
       GetTransfersRequest.Builder times) {
     Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
     ids.removeAll(owners.keySet());
@@ -450,7 +453,9 @@ final class Batcher {
                     + error.getMessage());
             return;
           }
+          Idempotency.addOwners(owners, laterUses, receipts);
           Idempotency.addOwners(owners, found.getEntriesList(), receipts);
+          var later = Idempotency.takeLaterUses(owners, batch.request.transfers(), found);
           finish(batch, receipts, owners);
           boolean hasSearchedAll = request.hasSince() && request.getSince() == 0;
           if (batch.waiting.isEmpty() || found.getWindowStart() == 0 || hasSearchedAll) {
@@ -458,7 +463,8 @@ final class Batcher {
             return;
           }
           long since = request.hasSince() ? 0 : Idempotency.searchFrom(batch.request.transfers(), ids);
-          lookUpOwners(batch, receipts, owners, GetTransfersRequest.newBuilder().setSince(since));
+          lookUpOwners(
+              batch, receipts, owners, later, GetTransfersRequest.newBuilder().setSince(since));
         });
   }
 

@@ -26,7 +26,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -71,19 +73,13 @@ public final class Client implements AutoCloseable {
   private static final int RETURNS_PER_PAGE = 100;
 
   private final Route route;
-  private final Batcher batcher;
-
-  /** For writes with returns. A return may wait for the archive, and other payments must not. */
-  private final Batcher returnBatcher;
-
+  private final Map<Lane, Batcher> batchers;
   private final Executor callbacks;
   private final long deadline;
 
-  private Client(
-      Route route, Batcher batcher, Batcher returnBatcher, Executor callbacks, Duration deadline) {
+  private Client(Route route, Map<Lane, Batcher> batchers, Executor callbacks, Duration deadline) {
     this.route = route;
-    this.batcher = batcher;
-    this.returnBatcher = returnBatcher;
+    this.batchers = batchers;
     this.callbacks = callbacks;
     this.deadline = positiveNanos(deadline, "the deadline");
   }
@@ -119,7 +115,7 @@ public final class Client implements AutoCloseable {
    * closing one closes both.
    */
   public Client withDeadline(Duration deadline) {
-    return new Client(route, batcher, returnBatcher, callbacks, deadline);
+    return new Client(route, batchers, callbacks, deadline);
   }
 
   /**
@@ -516,11 +512,13 @@ public final class Client implements AutoCloseable {
    */
   @Override
   public void close() {
-    CompletableFuture.supplyAsync(
-            () -> CompletableFuture.allOf(batcher.drain(), returnBatcher.drain()), route.loop)
-        .thenCompose(Function.identity())
-        .join();
+    CompletableFuture.supplyAsync(this::drain, route.loop).thenCompose(Function.identity()).join();
     route.close();
+  }
+
+  private CompletableFuture<Void> drain() {
+    return CompletableFuture.allOf(
+        batchers.values().stream().map(Batcher::drain).toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<List<Receipt>> writeTransfers(List<Transfer> transfers) {
@@ -538,18 +536,13 @@ public final class Client implements AutoCloseable {
   }
 
   private Batcher batcherOf(List<? extends Message> items) {
-    for (Message item : items) {
-      if (item instanceof io.mendlog.v1.Transfer transfer && transfer.hasOriginal()) {
-        return returnBatcher;
-      }
-    }
-    return batcher;
+    return batchers.get(Lane.of(items));
   }
 
   private CompletableFuture<List<Receipt>> writeWhole(Message request, int count) {
     Validation.checkCount(count);
     var write = new Batcher.Write(List.of(request), count, deadline);
-    route.loop.execute(() -> batcher.submit(write));
+    route.loop.execute(() -> batchers.get(Lane.PLAIN).submit(write));
     return write.receipts;
   }
 
@@ -760,8 +753,7 @@ public final class Client implements AutoCloseable {
       var route =
           new Route(
               List.copyOf(order), credentials, timeout, positiveNanos(returnAfter, "returnAfter"));
-      var batcher = new Batcher(route, maxInFlight, maxQueued);
-      return new Client(route, batcher, batcher.sibling(), callbacks, deadline);
+      return new Client(route, Batcher.perLane(route, maxInFlight, maxQueued), callbacks, deadline);
     }
 
     private static boolean isAddress(String address) {

@@ -1,5 +1,6 @@
 package io.mendlog.client;
 
+import io.mendlog.v1.GetTransfersResponse;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,49 @@ final class Idempotency {
         owners.computeIfAbsent(id, unused -> new ArrayList<>()).add(entry);
       }
     }
+  }
+
+  /**
+   * Removes and returns the owners that may hide a transfer's first use: it may have run and been
+   * forgotten, before its ID was used with another date. That later use's refusal, or its other
+   * contents, would be a false answer.
+   */
+  static List<io.mendlog.v1.Entry> takeLaterUses(
+      Map<String, List<io.mendlog.v1.Entry>> owners,
+      List<io.mendlog.v1.Transfer> transfers,
+      GetTransfersResponse found) {
+    List<io.mendlog.v1.Entry> later = new ArrayList<>();
+    for (var transfer : transfers) {
+      long date = transfer.getCreatedAt();
+      var uses = owners.get(transfer.getId());
+      if (uses != null
+          && found.getForgotten().getEpochs() > 0
+          && date > 0
+          && date <= found.getWindowStart()
+          && uses.stream().noneMatch(use -> settles(use, transfer))) {
+        later.addAll(owners.remove(transfer.getId()));
+      }
+    }
+    return later;
+  }
+
+  private static boolean settles(io.mendlog.v1.Entry use, io.mendlog.v1.Transfer transfer) {
+    return hasSameDate(use, transfer)
+        || Wire.decode(use.getOutcome()) == Outcome.ACCEPTED && isRepeat(use, transfer);
+  }
+
+  private static boolean hasSameDate(io.mendlog.v1.Entry use, io.mendlog.v1.Transfer transfer) {
+    return Wire.transferOrNote(use).getCreatedAt() == transfer.getCreatedAt();
+  }
+
+  private static boolean isRepeat(io.mendlog.v1.Entry use, io.mendlog.v1.Transfer transfer) {
+    return Wire.decode(transfer).isRepeatOf(Wire.decode(Wire.transferOrNote(use)));
+  }
+
+  /** Of several refusals of a transfer, the one with the lowest rank is its first outcome. */
+  private static int rank(io.mendlog.v1.Entry refusal, io.mendlog.v1.Transfer transfer) {
+    boolean isTooOld = Wire.decode(refusal.getOutcome()) == Outcome.TOO_OLD;
+    return (isTooOld ? 2 : 0) + (hasSameDate(refusal, transfer) ? 0 : 1);
   }
 
   /** The IDs that the ledger reported as duplicates. */
@@ -96,12 +140,13 @@ final class Idempotency {
     io.mendlog.v1.Entry refused = null;
     for (var use : uses) {
       Outcome outcome = Wire.decode(use.getOutcome());
-      if (outcome != Outcome.DUPLICATE_ID
-          && Wire.decode(transfer).isRepeatOf(Wire.decode(Wire.transferOrNote(use)))) {
+      if (outcome != Outcome.DUPLICATE_ID && isRepeat(use, transfer)) {
         if (outcome == Outcome.ACCEPTED) {
           return new Receipt(use.getPosition(), outcome, true);
         }
-        refused = use;
+        if (refused == null || rank(use, transfer) < rank(refused, transfer)) {
+          refused = use;
+        }
       }
     }
     if (refused == null) {

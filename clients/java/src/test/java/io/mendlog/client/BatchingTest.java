@@ -2,6 +2,7 @@ package io.mendlog.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -74,6 +75,23 @@ class BatchingTest {
     merged.accept();
     assertEquals(
         merged.amounts(), payments.stream().map(payment -> payment.join().position()).toList());
+    client.close();
+  }
+
+  @Test
+  void aPaymentDoesNotWaitBehindAHoldOrAPost() throws Exception {
+    Client client = patient().maxInFlight(1).build();
+    Transfer hold = Transfer.hold(1, 2, 5, NEVER);
+    for (Transfer waiting : List.of(hold, hold.post(5))) {
+      client.pay(waiting);
+      var held = first.next();
+      pay(client, 7);
+      var payment = first.writes.poll(30, TimeUnit.SECONDS);
+      assertNotNull(payment, "the payment waits too");
+      assertEquals(List.of(7L), payment.amounts());
+      payment.accept();
+      held.accept();
+    }
     client.close();
   }
 
