@@ -46,3 +46,13 @@ A refusal's record had ten spare bytes, so one now holds what the bank would hav
 
 Version 7 IDs skipped the look-up of the operator's old keys once the raise had left the window ([U27](bugs/U27.md)). A level 4 state does not say whether any kept ID is of version 7, so no
 cheap test can bring the skip back. On a raised ledger every bank's payment now makes two look-ups, in the parallel stage.
+
+## A table of histories
+
+Each fix had come with a test of its own case, and each was broken by a neighbouring one. `crates/cli/tests/cli/transfer_ids/histories.rs` runs 4,960 sequences of three attempts, for six ways of dating an ID, against one rule.
+It found [W143](bugs/W143.md), [W144](bugs/W144.md), [W145](bugs/W145.md) and [W149](bugs/W149.md). It has no holds, chains or unopened accounts.
+
+The first rule was "paid, if any attempt was". That was wrong below level 5, where two senders made two payments: it would have had the raise turn a final refusal into a payment. A sender's own outcome now comes first.
+
+One change would have met the rule everywhere: a look-up that gives every use of the ID, at any age. It was not built, since every retry by a bank with `id-with-date` would then search all its history.
+The fixes search only where something shows that an older use is meant: a repeat key, or an old date.

@@ -10,7 +10,7 @@
 
 **Fix.** Returns already had a stream of their own. That is now a lane, and holds and posts have one each. Refusing one request inside a stream would have changed the API for every client.
 
-The hold itself must wait. Two clocks against two look the same whichever pair is wrong, so any deadline could be ten minutes early. The Java client still merges holds with payments, and the README says so.
+The hold itself must wait. Two clocks against two look the same whichever pair is wrong, so any deadline could be ten minutes early. The Java client had the same fault: [W211](W211.md).
 
 **Test.** `a_hold_that_two_wrong_clocks_refuse_delays_no_payment_of_its_client`, which was an expected failure.
 

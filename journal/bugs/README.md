@@ -447,6 +447,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K35](K35.md) | A store that fills gets a hole, and is called damaged | fixed |
 | [K36](K36.md) | `archive verify` fails after `--branch` | fixed |
 | [K37](K37.md) | `archive verify` fails for good if entries turn up after `open` | fixed |
+| [K38](K38.md) | `DATA_LOSS` shows while the only copy's replica waits for its superblock | open |
 | [K39](K39.md) | `archive verify` calls sound log blocks damaged if their index is lost | fixed |
 | [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
 | [K41](K41.md) | An ID of 128 random bits can be refused as too old | open |
@@ -580,7 +581,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U23](U23.md) | The operator's repeat of a passed-on UETR hides its second leg | fixed |
 | [U24](U24.md) | `receipt get --keys` accuses an honest replica | fixed |
 | [U25](U25.md) | The payee's gateway settles for an IBAN that is commented out | fixed |
-| [U26](U26.md) | An imported post does not get its hold's reference | open |
+| [U26](U26.md) | An imported post does not get its hold's reference | fixed |
 | [U27](U27.md) | A bank pays again the operator's future-dated ID from before the raise | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
@@ -680,6 +681,16 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W140](W140.md) | The operator's unchanged repeat is paid after the window | fixed |
 | [W141](W141.md) | `post --sender own` posts another bank's hold | fixed |
 | [W142](W142.md) | `return --sender operator` returns a bank's payment | fixed |
+| [W143](W143.md) | The operator's late repeat of a second leg is called a conflict | fixed |
+| [W144](W144.md) | A late repeat gets the refusal of a later use of its ID | fixed |
+| [W145](W145.md) | The raise to level 5 gives the operator's transfer the bank's outcome | fixed |
+| [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
+| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | fixed |
+| [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
+| [W149](W149.md) | A look-up can show only one of two different transfers under one ID | open |
+| [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | open |
+| [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |
+| [W212](W212.md) | A copy of a data directory has a receipt key that is in use, if 0.4.0 made the raise to level 4 | open |
 | [W132](W132.md) | Three old machines start without the successors that are calling them | fixed |
 | [W160](W160.md) | The runbook's cure for a copy's watermark does not end the wait | fixed |
 | [W161](W161.md) | A restart of a replica that lagged lets a clone's disk win | fixed |

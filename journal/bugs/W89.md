@@ -6,6 +6,7 @@
 
 **How it shows.** A bank keeps a receipt with four signatures. Those four members are replaced, and the bank extends its list by the proofs.
 All four verifiers then refuse the receipt, with "only retired keys". Before that fix, an extended list was promised to verify old receipts, and did.
+The fix of [K44](K44.md) replaces every key at once, at the raise to level 4 with TLS or when TLS is turned on, so all earlier receipts are then refused.
 
 **Cause.** A verifier needs one current key among the signers, because it cannot tell this receipt from a forgery. Take two histories with the same members and proofs. In one the payment was made, and its receipt signed at the time.
 In the other it was not, and whoever has the discarded machines builds the same tree and signs it later. A signature has no date, and the forger chooses the entry's time and the tree's size.

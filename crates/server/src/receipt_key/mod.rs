@@ -304,6 +304,26 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the copy has the key in use")]
+    fn known_bug_w212_a_key_that_the_level_4_release_moved_is_replaced() {
+        let [data, outside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = outside.path().join("key.pem");
+        let copied = load_after_restart(data.path());
+        // That release moved the key, and erased the old file at the raise.
+        pem_file::write(&path, &copied).unwrap();
+        std::fs::remove_file(data.path().join(RECEIPT_KEY_FILE)).unwrap();
+
+        let upgraded = started(KeyPlace::Managed(path), data.path(), HOME);
+        upgraded.load().unwrap();
+        upgraded.erase_replaced().unwrap();
+        assert_ne!(
+            upgraded.load().unwrap(),
+            copied,
+            "the copy has the key in use"
+        );
+    }
+
+    #[test]
     fn a_flipped_bit_in_a_pem_file_is_never_taken_for_a_new_key() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("key.pem");
