@@ -701,6 +701,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W152](W152.md) | A site passes over the payments of a rival restore | fixed |
 | [W153](W153.md) | A restore onto an incomplete copy of a store relies on the original | fixed |
 | [W150](W150.md) | A restore from one store fails if an old index is lost | fixed |
+| [W172](W172.md) | The retry of an `Open` with a token logs entries, and does not get its first answer | fixed |
+| [W173](W173.md) | The retry of a denial is refused if its answer is not in memory | fixed |
+| [W174](W174.md) | A restarted replica opens the ledger without a silent member's store | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

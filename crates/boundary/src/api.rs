@@ -53,6 +53,8 @@ pub enum Call {
     /// Like `Write`, for a request that is safe only while the denials have this revision. Once they
     /// have another, it is no longer forwarded, and gets [`Reply::DenialsChanged`].
     WriteAtRevision(Request, u64),
+    /// Looks up a request's first answer, linearizably, and logs nothing.
+    FirstAnswer(Request),
     /// Runs a linearizable query.
     Read(Caller, Query),
     /// Waits for applied entries after a position, to serve a feed. The entries returned are
@@ -78,6 +80,8 @@ pub enum Reply {
     Written(Receipt),
     /// An answer to [`Call::WriteAtRevision`]. The request itself may have made the change.
     DenialsChanged,
+    /// The answer to [`Call::FirstAnswer`] if the request had not run when the call began.
+    NeverRan,
     /// The result of a query.
     Read(Answer),
     /// The next entries, or `None` if none were applied before the wait ended, normally after a

@@ -1019,6 +1019,7 @@ fn bodies() -> Vec<Body> {
             },
         ),
         Body::BucketNews(BucketId(1), crate::message::BucketNews::Overtaken),
+        Body::PeerStores([(ReplicaId(1), gossip().archive.store_ids())].into()),
         Body::WindowDivision {
             entries: 4,
             division: crate::message::Division {

@@ -179,11 +179,13 @@ pub enum NoteKind {
     Homes = 11,
     /// The stores with which the replica has served below level 4.
     Stores = 12,
+    /// The other stores that members have had while a restored ledger is closed.
+    PeerStores = 13,
 }
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Environment,
         Self::Landmarks,
         Self::Hashes,
@@ -195,6 +197,7 @@ impl NoteKind {
         Self::Shortfall,
         Self::Homes,
         Self::Stores,
+        Self::PeerStores,
     ];
 
     fn word(self) -> &'static str {
@@ -210,6 +213,7 @@ impl NoteKind {
             Self::Shortfall => "shortfall",
             Self::Homes => "homes",
             Self::Stores => "stores",
+            Self::PeerStores => "peer_stores",
         }
     }
 }

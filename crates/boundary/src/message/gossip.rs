@@ -128,6 +128,14 @@ pub struct ArchiveGossip {
 }
 
 impl ArchiveGossip {
+    /// Which stores the sender has.
+    pub fn store_ids(&self) -> StoreIds {
+        StoreIds {
+            configured: self.configured,
+            known: self.buckets.iter().flatten().map(|it| it.id).collect(),
+        }
+    }
+
     /// Whether the sender can use all of its buckets, and is not looking for any block in them.
     pub fn misses_nothing(&self) -> bool {
         self.missing.is_none() && self.can_use_all()
@@ -141,6 +149,37 @@ impl ArchiveGossip {
     fn can_use_all(&self) -> bool {
         let fit = self.buckets.iter().flatten().filter(|it| it.is_fit).count();
         fit >= self.configured.max(1).into()
+    }
+}
+
+/// Which stores a member has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoreIds {
+    /// How many stores its settings name.
+    pub configured: u8,
+    /// The IDs of those that it has reached.
+    pub known: Vec<BucketId>,
+}
+
+impl StoreIds {
+    /// How many of the stores have not shown their IDs.
+    pub fn unidentified(&self) -> usize {
+        usize::from(self.configured).saturating_sub(self.known.len())
+    }
+
+    /// Whether `other` has more stores, or has one that is not known to be among these.
+    pub fn may_lack_one_of(&self, other: &Self) -> bool {
+        other.configured > self.configured || self.unmatched_in(other) > 0
+    }
+
+    /// Whether `other` has a further store, whatever the unidentified ones turn out to be.
+    pub fn lacks_one_of(&self, other: &Self) -> bool {
+        other.configured > self.configured || self.unmatched_in(other) > self.unidentified()
+    }
+
+    fn unmatched_in(&self, other: &Self) -> usize {
+        let theirs = other.known.iter();
+        theirs.filter(|id| !self.known.contains(id)).count()
     }
 }
 

@@ -21,7 +21,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_archive::BucketId;
-use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Hash, Head, MemberId, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{BankId, Request};
 use mendlog_receipt::{Signature, TreeHash};
 use mendlog_state::Receipt;
@@ -34,7 +34,7 @@ pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts}
 pub use finding::Fact;
 pub use finding::Finding;
 pub use gossip::{
-    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
+    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping, StoreIds,
     WantedTimeouts,
 };
 pub use members::{RosterClaim, Stamp, Standing, Trust};
@@ -172,6 +172,8 @@ pub enum Body {
 
     /// What the sender has found in the bucket with this ID.
     BucketNews(BucketId, BucketNews) = 83,
+    /// While a restored ledger is closed: the members that have had a store which the sender lacks.
+    PeerStores(BTreeMap<MemberId, StoreIds>) = 174,
 
     /// Where the sender runs, and where its disk has run.
     Environment(Box<EnvironmentClaim>) = 18,
@@ -276,6 +278,7 @@ impl Body {
             Self::BucketNews(_, BucketNews::Overtaken | BucketNews::AtHome) => {
                 WireVersion::EVIDENCE
             }
+            Self::PeerStores(_) => WireVersion::EVIDENCE,
             Self::BucketNews(..) => WireVersion::FINALITY,
             Self::Watermark(_) | Self::NamedClearance { .. } => WireVersion::EVIDENCE,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
@@ -503,7 +506,7 @@ impl Message {
     }
 
     /// The replica that the message's `sender` says it acts as.
-    pub fn place_of(&self, sender: mendlog_base::MemberId) -> ReplicaId {
+    pub fn place_of(&self, sender: MemberId) -> ReplicaId {
         self.stamp.map_or(sender, |it| it.place)
     }
 
@@ -555,6 +558,7 @@ impl Message {
             Body::Clock { .. } | Body::ClockWithBound { .. } => "clock",
             Body::AcceptedTime(_) => "accepted-time",
             Body::BucketNews(..) => "bucket-news",
+            Body::PeerStores(_) => "peer-stores",
             Body::WindowCapacity { .. } => "window-capacity",
             Body::WindowDivision { .. } => "window-division",
         }

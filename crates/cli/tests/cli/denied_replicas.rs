@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use futures::future::join_all;
+use mendlog_client::Uuid;
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::members::{operate, pay};
@@ -51,10 +52,42 @@ async fn a_denial_that_would_leave_no_quorum_is_refused_until_the_certificates_a
 
 #[tokio::test]
 async fn the_retry_of_a_denial_gets_its_first_answer_although_a_new_one_would_be_refused() {
-    let mut cluster = Cluster::secure(3).await;
+    assert_denial_is_answered_again(Cluster::secure(3).await, Uuid::new_v4(), 1).await;
+}
+
+#[tokio::test]
+async fn the_retry_of_a_denial_gets_its_first_answer_although_that_is_not_in_memory() {
+    // The client table remembers fewer gaps than this in a client's numbers.
+    const GAPS: u64 = 1100;
+    let cluster = Cluster::secure(3).await;
+    let client = Uuid::new_v4();
+    let [ca, cert, key] = cluster.files_of("certs/operator");
+    let url = format!(
+        "https://{}/mendlog.v1.LedgerService/CreateAccounts",
+        cluster.address(0)
+    );
+    let mut curl = Command::new("curl");
+    for nth in 1..=GAPS {
+        let account = serde_json::json!({"id": 1000 + nth, "bank": 1, "currency": "GBP"});
+        let request = serde_json::json!({"clientId": client, "requestNumber": 2 * nth, "accounts": [account]});
+        curl.arg(if nth == 1 { "--fail-early" } else { "--next" });
+        curl.arg("--cacert").arg(&ca);
+        curl.arg("--cert").arg(&cert).arg("--key").arg(&key);
+        curl.args(["--silent", "--fail", "--retry", "20"]);
+        curl.args(["--header", "content-type: application/json"]);
+        curl.args(["--data", &request.to_string(), &url]);
+    }
+    Ran::of(&mut curl).assert_ok();
+
+    assert_denial_is_answered_again(cluster, client, 2 * GAPS + 2).await;
+}
+
+/// Denies a replica under this request ID, undoes that, and retries when a new denial would be refused.
+async fn assert_denial_is_answered_again(mut cluster: Cluster, client: Uuid, number: u64) {
     let serial = serial_of(&cluster, 2);
     let control = serde_json::json!({"setAccess": {"certificateSerial": serial.trim_start_matches("serial=")}});
-    let request = serde_json::json!({"clientId": mendlog_client::Uuid::new_v4(), "requestNumber": 1, "controls": [control]});
+    let request =
+        serde_json::json!({"clientId": client, "requestNumber": number, "controls": [control]});
     let send = async |cluster: &Cluster| {
         eventually(async || {
             cluster

@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use mendlog_client::Control;
+use mendlog_client::{Control, Uuid};
+use serde_json::json;
 
 use crate::after_restore::restore_closed;
 use crate::cluster::{Cluster, Ran, eventually};
@@ -356,29 +357,69 @@ async fn entries_that_turn_up_once_the_ledger_is_open_can_be_recorded_as_given_u
     assert!(report.contains("given up on purpose"), "{report}");
 }
 
-#[tokio::test]
-async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart() {
-    let mut cluster = Cluster::formatted(3);
+/// A cluster of this many replicas that has been restored, and not started yet.
+async fn restored(replicas: usize) -> Cluster {
+    let mut cluster = Cluster::formatted(replicas);
     cluster.add_flags([flag(&cluster, "archive")]);
     cluster
-        .start(0..3)
+        .start(0..replicas)
         .run("account create 1 2 --bank 1 --currency GBP --overdraft-limit 100")
         .assert_ok();
     // Replica 0 may not have heard of that commit yet.
     cluster.assert_converges().await;
     uploaded(&cluster).await;
-    cluster.stop(0..3);
-    (0..3).for_each(|it| fs::remove_dir_all(cluster.data(it)).unwrap());
+    cluster.stop(0..replicas);
+    (0..replicas).for_each(|it| fs::remove_dir_all(cluster.data(it)).unwrap());
+    let all = Vec::from_iter(cluster.all().map(|it| it.to_string()));
     let restore = format!(
-        "restore {} --data 0 1 2 --gone 0,1,2",
-        flag(&cluster, "archive")
+        "restore {} --data {} --gone {}",
+        flag(&cluster, "archive"),
+        all.join(" "),
+        all.join(",")
     );
     cluster
         .run(&crate::restore::confirmed(&cluster, &restore))
         .assert_ok();
+    cluster
+}
+
+/// Runs a command until it succeeds.
+async fn succeeds(cluster: &Cluster, line: &str) {
+    eventually(async || match cluster.run(line) {
+        ran if ran.code == Some(0) => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await
+}
+
+/// Runs `open` at one replica until it is refused for this reason. It must never succeed.
+async fn stays_closed_at(cluster: &Cluster, replica: usize, why: &str) -> Ran {
+    eventually(async || {
+        let ran = cluster.run(&format!("open --addresses {}", cluster.address(replica)));
+        assert_ne!(ran.code, Some(0), "{ran:?}");
+        match ran.stderr.contains(why) {
+            true => Ok(ran),
+            false => Err(format!("{ran:?}")),
+        }
+    })
+    .await
+}
+
+/// A closed cluster in which member 0 has heard that member 2 has a further store.
+async fn with_a_store_that_only_member_2_has(replicas: usize) -> Cluster {
+    let mut cluster = restored(replicas).await;
     let other = flag(&cluster, "other");
-    cluster.start([0, 1]).add_flags([other]).start([2]);
-    let open = format!("open --addresses {}", cluster.address(0));
+    let flags = std::mem::replace(&mut cluster.flags, Box::new(|_| Vec::new()));
+    cluster.flags = Box::new(move |replica| {
+        let further = (replica == 2).then(|| other.clone());
+        flags(replica).into_iter().chain(further).collect()
+    });
+    cluster.start(0..replicas);
+    // The first view needs all three restored disks.
+    for replica in cluster.all() {
+        let read = format!("account show 1 --addresses {}", cluster.address(replica));
+        succeeds(&cluster, &read).await;
+    }
     // Member 0 has then had its gossip.
     eventually(async || match cluster.replica(0).status().await {
         Ok(status)
@@ -392,6 +433,84 @@ async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart()
         other => Err(format!("{other:?}")),
     })
     .await;
+    cluster
+}
+
+#[tokio::test]
+async fn no_restart_forgets_the_store_of_a_member_that_has_gone() {
+    const WHY: &str = "another store that member 2 had";
+    let mut cluster = with_a_store_that_only_member_2_has(6).await;
+    let first = stays_closed_at(cluster.kill([2]), 0, WHY).await;
+
+    // Without its note, a replica depends on its peers.
+    cluster.kill([1]);
+    for copy in ["peer_stores-0", "peer_stores-1"] {
+        fs::write(cluster.data(1).join(copy), "").unwrap();
+    }
+    stays_closed_at(cluster.start([1]), 1, WHY).await;
+    // After a restart of them all, only the notes are left.
+    let rest = [0, 1, 3, 4, 5];
+    let last = stays_closed_at(cluster.stop(rest).start(rest), 1, WHY).await;
+
+    assert_eq!(token(&last), token(&first));
+    let confirm = format!("open --confirm {}", token(&last));
+    cluster.run(&confirm).assert_ok();
+    cluster.run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn a_member_that_returns_with_the_same_stores_as_the_others_needs_no_token() {
+    let mut cluster = with_a_store_that_only_member_2_has(3).await;
+    stays_closed_at(cluster.kill([2]), 0, "another store that member 2 had").await;
+
+    let other = flag(&cluster, "other");
+    let flags = std::mem::replace(&mut cluster.flags, Box::new(|_| Vec::new()));
+    cluster.flags = Box::new(move |it| flags(it).into_iter().filter(|it| *it != other).collect());
+    cluster.start([2]);
+
+    succeeds(&cluster, "open").await;
+    cluster.run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn the_retry_of_an_open_with_a_token_gets_its_first_answer_and_logs_nothing() {
+    let cluster = restored_from_a_lagging_store().await;
+    assert_eq!(balance(&cluster, 2), 1);
+    uploaded(&cluster).await;
+    let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
+    fs::rename(&store, &away).unwrap();
+    let refusal = cluster.run("open").assert_fails(1, "was not read");
+    let incarnation = cluster.replica(0).status().await.unwrap().incarnation;
+    let open = json!({"incarnation": incarnation.to_string(), "confirm": token(&refusal)});
+    let request =
+        json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [{"open": open}]});
+    let url = format!(
+        "http://{}/mendlog.v1.LedgerService/ApplyControls",
+        cluster.address(0)
+    );
+    let send = async || match crate::curl::call(Command::new("curl"), &url, &request)? {
+        error if error.get("code").is_some() => Err(error.to_string()),
+        answer => Ok(answer),
+    };
+    let first = eventually(&send).await;
+    let records = || {
+        cluster
+            .run("log")
+            .assert_ok()
+            .matches(token(&refusal))
+            .count()
+    };
+    assert_eq!(records(), 1);
+
+    assert_eq!(eventually(&send).await, first);
+
+    assert_eq!(records(), 1);
+}
+
+#[tokio::test]
+async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart() {
+    let mut cluster = with_a_store_that_only_member_2_has(3).await;
+    let open = format!("open --addresses {}", cluster.address(0));
     let refused_for = async |cluster: &Cluster, why: &str| {
         eventually(async || match cluster.run(&open) {
             ran if ran.stderr.contains(why) => Ok(ran),

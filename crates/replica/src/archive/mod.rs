@@ -31,6 +31,7 @@
 //! | `recorded` | Keeps the log's set of stores up to date, and proves the others whole before one is dropped |
 //! | `moves` | Numbers this member's moves, so that only one machine can stand for it |
 //! | `used` | Remembers the stores below level 4, where the log cannot |
+//! | `peer_stores` | Remembers the stores that only other members have, while a restored ledger is closed |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
@@ -57,6 +58,7 @@ mod news;
 mod pacer;
 mod pass;
 mod passes;
+mod peer_stores;
 mod probe;
 mod prune;
 mod recompute;
@@ -86,6 +88,7 @@ use context::{Sources, marks};
 pub(crate) use moves::Unsettled;
 use moves::{Moves, Visited};
 use pacer::Pacer;
+use peer_stores::PeerStores;
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
@@ -100,7 +103,7 @@ use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::config::ARCHIVE_REVIEW_PERIOD;
 use crate::context::Context;
-use crate::message::{ArchiveGossip, Verdict, Whereabouts};
+use crate::message::{ArchiveGossip, StoreIds, Verdict, Whereabouts};
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event};
 
 /// One replica's part in keeping the archive.
@@ -124,6 +127,8 @@ pub(crate) struct Archiver {
     moves: Option<Moves>,
     /// `None` until the disk's notes have been read.
     used: Option<UsedStores>,
+    /// `None` until the disk's notes have been read.
+    peer_stores: Option<PeerStores>,
     base_finder: BaseFinder,
     recorded: Recorded,
     /// What this replica would log about the stores, if it is the primary, and the marks on which
@@ -179,6 +184,7 @@ impl Archiver {
             lineage: Lineage::default(),
             moves: None,
             used: None,
+            peer_stores: None,
             base_finder: BaseFinder::default(),
             recorded: Recorded::default(),
             store_change: None,
@@ -219,12 +225,26 @@ impl Archiver {
     /// Reads the disk's notes of where this member has lived, and of the stores that it has used.
     pub fn read_notes(&mut self, cx: &Context) {
         self.used = Some(UsedStores::open(cx));
+        self.peer_stores = Some(PeerStores::open(cx));
         self.moves = Moves::open(cx, &self.config);
     }
 
     /// The stores with which this replica served below level 4, and that its settings now leave out.
     pub fn left_out_stores(&self, cx: &Context) -> Vec<(String, mendlog_archive::BucketId)> {
         (self.used.as_ref()).map_or(Vec::new(), |it| it.left_out(cx, &self.config))
+    }
+
+    /// The memory of other members' stores, once the disk's notes have been read.
+    pub fn peer_stores_mut(&mut self) -> Option<&mut PeerStores> {
+        self.peer_stores.as_mut()
+    }
+
+    /// Which stores this replica has.
+    pub fn store_ids(&self) -> StoreIds {
+        StoreIds {
+            configured: self.config.buckets.len() as u8,
+            known: self.targets().iter().filter_map(Target::id).collect(),
+        }
     }
 
     /// Handles the result of writing the note of the stores.
@@ -686,6 +706,8 @@ impl Archiver {
             peers,
             checkpoints.state_machine()?.stores(),
             self.targets(),
+            &self.store_ids(),
+            self.peer_stores.as_ref(),
         )
     }
 

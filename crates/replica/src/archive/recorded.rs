@@ -11,12 +11,13 @@ use mendlog_archive::BucketId;
 use mendlog_ledger::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
 
 use super::passes::Ending;
+use super::peer_stores::PeerStores;
 use super::start_check::is_closed;
 use super::target::Target;
 use super::{Peers, ReplicaContext};
 use crate::LackedStore;
 use crate::context::Context;
-use crate::message::ArchiveGossip;
+use crate::message::{ArchiveGossip, StoreIds};
 
 /// The log's records, each paired with the bucket that it describes.
 #[derive(Default)]
@@ -290,6 +291,8 @@ pub(super) fn lacked(
     peers: &Peers,
     set: Arc<StoreSet>,
     targets: &[Target],
+    own: &StoreIds,
+    peer_stores: Option<&PeerStores>,
 ) -> Option<LackedStore> {
     if let Some(name) = Recorded::new(set, targets).absent() {
         return Some(LackedStore::Certain(format!(
@@ -297,14 +300,12 @@ pub(super) fn lacked(
              or run `mendlog archive drop '{name}'`"
         )));
     }
-    let is_ours = |id| targets.iter().any(|it| it.id() == Some(id));
-    let mut departed = Vec::new();
+    let mut departed = peer_stores.map_or(Vec::new(), |it| it.with_other_stores(cx, peers, own));
     for (place, gossip) in peers.last_gossip(cx) {
         let member = cx.roster.holder(place).unwrap_or(place);
         let cure = "start every replica with the same --archive";
-        let has_more = usize::from(gossip.archive.configured) > targets.len();
-        let mut theirs = gossip.archive.buckets.iter().flatten();
-        if !has_more && theirs.all(|it| is_ours(it.id)) {
+        let has_more = gossip.archive.configured > own.configured;
+        if !own.may_lack_one_of(&gossip.archive.store_ids()) {
             continue;
         }
         if peers.gossip(cx).all(|it| it.0 != place) {
@@ -324,6 +325,8 @@ pub(super) fn lacked(
         let why = "too few replicas have said which stores they have; try again";
         return Some(LackedStore::Possible(why.into()));
     }
+    departed.sort();
+    departed.dedup();
     (!departed.is_empty()).then_some(LackedStore::OfSilentMembers(departed))
 }
 

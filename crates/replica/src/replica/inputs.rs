@@ -70,7 +70,11 @@ impl Replica {
     pub(super) fn dispatch(&mut self, token: CallToken, call: Call, credentials: Credentials) {
         self.reopener.on_call(token, &call);
         match call {
-            Call::Write(_) | Call::WriteAtRevision(..) | Call::Read(..) | Call::Tail(_) => {
+            Call::Write(_)
+            | Call::WriteAtRevision(..)
+            | Call::FirstAnswer(_)
+            | Call::Read(..)
+            | Call::Tail(_) => {
                 let source = CallSource {
                     token,
                     credentials,
@@ -179,7 +183,10 @@ impl Replica {
                     .on_message(cx, replication.log(), from, body)
             }
             Body::TreeRoot(_) | Body::Archived { .. } => support.apply.on_message(cx, from, body),
-            Body::BucketNews(..) | Body::RequestBlocks(_) | Body::Blocks(_) => {
+            Body::BucketNews(..)
+            | Body::PeerStores(_)
+            | Body::RequestBlocks(_)
+            | Body::Blocks(_) => {
                 let peers = support.cluster.peers_mut();
                 support
                     .upkeep
@@ -260,7 +267,7 @@ impl Replica {
             | Finished::NotesScrubbed(_)
             | Finished::FetchedFromArchive(_)
             | Finished::Archive(_)
-            | Finished::NoteWritten(NoteKind::Homes | NoteKind::Stores, _)
+            | Finished::NoteWritten(NoteKind::Homes | NoteKind::Stores | NoteKind::PeerStores, _)
             | Finished::StatementsIndexed(_)
             | Finished::Listed(_) => {
                 let peers = support.cluster.peers();

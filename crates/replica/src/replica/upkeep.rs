@@ -153,6 +153,19 @@ impl Upkeep {
         self.archiver.accept_move()
     }
 
+    /// Notes which members have had a store that this replica lacks, and tells the peers.
+    pub fn report_peer_stores(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        checkpoints: &CheckpointSet,
+    ) {
+        let own = self.archiver.store_ids();
+        if let Some(peer_stores) = self.archiver.peer_stores_mut() {
+            peer_stores.poll(cx, peers, checkpoints, &own);
+        }
+    }
+
     /// Adjusts the budget to the latest commit latency.
     pub fn observe_latency(
         &mut self,
@@ -181,6 +194,11 @@ impl Upkeep {
     ) {
         match body {
             Body::BucketNews(id, news) => self.archiver.on_news(cx, from, id, news),
+            Body::PeerStores(report) => {
+                if let Some(peer_stores) = self.archiver.peer_stores_mut() {
+                    peer_stores.on_report(cx, peers, report);
+                }
+            }
             Body::RequestBlocks(request) => self.on_request_blocks(cx, log, peers, from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer
@@ -283,6 +301,11 @@ impl Upkeep {
             }
             Finished::NoteWritten(NoteKind::Stores, result) => {
                 self.archiver.on_stores_written(cx, result)
+            }
+            Finished::NoteWritten(NoteKind::PeerStores, result) => {
+                if let Some(peer_stores) = self.archiver.peer_stores_mut() {
+                    peer_stores.on_written(cx, result);
+                }
             }
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::NotesScrubbed(report) => self.scrubber.on_notes_scrubbed(cx, report),

@@ -189,6 +189,13 @@ impl Frontend {
         self.ungranted.push_back((node.begin_query(), call, read));
     }
 
+    /// Registers a look-up of a request's first answer, and asks the protocol for a read index.
+    pub fn look_up(&mut self, cx: &Context, source: CallSource, request: Request, node: &mut Node) {
+        let call = self.open(cx, source, None);
+        let read = Read::Query(Lookup::FirstAnswer(call, request));
+        self.ungranted.push_back((node.begin_query(), call, read));
+    }
+
     /// Marks the calls whose callers have disconnected, without answering them yet. The server
     /// counts a call's memory against its bank's quota until the reply. A queued read still holds
     /// that memory, so answering it early would let the bank exceed its quota.

@@ -86,6 +86,8 @@ pub(crate) enum Lookup {
     /// A refused write of this replica's own caller, whose read index has been applied. It gets its
     /// original answer if it has run, and otherwise this rejection.
     Refused(CallId, Request, Rejection),
+    /// A request that the host only wants looked up, whose read index has been applied.
+    FirstAnswer(CallId, Request),
     /// A write with returns, of this replica's own caller, whose read index has been applied. It gets
     /// its original answer if it has run. Otherwise it is forwarded, unless a return is forged.
     Returns(CallId, Request),

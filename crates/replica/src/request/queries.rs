@@ -170,6 +170,7 @@ impl Lookup {
             Self::Query(_, _, query) => query.items(),
             Self::Retry(_, request)
             | Self::OverLimit(_, request, _)
+            | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _)
             | Self::Returns(_, request) => request.count(),
         }
@@ -180,6 +181,7 @@ impl Lookup {
             Self::Query(_, caller, _) => Tenant::of_reader(*caller),
             Self::Retry(_, request)
             | Self::OverLimit(_, request, _)
+            | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _)
             | Self::Returns(_, request) => Tenant::of(request),
         }
@@ -213,6 +215,7 @@ impl Lookup {
             }
             Self::Retry(_, request)
             | Self::OverLimit(_, request, _)
+            | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _) => {
                 state_machine.look_up_retry(request).map(Finding::Retry)
             }
@@ -246,16 +249,22 @@ impl Lookup {
             (Self::Refused(call, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.answer(cx, call, Err(rejection))
             }
+            (Self::FirstAnswer(call, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
+                frontend.answer(cx, call, Ok(Reply::NeverRan))
+            }
             (Self::Returns(call, request), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.release(cx, call, request)
             }
             (Self::Returns(call, _), Ok(Finding::ForgedReturn)) => {
                 frontend.answer(cx, call, Err(Rejection::ForgedReturn))
             }
-            (Self::Refused(call, request, _) | Self::Returns(call, request), finding) => {
-                Self::Retry(Origin::local(cx, call), request)
-                    .conclude(cx, finding, frontend, answers)
-            }
+            (
+                Self::Refused(call, request, _)
+                | Self::FirstAnswer(call, request)
+                | Self::Returns(call, request),
+                finding,
+            ) => Self::Retry(Origin::local(cx, call), request)
+                .conclude(cx, finding, frontend, answers),
             (Self::Query(call, ..), Err(rejection)) => frontend.answer(cx, call, Err(rejection)),
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::Same(receipt)))) => {
                 answers.add(origin, Ok(receipt))

@@ -38,12 +38,13 @@ pub fn proposal(
 }
 
 /// The request that an `Approve` call logs. It depends only on the proposal's entries, and not on
-/// whether the proposal is still open, so a retry gives the same request.
+/// whether the proposal is still open, so a retry gives the same request. With it comes the reason,
+/// if any, to refuse it unless it has run.
 pub async fn approval<Read: Future<Output = Result<Answer>>>(
     caller_context: &CallerContext,
     message: &api::ApproveRequestView<'_>,
     read: impl Fn(Query) -> Read,
-) -> Result<Request> {
+) -> Result<(Request, Option<ConnectError>)> {
     let mut author = named_author(caller_context, Step::Alone)?;
     let id = decode::request_id(Caller::Operator, message.client_id, message.request_number)?;
     let proposal = Position(message.position);
@@ -62,11 +63,12 @@ pub async fn approval<Read: Future<Output = Result<Answer>>>(
             "{proposer} made this proposal, so an operator with another name must approve it"
         )));
     }
-    forgotten_ids::check_unused(proposal, &entries, read).await?;
+    let checked = forgotten_ids::check_unused(proposal, &entries, read).await;
     author.step = Step::Approves { proposal, proposer };
     let operations: Vec<_> = entries.iter().filter_map(|it| Some(it.result?.0)).collect();
     Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()))
         .and_then(|request| request.with_author(author))
+        .map(|request| (request, checked.err()))
         .map_err(|invalid| ConnectError::invalid_argument(invalid.0))
 }
 

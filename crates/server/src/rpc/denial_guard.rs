@@ -14,7 +14,7 @@ use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::Query;
 
 use super::dispatch::Dispatcher;
-use super::{CallerContext, Shared};
+use super::{CallerContext, Shared, first_answer};
 use crate::config::PEER_TIMEOUT;
 
 /// A denial after which no quorum is known to be left.
@@ -72,12 +72,13 @@ pub(super) async fn write(
             return Ok(Err(rejection));
         }
         let denials = shared.replica.denials().denials;
-        let checked = check(shared, &denials, &serials).await;
-        // At a revision that never comes nothing is logged, but a retry still gets its first answer.
-        let revision = checked.as_ref().map_or(u64::MAX, |()| denials.revision());
-        let write = Call::WriteAtRevision(request.clone(), revision);
+        if let Err(refusal) = check(shared, &denials, &serials).await {
+            let answer = first_answer::look_up(dispatcher, caller_context, &request).await;
+            return answer.ok_or(refusal);
+        }
+        let write = Call::WriteAtRevision(request.clone(), denials.revision());
         match dispatcher.call(caller_context, write).await {
-            Ok(Reply::DenialsChanged) => checked?,
+            Ok(Reply::DenialsChanged) => {}
             reply => return Ok(reply),
         }
     }

@@ -220,6 +220,7 @@ impl Dispatcher {
             Call::WriteAtRevision(request, revision) => {
                 Call::WriteAtRevision(signed(request), revision)
             }
+            Call::FirstAnswer(request) => Call::FirstAnswer(signed(request)),
             call => call,
         };
         Ok(Accepted {
@@ -333,6 +334,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Write(request) | Call::WriteAtRevision(request, _) => {
             (CallKind::Write, request.size())
         }
+        Call::FirstAnswer(request) => (CallKind::Read, request.size()),
         Call::Read(_, Query::Accounts(ids)) => {
             (CallKind::Read, ids.len() * size_of::<AccountState>())
         }

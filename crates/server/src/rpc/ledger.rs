@@ -14,7 +14,7 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Hash, Position, Timestamp};
 use mendlog_ledger::{ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, Found, Query};
@@ -29,7 +29,7 @@ use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
     CallerContext, Shared, approvals, controls, decode, denial_guard, encode, enquiries,
-    outdated_import, receipts, settlement,
+    first_answer, outdated_import, receipts, settlement,
 };
 use crate::config::OFFLOAD_ITEMS;
 
@@ -46,10 +46,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Fails unless this `Open` may be logged, and first logs what it gives up.
+    /// Fails unless this `Open` of `request` may be logged, and first logs what it gives up.
     async fn admit_open(
         &self,
         caller_context: &CallerContext,
+        request: RequestId,
         open: &api::OpenView<'_>,
     ) -> Result<(), ConnectError> {
         // After a linearizable read, the status shows every entry that came before this call.
@@ -86,15 +87,8 @@ impl Ledger {
         if record.is_empty() {
             return Ok(());
         }
-        let random = getrandom::u64().map_err(|it| ConnectError::unavailable(it.to_string()))?;
-        let id = RequestId {
-            caller: caller_context.caller,
-            client: ClientId(u128::from(open.incarnation) << 64 | u128::from(random)),
-            number: 1,
-        };
-        let operations = Vec::from_iter(record.into_iter().map(Operation::Control));
-        let request = Request::new(id, &operations).map_err(|it| ConnectError::internal(it.0))?;
-        let written = self.write(caller_context, request).await?;
+        let record = record_request(request, record)?;
+        let written = self.write(caller_context, record).await?;
         if let Some(founding) = status.founding.filter(|_| !status.closed) {
             let position = Position(written.body.first_position);
             open_gate::point_to_record(&self.shared.config, founding, position).await?;
@@ -174,6 +168,27 @@ impl Ledger {
         read(&self.dispatcher, CallerContext::of(context)?, query).await
     }
 
+    /// The response to `request`, unless it is known not to have run.
+    async fn first_answer(
+        &self,
+        caller_context: &CallerContext,
+        request: &Request,
+    ) -> Option<ServiceResult<api::WriteResponse>> {
+        let reply = first_answer::look_up(&self.dispatcher, caller_context, request).await?;
+        Some(encode::written(request.id(), reply).and_then(Response::ok))
+    }
+
+    /// Answers `request` with `refusal`, unless it has run.
+    async fn refuse(
+        &self,
+        caller_context: &CallerContext,
+        request: &Request,
+        refusal: ConnectError,
+    ) -> ServiceResult<api::WriteResponse> {
+        let answer = self.first_answer(caller_context, request).await;
+        answer.unwrap_or(Err(refusal))
+    }
+
     async fn write(
         &self,
         caller_context: &CallerContext,
@@ -192,6 +207,21 @@ impl Ledger {
                 .await,
         )?)
     }
+}
+
+/// The request that logs what the request `open` gives up. Its client ID is a hash of both, so that
+/// it runs once however often `open` is tried.
+fn record_request(open: RequestId, record: Vec<Control>) -> Result<Request, ConnectError> {
+    let operations = Vec::from_iter(record.into_iter().map(Operation::Control));
+    let with_id = |id| Request::new(id, &operations).map_err(|it| ConnectError::internal(it.0));
+    let mut bytes = open.client.0.to_le_bytes().to_vec();
+    bytes.extend(open.number.to_le_bytes());
+    bytes.extend(with_id(open)?.items().flatten());
+    with_id(RequestId {
+        caller: open.caller,
+        client: ClientId(u128::from_le_bytes(Hash::of(&bytes).0)),
+        number: 1,
+    })
 }
 
 async fn read(
@@ -281,7 +311,13 @@ impl api::LedgerService for Ledger {
                 approvals::named_author(caller_context, Step::Alone)?;
             }
             if let Some(api::control::KindView::Open(open)) = &control.kind {
-                self.admit_open(caller_context, open).await?;
+                // The check logs entries and writes to the stores, which a retry must not do.
+                if let Some(answer) = self.first_answer(caller_context, &request).await {
+                    return answer;
+                }
+                if let Err(refusal) = self.admit_open(caller_context, request.id(), open).await {
+                    return self.refuse(caller_context, &request, refusal).await;
+                }
             }
         }
         self.write(caller_context, request).await
@@ -306,8 +342,10 @@ impl api::LedgerService for Ledger {
         decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?;
         let read = |query| read(&self.dispatcher, caller_context, query);
-        let request = approvals::approval(caller_context, request.view(), read).await?;
-        self.write(caller_context, request).await
+        match approvals::approval(caller_context, request.view(), read).await? {
+            (request, None) => self.write(caller_context, request).await,
+            (request, Some(refusal)) => self.refuse(caller_context, &request, refusal).await,
+        }
     }
 
     async fn list_proposals(

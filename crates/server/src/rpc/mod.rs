@@ -20,6 +20,7 @@ mod dispatch;
 mod encode;
 mod enquiries;
 mod feed;
+mod first_answer;
 mod forgotten_ids;
 mod frames;
 mod grpc_stream;

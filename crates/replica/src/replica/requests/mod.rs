@@ -120,9 +120,7 @@ impl Requests {
                 }
             }
             Call::WriteAtRevision(request, revision) => {
-                let state_machine = support.apply.state_machine();
-                let has_run = state_machine.is_some_and(|it| it.has_run(request.id()));
-                if revision != self.denials().revision() && !has_run {
+                if revision != self.denials().revision() {
                     let reply = Ok(crate::Reply::DenialsChanged);
                     return cx.effects.push(crate::Effect::Reply(source.token, reply));
                 }
@@ -131,6 +129,10 @@ impl Requests {
                     ..source
                 };
                 self.on_call(cx, replication, support, source, Call::Write(request));
+            }
+            Call::FirstAnswer(request) => {
+                self.frontend
+                    .look_up(cx, source, request, replication.node_mut())
             }
             Call::Read(caller, query) => {
                 if let Some(refusal) = self.queries.refusal(cx, caller, &query) {

@@ -1,0 +1,131 @@
+//! Remembers which members have a store that this replica lacks, while a restored ledger is closed.
+//!
+//! That store may hold entries that the plan never saw, and its member may go down before the ledger
+//! is opened. Any replica can be asked to open it. So each keeps what it has heard in a note, which
+//! outlasts a restart, and tells its peers, which may have started later or lost their disks.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::MemberId;
+use mendlog_store::NoteKind;
+
+use super::Peers;
+use crate::Lane;
+use crate::apply::CheckpointSet;
+use crate::context::Context;
+use crate::message::{Body, StoreIds};
+use crate::note::Note;
+
+/// The `peer_stores` note.
+pub(crate) struct PeerStores {
+    note: Note,
+    noted: Noted,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Noted {
+    incarnation: u64,
+    by_member: BTreeMap<MemberId, StoreIds>,
+}
+
+impl PeerStores {
+    /// Reads the note, unless it is from another incarnation.
+    pub fn open(cx: &Context) -> Self {
+        let owner = (cx.member, cx.store.ledger());
+        let (note, noted) = Note::read::<Noted>(&cx.found_notes, owner, NoteKind::PeerStores);
+        let incarnation = cx.founding.map(|it| it.incarnation);
+        let noted = noted.filter(|it| Some(it.incarnation) == incarnation);
+        Self {
+            note,
+            noted: noted.unwrap_or_default(),
+        }
+    }
+
+    /// The members that had a store which is not among `own`, and are not naming all their stores now.
+    pub fn with_other_stores(&self, cx: &Context, peers: &Peers, own: &StoreIds) -> Vec<MemberId> {
+        let noted = self.noted.by_member.iter();
+        noted
+            .filter(|&(&member, stores)| is_in_doubt(cx, peers, own, member, stores))
+            .map(|it| *it.0)
+            .collect()
+    }
+
+    /// Brings the note up to date, and tells the peers what it holds. Call this just before gossip is
+    /// sent, so that a peer which counts that gossip has been told.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        checkpoints: &CheckpointSet,
+        own: &StoreIds,
+    ) {
+        let mut wanted = self.noted.by_member.clone();
+        wanted.retain(|&member, stores| is_in_doubt(cx, peers, own, member, stores));
+        let heard = peers.last_gossip(cx).filter_map(|(place, gossip)| {
+            let stores = gossip.archive.store_ids();
+            let member = cx.roster.holder(place)?;
+            own.lacks_one_of(&stores).then_some((member, stores))
+        });
+        let heard = Vec::from_iter(heard);
+        if let Some(state_machine) = checkpoints.state_machine()
+            && !(heard.is_empty() && wanted.is_empty())
+        {
+            let ledger = state_machine.stats();
+            if ledger.closed {
+                wanted.extend(heard);
+            } else if cx.founding.map(|it| it.incarnation) == Some(ledger.incarnation) {
+                // In an earlier incarnation, the replay has yet to reach the `Restored` entry.
+                wanted.clear();
+            }
+        }
+        if wanted != self.noted.by_member {
+            self.noted.by_member.clone_from(&wanted);
+            self.note.change();
+        }
+        self.noted.incarnation = cx.founding.map_or(0, |it| it.incarnation);
+        self.note.poll(cx, Lane::Read, &self.noted);
+        if !wanted.is_empty() {
+            cx.broadcast(cx.audience(), Body::PeerStores(wanted));
+        }
+    }
+
+    /// Takes a peer's word for the members that the note does not have.
+    pub fn on_report(&mut self, cx: &Context, peers: &Peers, report: BTreeMap<MemberId, StoreIds>) {
+        for (member, stores) in report {
+            if !self.noted.by_member.contains_key(&member) && !names_all(cx, peers, member) {
+                self.noted.by_member.insert(member, stores);
+                self.note.change();
+            }
+        }
+    }
+
+    /// Handles the result of writing the note.
+    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.note.on_written(cx, result);
+    }
+}
+
+/// Whether `member`, which once had `stores`, may still have one that is not among `own`, without
+/// saying so.
+fn is_in_doubt(
+    cx: &Context,
+    peers: &Peers,
+    own: &StoreIds,
+    member: MemberId,
+    stores: &StoreIds,
+) -> bool {
+    own.may_lack_one_of(stores) && !names_all(cx, peers, member)
+}
+
+/// Whether `member` is this replica, or is in reach and gives the ID of each of its stores.
+fn names_all(cx: &Context, peers: &Peers, member: MemberId) -> bool {
+    let standbys = peers.detector.reachable_standbys(cx);
+    member == cx.member
+        || peers.last_gossip(cx).any(|(place, gossip)| {
+            cx.roster.holder(place) == Some(member)
+                && (standbys.contains(place) || peers.gossip(cx).any(|it| it.0 == place))
+                && gossip.archive.store_ids().unidentified() == 0
+        })
+}
