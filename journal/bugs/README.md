@@ -662,7 +662,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W103](W103.md) | Two uploads to a store that is filling can leave a hole | fixed |
 | [W104](W104.md) | A running cluster misses a plan's roll call if its store lists late | fixed |
 | [W110](W110.md) | After a restore, an import that had a refused line cannot be run again | fixed |
-| [W111](W111.md) | No plan can be carried out on a store that ignores `If-None-Match` | fixed |
+| [W111](W111.md) | No plan can be carried out on a store that ignores `If-None-Match` | open |
 | [W112](W112.md) | A hole after a refusal makes a plan forget that refusal | fixed |
 | [W113](W113.md) | After a restore is undone, a gateway delivers a credit under a name that the bank has undone | fixed |
 | [W114](W114.md) | A restore keeps a late retry's `TOO_OLD`, and gives up the acceptance | fixed |
@@ -704,6 +704,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W172](W172.md) | The retry of an `Open` with a token logs entries, and does not get its first answer | fixed |
 | [W173](W173.md) | The retry of a denial is refused if its answer is not in memory | fixed |
 | [W174](W174.md) | A restarted replica opens the ledger without a silent member's store | fixed |
+| [W151](W151.md) | An abandoned restore to a position halts the old cluster | fixed |
+| [W154](W154.md) | A plan takes a current disk for a left one, on the word of a dropped store | fixed |
+| [V23](V23.md) | A restore to a position still calls a refilled store not read | fixed |
+| [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | open |
+| [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | open |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

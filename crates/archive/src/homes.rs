@@ -69,8 +69,29 @@ impl<'a> Homes<'a> {
     pub fn latest(&self, member: u8) -> Result<(u64, Option<Home>), Outage> {
         let prefix = self.archive.home_prefix(member);
         let number = self.last_number(&prefix)?;
-        let read = metadata::read(self.archive.bucket(), &format!("{prefix}{number}"));
-        Ok((number, MetadataError::allow_lost(read)?))
+        Ok((number, self.record(member, number)?))
+    }
+
+    /// Whether a member has left `home`: one of its earlier records is that one, and its latest is another.
+    pub fn has_left(&self, member: u8, home: &Home) -> Result<bool, Outage> {
+        let (last, latest) = self.latest(member)?;
+        if latest.is_none_or(|it| it == *home) {
+            return Ok(false);
+        }
+        for number in (1..last).rev() {
+            match self.record(member, number)? {
+                Some(it) if it == *home => return Ok(true),
+                Some(_) => {}
+                // A stray key can have any number, so do not search beyond a gap.
+                None => break,
+            }
+        }
+        Ok(false)
+    }
+
+    fn record(&self, member: u8, number: u64) -> Result<Option<Home>, Outage> {
+        let key = format!("{}{number}", self.archive.home_prefix(member));
+        MetadataError::allow_lost(metadata::read(self.archive.bucket(), &key))
     }
 
     /// Asks whether this incarnation's cluster is serving, and returns the enquiry's number. Unlike a

@@ -136,12 +136,13 @@ impl Census {
     ) -> Result<Self, CheckError> {
         let mut names = Names::default();
         let kept = names.read_kept(sources, log)?;
-        let refilled = refilled_since(sources, log, facts.uncut, &names)?;
+        let kept_stores = names.stores.clone();
         let continued = facts.continued(&kept)?;
         let accepted = continued.and_then(|it| facts.list_of(it));
         let is_new = |loss: &&Loss| accepted.is_none_or(|it| !it.0.contains(loss));
         let new_losses = Vec::from_iter(losses.iter().filter(is_new));
         names.read_others(sources, &kept, &new_losses)?;
+        let refilled = refilled(sources, log, facts.uncut, kept_stores, &names.recorded_in)?;
         let on_disks = facts.disks.iter().flat_map(|it| &it.incarnations);
         names.incarnations.extend(on_disks);
         (names.incarnations).extend(facts.plans.iter().map(|it| it.incarnation));
@@ -252,16 +253,22 @@ impl Census {
     }
 }
 
-/// The stores of the kept log to which the rest of that log, up to `uncut`, gives a new ID, each with both
-/// IDs. The log does that once a store which was emptied has been filled again.
-fn refilled_since(
+/// The stores to which the kept log, or the rest of it up to `uncut`, gives a new ID, each with an earlier
+/// ID and its last. The log does that once a store which was emptied has been filled again. `recorded` are
+/// the stores at the end of the kept log, and `others` is [`Names::recorded_in`].
+fn refilled(
     sources: &Sources,
     log: &KeptLog,
     uncut: Head,
-    kept: &Names,
+    mut recorded: BTreeSet<(StoreName, Option<u64>)>,
+    others: &[(StoreName, u64, Head)],
 ) -> Result<Vec<(StoreName, u64, u64)>, CheckError> {
     let mut refilled = Vec::new();
-    if uncut == log.head {
+    if uncut == log.head
+        && others
+            .iter()
+            .all(|it| recorded.contains(&(it.0, Some(it.1))))
+    {
         return Ok(refilled);
     }
     let whole = KeptLog {
@@ -277,7 +284,12 @@ fn refilled_since(
         hash = sealed.parent();
     }
     if whole.holes().is_empty() && whole.has(blocks, hash)? {
-        for &(name, old) in kept.stores.difference(&later.stores) {
+        for &(name, id, head) in others {
+            if whole.has(head.blocks, head.hash)? {
+                recorded.insert((name, Some(id)));
+            }
+        }
+        for &(name, old) in recorded.difference(&later.stores) {
             let same_name = later.stores.iter().filter(|it| it.0 == name);
             refilled.extend(same_name.filter_map(|it| Some((name, old?, it.1?))));
         }

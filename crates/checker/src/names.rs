@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use mendlog_archive::{Archive, MetadataError, Roster};
-use mendlog_base::{MemberId, ReplicaId};
+use mendlog_base::{Head, MemberId, ReplicaId};
 use mendlog_ledger::{Control, Operation, StoreName, StoreRecord, StoreSet};
 use mendlog_state::{Checkpoint, operations};
 use mendlog_store::{FileName, LogBlock};
@@ -23,6 +23,8 @@ pub(crate) struct Names {
     pub incarnations: BTreeSet<u64>,
     /// Each store, with its ID if the source gives that.
     pub stores: BTreeSet<(StoreName, Option<u64>)>,
+    /// The stores that the other sources record, each with its ID and the end of a log that has the record.
+    pub recorded_in: Vec<(StoreName, u64, Head)>,
     /// Whether the kept log ends with a record of any store.
     pub records_a_store: bool,
     /// The incarnations that a store lists, as it does once their plans are published in full.
@@ -127,8 +129,13 @@ impl Names {
     }
 
     fn add_block(&mut self, found: &Found) {
-        if let Found::Intact(block) = found {
-            controls(block).for_each(|it| self.add_control(it));
+        let Found::Intact(block) = found else { return };
+        for control in controls(block) {
+            if let Control::RecordStore(change) = control {
+                let record = change.record.map(|it| (it.name, it.id, block.head()));
+                self.recorded_in.extend(record);
+            }
+            self.add_control(control);
         }
     }
 
@@ -187,7 +194,10 @@ impl Names {
         all.sort_by_key(|it| it.head.blocks);
         while let Some(checkpoint) = all.pop() {
             if let Some(manifest) = kept.manifest(checkpoint)? {
-                self.add_records(manifest.stores.records());
+                let records = manifest.stores.records();
+                self.add_records(records);
+                let placed = records.iter().map(|it| (it.name, it.id, checkpoint.head));
+                self.recorded_in.extend(placed);
                 self.rosters.extend(kept.roster(&manifest)?);
                 return Ok(checkpoint.head.blocks);
             }

@@ -217,6 +217,20 @@ pub fn seal_prefix(parent: Head, blocks: &[LogBlock], through: Position) -> Opti
     Some(writer.finish())
 }
 
+/// Whether `cut` holds nothing but the first entries of `whole`, in the same place of the same log.
+/// That is so of the last block from [`seal_prefix`], which is the only one that it changes.
+pub fn is_cut_from(cut: &LogBlock, whole: &LogBlock) -> bool {
+    let place = |it: &LogBlock| (it.index(), it.block().parent(), it.stamp());
+    let mut originals = whole.entries();
+    place(cut) == place(whole)
+        && cut.entries().all(|entry| {
+            let original = originals.next();
+            original.is_some_and(|it| {
+                it.payload == entry.payload && it.piece.bytes == entry.piece.bytes
+            })
+        })
+}
+
 /// Identifies an entry as item `index` of a request that has `count` items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Label {

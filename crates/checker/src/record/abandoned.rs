@@ -1,6 +1,7 @@
 //! Recognizes what is left of a restore that ended before it was published.
 
 use mendlog_archive::MetadataError;
+use mendlog_state::is_cut_from;
 
 use super::excuses::restored_as;
 use super::is_in;
@@ -24,21 +25,32 @@ pub(super) fn is_abandoned_plan(loss: &Loss, kept: &Kept) -> Result<bool, CheckE
         }
         return Ok(false);
     }
+    let read = |index: u64, hash| {
+        let mut copies = own.read_log(index..index + 1)?.into_iter();
+        Ok::<_, CheckError>(copies.find_map(|it| match it {
+            Found::Intact(block) if block.block().hash() == hash => Some(block),
+            Found::Intact(_) | Found::Damaged(..) => None,
+        }))
+    };
     // No primary has the view of a `Restored` entry, so every block of that view is the plan's.
     let mut view = None;
     let mut hash = loss.id;
     for index in (0..loss.blocks.end).rev() {
-        let mut copies = own.read_log(index..index + 1)?.into_iter();
-        let block = copies.find_map(|it| match it {
-            Found::Intact(block) if block.block().hash() == hash => Some(block),
-            Found::Intact(_) | Found::Damaged(..) => None,
-        });
+        let block = read(index, hash)?;
         let block = block.filter(|it| *view.get_or_insert(it.stamp().view) == it.stamp().view);
         let Some(block) = block else { break };
         hash = block.block().parent();
-        if restored_as(&block) == Some(own.incarnation) {
-            return kept.has(index, hash);
+        if restored_as(&block) != Some(own.incarnation) {
+            continue;
         }
+        if let Some(last) = index.checked_sub(1)
+            && !kept.has(index, hash)?
+        {
+            // A restore to a position may have cut the last block short.
+            let both = read(last, hash)?.zip(kept.block(last)?);
+            return Ok(both.is_some_and(|(cut, whole)| is_cut_from(&cut, &whole)));
+        }
+        return Ok(true);
     }
     Ok(false)
 }

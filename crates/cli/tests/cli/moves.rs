@@ -573,3 +573,77 @@ async fn directories_that_a_cluster_has_left_are_no_witnesses_of_a_plan() {
     assert!(left["warnings"].to_string().contains(&new.peer_address(0)));
     assert_eq!(plan(&new)["leaves_closed"], false);
 }
+
+#[tokio::test]
+async fn a_dropped_store_that_missed_two_replacements_does_not_discredit_the_current_disk() {
+    let (mut cluster, store) = recorded(3).await;
+    let dropped = tempfile::tempdir().unwrap();
+    cluster
+        .stop(0..3)
+        .add_flags([format!("--archive={}", url(&dropped))])
+        .start(0..2);
+    let root = cluster.root().display().to_string();
+    let machine = |name: u64| [format!("--founding-file={root}/machine-{name}")];
+    cluster.add_flags(machine(2)).start([2]);
+    await_homes(&store, 2..3, 2).await;
+    await_homes(&dropped, 0..3, 1).await;
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.archive.recorded_stores.len() == 2 => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    cluster.assert_converges().await;
+    cluster
+        .run(&format!("archive drop {}", url(&dropped)))
+        .assert_ok();
+    for number in [3, 4] {
+        fs::remove_dir_all(cluster.stop([2]).data(2)).unwrap();
+        fs::create_dir(cluster.data(2)).unwrap();
+        use_store(&mut cluster, &store)
+            .add_flags(machine(number))
+            .start([2]);
+        await_homes(&store, 2..3, number).await;
+        cluster.assert_converges().await;
+    }
+    cluster.stop(0..3);
+    let plan = |urls: String| {
+        let ran = cluster.run(&format!("recover --json --data 0 1 2 --archive {urls}"));
+        serde_json::from_str::<serde_json::Value>(&ran.assert_ok()).unwrap()
+    };
+
+    let with_both = plan(format!("{},{}", url(&store), url(&dropped)));
+
+    assert_eq!(
+        with_both["witnesses"],
+        serde_json::json!([0, 1, 2]),
+        "{with_both}"
+    );
+    assert_eq!(with_both["leaves_closed"], false, "{with_both}");
+    // Two replicas still upload to the dropped store, so no restore may pass over it.
+    let restore = format!(
+        "restore --archive {} --data a b c --gone 0,1,2",
+        url(&store)
+    );
+    let without = cluster.run(&crate::restore::confirmed(&cluster, &restore));
+    without.assert_fails(1, &url(&dropped));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the real cluster is displaced")]
+async fn known_bug_w200_a_running_copy_that_is_given_the_real_store_displaces_nobody() {
+    let (mut real, store) = recorded(1).await;
+    let mut copy = copy_of(real.stop([0]), &store);
+    refuse_writes(&store);
+    assert_waits(copy.start([0])).await;
+    copy.run(&format!("waive-store {}", url(&store)))
+        .assert_ok();
+    copy.run("account show 1").assert_ok();
+
+    accept_writes(&store);
+
+    await_homes(&store, 0..1, 2).await;
+    assert!(
+        serves(real.start([0]), &["has been left behind"]).await,
+        "the real cluster is displaced"
+    );
+}

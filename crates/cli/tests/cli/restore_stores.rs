@@ -3,6 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use futures::future::join_all;
+use mendlog_client::{AccountId, Transfer};
+use serde_json::Value;
+
 use crate::archive::read_log;
 use crate::cluster::{Cluster, eventually};
 use crate::load::open_accounts;
@@ -147,5 +151,133 @@ async fn a_restore_copies_all_history_from_a_single_store_that_has_lost_an_old_i
         cluster.stop([0]).run("verify --data 0").assert_ok();
         fs::remove_dir_all(cluster.data(0)).unwrap();
         copy_directory(&whole, &store);
+    }
+}
+
+#[tokio::test]
+async fn an_abandoned_restore_to_a_position_inside_a_batch_leaves_the_old_cluster_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let [store, before] = ["store", "before"].map(|it| root.path().join(it));
+    let url = url(&store);
+    let mut cluster = running(&url).await;
+    // Each request has one payment, and the entries of a batch have one time.
+    let inside_batch = eventually(async || {
+        let payment = || Transfer::new(AccountId(1), AccountId(2), 1);
+        join_all((0..32).map(async |_| cluster.client().pay(payment()).await.unwrap())).await;
+        let mut log = read_log(&cluster.client(), 0).await.unwrap();
+        log.retain(|it| it.transfer().is_some());
+        let pair = log.windows(2).find(|it| it[0].time == it[1].time);
+        pair.map(|it| it[0].position)
+            .ok_or("no batch has two requests".into())
+    })
+    .await;
+    uploaded(&cluster).await;
+    cluster.stop([0]);
+    copy_directory(&store, &before);
+    cluster.confirm_restore(&format!(
+        "--archive {url} --to-position {inside_batch} --data new"
+    ));
+    // Leave only what the restore uploads first.
+    for (path, _) in files_under(&store) {
+        let key = path.strip_prefix(&store).unwrap();
+        if !before.join(key).exists() && !key.to_string_lossy().contains("/log/") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+
+    let paid = cluster.start([0]).run(PAY);
+
+    paid.assert_ok();
+    uploaded(&cluster).await;
+    let end = cluster.replica(0).status().await.unwrap().commit_position;
+    cluster.stop([0]);
+    cluster
+        .run(&format!("archive verify --archive {url}"))
+        .assert_ok();
+    let plan = cluster
+        .run(&format!("restore --json --archive {url}"))
+        .assert_ok();
+    assert_eq!(
+        serde_json::from_str::<Value>(&plan).unwrap()["kept_position"],
+        end
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cluster pays without the merged payment")]
+async fn known_bug_w201_payments_that_are_merged_into_a_store_in_use_halt_the_cluster() {
+    let root = tempfile::tempdir().unwrap();
+    let [store, backup, snapshot] = ["store", "backup", "snapshot"].map(|it| root.path().join(it));
+    let mut cluster = running(&url(&store)).await;
+    copy_directory(&cluster.stop([0]).data(0), &snapshot);
+    copy_directory(&store, &backup);
+    cluster.start([0]).run(PAY).assert_ok();
+    uploaded(&cluster).await;
+    copy_directory(&snapshot, &cluster.stop([0]).data(0));
+    let real = files_under(&first_incarnation(&store).join("log"));
+    copy_directory(&backup, &store);
+    cluster.start([0]).run(PAY).assert_ok();
+    uploaded(&cluster).await;
+
+    for (path, bytes) in real.into_iter().filter(|it| !it.0.exists()) {
+        fs::write(path, bytes).unwrap();
+    }
+
+    eventually(async || {
+        let status = cluster.replica(0).status().await.unwrap();
+        let is_noticed =
+            status.wait.kind == "old_disks" || status.archive.stores[0].health == "forked";
+        is_noticed.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+    assert_ne!(
+        cluster.run(PAY).code,
+        Some(0),
+        "the cluster pays without the merged payment"
+    );
+}
+
+#[tokio::test]
+async fn a_store_that_was_filled_again_counts_as_read_wherever_the_target_is() {
+    let root = tempfile::tempdir().unwrap();
+    let store = root.path().join("store");
+    let mut cluster = running(&url(&store)).await;
+    let client = cluster.client();
+    let pay = async || {
+        client
+            .pay(Transfer::new(AccountId(1), AccountId(2), 1))
+            .await
+            .unwrap()
+    };
+    let record = async || {
+        cluster
+            .replica(0)
+            .status()
+            .await
+            .unwrap()
+            .archive
+            .recorded_stores[0]
+            .clone()
+    };
+    let mut targets = vec![pay().await];
+    for old in ["first", "second"] {
+        let before = record().await;
+        fs::rename(&store, root.path().join(old)).unwrap();
+        fs::create_dir_all(&store).unwrap();
+        eventually(async || match record().await {
+            now if now.id != before.id => Ok(()),
+            now => Err(format!("{now:?}")),
+        })
+        .await;
+        targets.push(pay().await);
+    }
+    pay().await;
+    uploaded(&cluster).await;
+    cluster.stop([0]);
+
+    for target in targets {
+        let restore = format!("restore --archive {} --to-position {target}", url(&store));
+        let plan = cluster.run(&restore).assert_ok();
+        assert!(!plan.contains("/store: whatever it holds"), "{plan}");
     }
 }

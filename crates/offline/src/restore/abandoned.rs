@@ -6,6 +6,7 @@
 use mendlog_archive::MetadataError;
 use mendlog_base::{Head, ReplicaId};
 use mendlog_datadir::Founding;
+use mendlog_state::is_cut_from;
 
 use super::RestoreError;
 use super::pool::{Claim, Pool};
@@ -45,9 +46,18 @@ fn is_abandoned(
     }
     let mut ends = pool.disks.iter().map(|it| it.survey.evidence.last());
     let is_a_disk_longer = ends.any(|it| it.blocks > kept.blocks);
+    let last = pool.source.last_block(kept.blocks, kept.hash)?;
     for other in all.iter().filter(|it| it.incarnation < claim.incarnation) {
         let goes_on = is_a_disk_longer || other.head.blocks > kept.blocks;
         if goes_on && walk.compare(other.head, [kept])?.includes(kept) == Some(true) {
+            return Ok(true);
+        }
+        // A restore to a position may have cut the last block short.
+        if let Some(cut) = &last
+            && let Some(whole) = walk.block_within(other.head, kept.blocks)?
+            && cut.last() < whole.last()
+            && is_cut_from(cut, &whole)
+        {
             return Ok(true);
         }
     }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use mendlog_archive::{Archive, Bucket, Homes};
+use mendlog_archive::{Archive, Bucket, Home, Homes};
 use mendlog_datadir::note::{self, HomesNote};
 use mendlog_store::NoteKind;
 
@@ -24,11 +24,28 @@ pub(super) fn unknown_to(
     let (_, noted) = note::read::<HomesNote>(&notes, survey.owner(), NoteKind::Homes);
     let noted = noted.filter(|it| it.incarnation == founding.incarnation);
     let noted = noted.unwrap_or_default();
-    for bucket in buckets.iter().cloned() {
-        let geometry = survey.cluster().geometry;
-        let archive = Archive::new(bucket, founding.ledger, founding.incarnation, geometry);
-        match Homes::list(&archive)?.latest(survey.replica().0)? {
-            (_, Some(home)) if !noted.homes.contains(&home) => {
+    let member = survey.replica().0;
+    let geometry = survey.cluster().geometry;
+    let open = |bucket| Archive::new(bucket, founding.ledger, founding.incarnation, geometry);
+    let archives = Vec::from_iter(buckets.iter().cloned().map(open));
+    let stores = archives
+        .iter()
+        .map(Homes::list)
+        .collect::<Result<Vec<_>, _>>()?;
+    // A store that was dropped or down has missed moves. Another may show that its latest record came
+    // before this disk's stay.
+    let is_outdated = |home: &Home| {
+        for store in &stores {
+            let latest = store.latest(member)?.1;
+            if latest.is_some_and(|it| noted.homes.contains(&it)) && store.has_left(member, home)? {
+                return Ok(true);
+            }
+        }
+        Ok::<_, RestoreError>(false)
+    };
+    for store in &stores {
+        match store.latest(member)? {
+            (_, Some(home)) if !noted.homes.contains(&home) && !is_outdated(&home)? => {
                 return Ok(Some(home.place.addresses.peer));
             }
             (number @ 1.., None) if noted.held.iter().all(|it| it.1 != number) => {

@@ -129,14 +129,16 @@ impl Walk<'_> {
         if blocks >= end.blocks {
             return Ok(end.position);
         }
+        let last = self.block_within(end, blocks)?;
+        Ok(last.map_or(Position(0), |it| it.last()))
+    }
+
+    /// The last of the first `blocks` blocks of the log that ends at `end`, if that can be read.
+    pub fn block_within(&self, end: Head, blocks: u64) -> Result<Option<LogBlock>, RestoreError> {
         let hashes = self.compare(end, [Head { blocks, ..end }])?.hashes;
-        let last = hashes
+        hashes
             .get(&blocks)
-            .map(|&it| self.source.last_block(blocks, it));
-        Ok(last
-            .transpose()?
-            .flatten()
-            .map_or(Position(0), |it| it.last()))
+            .map_or(Ok(None), |&it| self.source.last_block(blocks, it))
     }
 
     /// The longest prefix of the log of `base` that ends before the block `hole`, and whose head is

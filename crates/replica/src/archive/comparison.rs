@@ -13,8 +13,8 @@ use mendlog_archive::{
 };
 use mendlog_base::{Hash, Head, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, Sources};
-use mendlog_state::Epoch;
-use mendlog_store::{LogBlock, Store};
+use mendlog_state::{Epoch, is_cut_from};
+use mendlog_store::{Address, BlockRef, LogBlock, Store};
 
 use super::log_audit::OwnHashes;
 use super::succession::{self, Lineage, Standing};
@@ -358,6 +358,7 @@ impl Request {
             let block = copies.into_iter().find(|it| it.hash() == hash);
             match block.and_then(LogBlock::parse) {
                 Some(it) if it.stamp().view == founding.first_view() => hash = it.block().parent(),
+                Some(it) if self.is_cut_from_own(store, &it) => return Ok(None),
                 _ => break,
             }
             if !self.lacks(store, index, hash) {
@@ -365,6 +366,15 @@ impl Request {
             }
         }
         Ok(Some(last.clone()))
+    }
+
+    /// Whether a block is one of the committed log's, which a restore to a position has cut short.
+    fn is_cut_from_own(&self, store: &Store, block: &LogBlock) -> bool {
+        let address = Address::Log(block.index());
+        let hash = self.own.get(store, block.index());
+        let own = hash.and_then(|hash| self.history.read(BlockRef { address, hash }).ok());
+        own.and_then(LogBlock::parse)
+            .is_some_and(|it| is_cut_from(block, &it))
     }
 
     /// The log objects whose keys name a block that is not in the committed log. The bucket's log
