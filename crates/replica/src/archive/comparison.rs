@@ -252,12 +252,17 @@ impl Request {
         earlier: &[u64],
     ) -> Result<bool, Outage> {
         let mut suspects = Vec::new();
+        let mut unread = Vec::new();
         for &incarnation in earlier {
             let theirs = archive.for_incarnation(incarnation);
             let foreign = self.foreign_objects(store, &theirs)?;
-            if let OtherLog::Genuine(_) = self.other_log(&theirs, foreign)? {
-                suspects.push(Some(incarnation));
+            match self.other_log(&theirs, foreign) {
+                Ok(OtherLog::None | OtherLog::Unreadable) => continue,
+                Ok(OtherLog::Genuine(_)) => {}
+                Err(it) if it.cause == OutageCause::Unreadable => unread.push((incarnation, it)),
+                Err(outage) => return Err(outage),
             }
+            suspects.push(Some(incarnation));
         }
         if suspects.is_empty() {
             return Ok(false);
@@ -308,7 +313,18 @@ impl Request {
             branches,
             Founding::first_view_before,
         );
-        Ok(!were_given_up.map_err(|it| failure(it.to_string()))?)
+        if !were_given_up.map_err(|it| failure(it.to_string()))? {
+            return Ok(true);
+        }
+        // An object that cannot be read now may be read later, so only the log's record excuses it.
+        let is_unrecorded = |incarnation| {
+            let mut losses = review.unrecorded.iter();
+            losses.any(|it| it.source == name && it.incarnation == Some(incarnation))
+        };
+        match unread.into_iter().find(|it| is_unrecorded(it.0)) {
+            Some((_, outage)) => Err(failure(outage.detail)),
+            None => Ok(false),
+        }
     }
 
     /// Whether the bucket has a block that follows the committed log. This finds most old disks
@@ -429,7 +445,8 @@ impl Request {
         hash
     }
 
-    /// Reads some of those objects, to find one that is genuine and has not been given up.
+    /// Reads some of those objects, to find one that is genuine and has not been given up. An object
+    /// that the store fails to return is an error only if no other is genuine.
     fn other_log(&self, archive: &Archive, mut foreign: Vec<Object>) -> Result<OtherLog, Outage> {
         // A log that was given up may have thousands of objects. One that went on from these disks
         // begins near their end, so read the nearest objects and the furthest.
@@ -439,8 +456,16 @@ impl Request {
         foreign.drain(nearest..furthest.max(nearest));
 
         let mut found = OtherLog::None;
+        let mut unread = None;
         for object in foreign.iter().rev() {
-            let last = archive.blocks_within(object, object.blocks.end - 1..object.blocks.end)?;
+            let last = match archive.blocks_within(object, object.blocks.end - 1..object.blocks.end)
+            {
+                Err(outage) if outage.cause == OutageCause::Unreadable => {
+                    unread = Some(outage);
+                    continue;
+                }
+                other => other?,
+            };
             let genuine = last.into_iter().find(|block| block.hash() == object.root);
             match genuine.and_then(LogBlock::parse) {
                 // Times never go back in a log, so an earlier block cannot follow the decision.
@@ -449,6 +474,6 @@ impl Request {
                 None => found = OtherLog::Unreadable,
             }
         }
-        Ok(found)
+        unread.map_or(Ok(found), Err)
     }
 }

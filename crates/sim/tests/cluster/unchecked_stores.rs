@@ -2,8 +2,9 @@
 //! one holds payments that nobody gave up.
 
 use mendlog_archive::OutageCause;
-use mendlog_base::Level;
+use mendlog_base::{Level, Position};
 use mendlog_ledger::{Control, Operation};
+use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::WaitKind;
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
@@ -322,4 +323,58 @@ fn a_store_that_takes_its_backups_place_unseen_halts_a_running_cluster() {
 
         cluster.assert_waits(WaitKind::OldDisks);
     }
+}
+
+/// A destroyed cluster, with the position before its last `payments`, and the keys of their objects.
+fn destroyed_after(payments: usize) -> (Cluster, Position, Vec<String>) {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let earlier = cluster.assert_archived().bucket(0).keys("/log/");
+    let position = cluster.world.truth.commit_position();
+    for _ in 0..payments {
+        cluster.assert_serves().assert_archived();
+    }
+    cluster.destroy_all_disks();
+    let mut keys = cluster.bucket(0).keys("/log/");
+    keys.retain(|it| !earlier.contains(it));
+    (cluster, position, keys)
+}
+
+/// Bug W221.
+#[test]
+fn an_unreadable_object_of_a_log_that_was_given_up_does_not_keep_its_store_out_of_use() {
+    for (payments, nth) in [(3, 0), (3, 1), (3, 2), (1, 0)] {
+        let (mut cluster, kept, given_up) = destroyed_after(payments);
+        let settings = Settings {
+            target: Target::Position(kept),
+            ..Settings::default()
+        };
+        let plan = cluster.restore(&settings, &[]);
+        cluster.bucket(0).make_unreadable(&given_up[nth]);
+
+        cluster.start(ALL).open(&plan).assert_archived();
+        cluster.reboot(ALL).assert_serves().assert_archived();
+    }
+}
+
+#[test]
+fn an_unreadable_object_that_no_plan_saw_is_named_and_halts_the_cluster_once_it_can_be_read() {
+    let (mut cluster, _, unseen) = destroyed_after(1);
+    let objects = cluster.bucket(0).remove(&unseen[0]);
+    let plan = cluster.restore(&Settings::default(), &[]);
+    let paid = cluster.start(ALL).open(&plan).commit(transfer(1, 2, 7));
+    cluster.assert_archived().stop(ALL);
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster.bucket(0).make_unreadable(&unseen[0]);
+
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+    let warnings = cluster.run_for(seconds(20)).status(A).warnings;
+    assert!(warnings.concat().contains(&unseen[0]), "{warnings:?}");
+
+    cluster.bucket(0).service().unreadable.clear();
+    cluster.assert_waits(WaitKind::OldDisks);
+    cluster.end_wait(WaitKind::OldDisks).assert_holds(paid);
 }
