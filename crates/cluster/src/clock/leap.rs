@@ -76,14 +76,13 @@ impl Clocks {
     }
 
     /// Takes the operator's word that clocks which have stepped forward are right. Returns false if
-    /// no such step keeps the time in doubt.
+    /// no such step is in doubt.
     pub fn accept_step(&mut self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> bool {
         let time = self.by_majority(cx, reachable, logged);
         let stepped = time.and_then(|it| {
-            // A recent entry can keep the bounds much closer together than the step is long.
-            let is_own_step = |upper| it.latest.is_none() && self.confirms_step(upper);
+            // A recent entry can keep the bounds together for a while, however long the step is.
             it.possible
-                .filter(|&upper| is_own_step(upper) || upper - it.earliest > MAX_CLOCK_STEP)
+                .filter(|&upper| self.confirms_step(upper) || upper - it.earliest > MAX_CLOCK_STEP)
         });
         self.accepted = self.accepted.max(stepped.unwrap_or_default());
         stepped.is_some()

@@ -921,3 +921,22 @@ fn a_hold_does_not_expire_early_after_four_restart_with_two_fast_clocks() {
 
     assert_eq!(cluster.run_for(seconds(10)).status(B).open_holds, 1);
 }
+
+/// With a lead, this is bug W222: the log's time is ahead, so holds are not yet refused.
+#[test]
+fn a_lone_replica_that_started_with_a_slow_clock_believes_its_correction_once_told_to() {
+    for lead in [0, 30] {
+        let mut cluster = Cluster::of(1);
+        cluster.jump_clock([A], lead).commit(transfer(1, 2, 1));
+        cluster.jump_clock([A], -3600 - lead).reboot([A]);
+        cluster.run_for(seconds(1)).jump_clock([A], 3600);
+        let warnings = cluster.run_for(seconds(3)).status(A).warnings;
+        assert!(warnings.concat().contains("run `mendlog accept-time`"));
+
+        accept_time_at(A, &mut cluster);
+
+        cluster.run_for(seconds(40)).commit(hold(1, 2, 100, 2));
+        assert_eq!(cluster.run_for(seconds(4)).status(A).open_holds, 0);
+        assert!(cluster.status(A).warnings.is_empty());
+    }
+}
