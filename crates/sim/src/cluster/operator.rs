@@ -132,6 +132,10 @@ impl Cluster {
 
         if self.leader().is_none() && self.world.has_damaged_tail() {
             self.operator.damaged_tail_at = Some(now);
+            // Like an empty disk, such a log leaves a bare majority only at an odd size.
+            if self.world.setup.replicas % 2 == 1 && self.world.has_lost_tail() {
+                self.operator.lost_tail_at = Some(now);
+            }
         }
 
         // Backups of the previous release clear a view by themselves, even while its primary waits.
@@ -187,7 +191,9 @@ impl Cluster {
         ensure!(
             self.has_unsound_disk()
                 || wait.doubt.contains("have lost their last blocks")
-                    && self.is_recent(self.operator.damaged_tail_at),
+                    && self.is_recent(self.operator.damaged_tail_at)
+                || wait.doubt.contains("end in a block that is intact nowhere")
+                    && self.is_recent(self.operator.lost_tail_at),
             Guarantee::Live,
             "no disk gives cause for a doubt, and yet {wait}"
         );
@@ -205,6 +211,8 @@ pub(super) struct Operator {
     unsound_at: Option<std::time::Duration>,
     /// When some disk was last seen to have lost the end of its log, while there was no primary.
     damaged_tail_at: Option<std::time::Duration>,
+    /// The same, for a block that no disk had intact, in a cluster of odd size.
+    lost_tail_at: Option<std::time::Duration>,
     /// The replica and the boot number of each process that was seen serving.
     served: BTreeSet<(ReplicaId, u64)>,
 }

@@ -109,9 +109,7 @@ fn judge(mut cluster: Cluster) -> Verdict {
     let losses = cluster
         .world
         .committed_losses(cluster.world.setup.everyone());
-    let everyone = cluster.world.setup.everyone();
-    let uncommitted = cluster.world.uncommitted(everyone);
-    let is_tail_lost = (uncommitted.iter()).any(|it| cluster.world.intact(it, everyone).is_empty());
+    let is_tail_lost = cluster.world.has_lost_tail();
     let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
     let readable = readable_replicas(&cluster);
     let asked = readable.iter().next().expect("at most one is unreadable");

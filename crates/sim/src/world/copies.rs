@@ -134,6 +134,13 @@ impl World {
         })
     }
 
+    /// Whether some uncommitted block is intact on no disk.
+    pub(crate) fn has_lost_tail(&self) -> bool {
+        let everyone = self.setup.everyone();
+        let mut uncommitted = self.uncommitted(everyone).into_iter();
+        uncommitted.any(|it| self.intact(&it, everyone).is_empty())
+    }
+
     /// The blocks that any replica of `among` has written beyond the committed log.
     pub fn uncommitted(&self, among: ReplicaSet) -> Vec<LogBlock> {
         let mut found = BTreeMap::new();

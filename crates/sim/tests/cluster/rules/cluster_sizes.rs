@@ -369,3 +369,20 @@ fn the_same_holds_if_every_commit_is_recorded() {
         a_deposed_primarys_tail_does_not_come_back_when_it_loses_its_superblock,
     ]);
 }
+
+#[test]
+fn the_simulated_operator_ends_the_wait_of_three_replicas_for_a_block_that_is_intact_nowhere() {
+    let mut cluster = Cluster::led_by(0, Setup::of(3));
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.settle().crash([1, 2]).submit(0, transfer(1, 2, 5));
+    cluster
+        .run_for(millis(20))
+        .crash([0])
+        .damage([0], x.position + 1);
+
+    cluster.start(0..3).assert_waits(WaitKind::Log);
+    let (_, wait) = cluster.find_wait(WaitKind::Log).unwrap();
+    assert!(wait.doubt.contains("intact nowhere"), "{wait}");
+
+    cluster.always_end_waits(WaitKind::Log).assert_holds(x);
+}
