@@ -1,15 +1,15 @@
 # E119: reads can stop when all six disks fill under load
 
-**Status:** open, untouched
+**Status:** fixed
+
+**Found by** a run of fresh seeds, by a model.
 
 **How it showed.** Seed 725000000006486, one of about 31,000 with six replicas. All six disks were full, and no replica answered a read. No loss showed.
 
-**Cause.** Not established. Five replicas had applied less than was committed, and the sixth was in no view. They may have stopped applying because too many indexes were
-unwritten, as in [E116](E116.md), although here every replica had a checkpoint.
+**Cause.** Applying waits while too many tables are unwritten, and reads wait for it. If the disks fill then, the tables are never written. The seed stopped showing the bug when the timing of runs changed, but a script gives its state.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** On a full disk, applying goes up to 8,192 blocks past that wait. That is as far as the default window lets the log get ahead.
 
-**Test.** `known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load` first ran the seed, which stopped showing the bug when the timing of runs changed. It is now a script that lets the log get ahead of the checkpoints and then fills the disks.
-That gives the seed's state, with replicas that have a checkpoint and have stopped applying, so unwritten tables are enough to cause it.
+**Test.** `reads_go_on_when_all_six_disks_fill_under_load`
 
-**Cost.** None.
+**Cost.** A replica with a full disk may keep the tables of another 32 MiB of log in memory, which is two thirds of a standard segment. This was not measured.

@@ -345,10 +345,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [E113](E113.md) | An unproven recovery joined a dropped block to a log that it never followed | fixed |
 | [E114](E114.md) | Three replicas stayed stopped after a lost entry's bytes were put back | fixed |
 | [E115](E115.md) | One old disk of three stopped the cluster, and the status blamed a sound replica | fixed; the start still waits, and one command ends that |
-| [E116](E116.md) | Reads stop on a full disk that has lost the only checkpoint | **open, untouched** |
+| [E116](E116.md) | Reads stop on a full disk that has lost the only checkpoint | **open, partly fixed** |
 | [E117](E117.md) | Payments wait for the archive if they need a replica whose last hash nobody has kept | **open, tried and failed** |
 | [E118](E118.md) | A slow founding advises `mendlog recover` | fixed |
-| [E119](E119.md) | Reads can stop when all six disks fill under load | **open, untouched** |
+| [E119](E119.md) | Reads can stop when all six disks fill under load | fixed |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|

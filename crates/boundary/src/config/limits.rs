@@ -415,6 +415,9 @@ pub const LOGGED_EXPIRY_SIZE: usize = 64;
 pub const LOGGED_ENTRY_OVERHEAD: usize = 16;
 /// Applying waits while this many finished segments have yet to be flushed.
 pub const MAX_UNFLUSHED_SEGMENTS: usize = 2;
+/// On a full disk, applying goes this many blocks (32 MiB) past that wait. It is as far as the default
+/// window lets a replica's log get ahead of its state machine.
+pub const MAX_BLOCKS_PAST_STALL: u64 = 8192;
 /// About how many blocks one step of a flush, compaction or checkpoint reads or writes, unless a
 /// whole segment is smaller.
 pub const MAINTENANCE_STEP_BLOCKS: u64 = 256;

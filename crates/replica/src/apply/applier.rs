@@ -330,6 +330,13 @@ impl Applier {
         }
     }
 
+    /// Notes whether the disk has no room for tables.
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        if let Stage::Open(open) = &mut self.stage {
+            open.pipeline.set_disk_full(is_full);
+        }
+    }
+
     /// On a full disk, advances only the maintenance tasks that keep the log up to `commit` from
     /// being applied. Reads wait for that. After a restart most of these tables are on the disk
     /// already, so writing them again takes no room.

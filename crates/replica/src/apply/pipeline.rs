@@ -18,8 +18,8 @@ use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::config::{
-    APPLY_JOB_BLOCKS, APPLY_JOIN_BLOCKS, MAX_INLINE_JOB_BLOCKS, MAX_RESOLVE_AHEAD_BLOCKS,
-    MAX_RESOLVE_JOBS, MAX_UNFLUSHED_SEGMENTS, RESOLVE_JOB_BLOCKS,
+    APPLY_JOB_BLOCKS, APPLY_JOIN_BLOCKS, MAX_BLOCKS_PAST_STALL, MAX_INLINE_JOB_BLOCKS,
+    MAX_RESOLVE_AHEAD_BLOCKS, MAX_RESOLVE_JOBS, MAX_UNFLUSHED_SEGMENTS, RESOLVE_JOB_BLOCKS,
 };
 use crate::context::Context;
 use crate::job::{Finished, Generation};
@@ -47,6 +47,10 @@ pub(super) struct ApplyPipeline {
     published: Option<Arc<Published>>,
     /// A damaged block that must be repaired before the pipeline can continue.
     blocked: Option<BlockRef>,
+    /// Whether the disk has no room for tables.
+    is_disk_full: bool,
+    /// The block at which applying met a backlog of unwritten tables, while that lasts.
+    stalled_at: Option<u64>,
 }
 
 /// How urgently the log's batches must be applied to the state machine.
@@ -139,7 +143,14 @@ impl ApplyPipeline {
             applying: VecDeque::new(),
             published: None,
             blocked: None,
+            is_disk_full: false,
+            stalled_at: None,
         }
+    }
+
+    /// Notes whether the disk has no room for tables.
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.is_disk_full = is_full;
     }
 
     /// How much of the log has been applied.
@@ -399,6 +410,13 @@ impl ApplyPipeline {
         (has_room && !has_stopped).then_some(last.blocks.end)
     }
 
+    /// Whether applying from block `start` must wait for unwritten tables, which bounds memory. On a
+    /// full disk they cannot be written, and reads would wait too, so it goes a little further.
+    fn must_await_tables(&self, start: u64) -> bool {
+        self.stalled_at
+            .is_some_and(|stall| !self.is_disk_full || start >= stall + MAX_BLOCKS_PAST_STALL)
+    }
+
     /// Starts a job to apply the next batches that are both resolved and committed. Returns whether
     /// it did.
     fn apply(&mut self, cx: &mut Context, commit: Head, wants_results: bool) -> bool {
@@ -435,11 +453,15 @@ impl ApplyPipeline {
         let is_small = blocks <= MAX_INLINE_JOB_BLOCKS;
         if batches.is_empty()
             || is_small && !self.applying.is_empty()
-            || self.state_machine.backlog() >= MAX_UNFLUSHED_SEGMENTS
             || self
                 .state_machine
                 .has_tree_backlog(cx.tuning.max_lag_blocks())
         {
+            return false;
+        }
+        let has_backlog = self.state_machine.backlog() >= MAX_UNFLUSHED_SEGMENTS;
+        self.stalled_at = has_backlog.then(|| self.stalled_at.unwrap_or(start));
+        if self.must_await_tables(start) {
             return false;
         }
         self.applying.push_back(ApplyJob {

@@ -237,6 +237,7 @@ impl Apply {
         // superblock would still refer to those blocks.
         let is_skip_unrecorded =
             applier.checkpoints.gap.is_some() && recorded.critical.truncations != log.truncations();
+        applier.set_disk_full(health.must_not_grow(cx));
         if cx.may_write && !health.must_not_grow(cx) && !is_skip_unrecorded {
             applier.poll_growth(cx, repairer, budget);
         } else if !is_skip_unrecorded {

@@ -421,9 +421,9 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
     assert!(!made.is_empty() && made.is_sorted(), "{made:?}");
 }
 
+/// Bug E119.
 #[test]
-#[should_panic(expected = "no replica answers a read")]
-fn known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load() {
+fn reads_go_on_when_all_six_disks_fill_under_load() {
     let mut setup = Setup::of(6).tiny();
     setup.tuning.window_blocks = 4096;
     let mut cluster = Cluster::led_by(A, setup);

@@ -1614,10 +1614,21 @@ fn an_empty_replica_learns_from_its_peers_what_its_block_without_a_header_follow
 }
 
 #[test]
+fn a_short_log_is_replayed_on_a_full_disk_that_has_lost_the_only_checkpoint() {
+    read_on_a_full_disk_with_no_checkpoint(Setup::of(1).tiny(), 800);
+}
+
+#[test]
 #[should_panic(expected = "the read was not answered")]
 fn known_bug_e116_reads_go_on_when_a_full_disk_has_the_only_checkpoint_and_loses_it() {
-    let mut cluster = Cluster::with(Setup::of(1).tiny());
-    cluster.commit_blocks(800).settle().stop([A]);
+    let mut setup = Setup::of(1);
+    setup.geometry.segment_blocks = 128;
+    read_on_a_full_disk_with_no_checkpoint(setup, 10_000);
+}
+
+fn read_on_a_full_disk_with_no_checkpoint(setup: Setup, blocks: usize) {
+    let mut cluster = Cluster::with(setup);
+    cluster.commit_blocks(blocks).settle().stop([A]);
     cluster.tamper([A], |drive| {
         for file in drive.medium.list() {
             if matches!(file, FileName::Table(_)) {
