@@ -216,22 +216,19 @@ fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
         && others.iter().all(is_given_up)
 }
 
-/// Whether a bucket's listings leave out keys, and the plan has neither kept nor listed its last block.
+/// Whether a bucket's listings leave out keys, and the plan has neither kept nor listed the last
+/// block that some incarnation has there.
 fn has_missed_a_tip(world: &World, plan: &Plan) -> bool {
-    let log = format!(
-        "-{:016x}/log/",
-        world.recovered.map_or(0, |it| it.incarnation)
-    );
-    let in_stores = plan
-        .report()
-        .losses
-        .iter()
-        .filter(|it| it.incarnation.is_some());
-    let seen = in_stores.fold(plan.kept.blocks, |end, it| end.max(it.blocks.end));
-    let end_of = |key: &String| key.rsplit('-').nth(1)?.parse::<u64>().ok();
+    let is_missed = |key: &String| {
+        let is_its_own = |incarnation: u64| key.contains(&format!("-{incarnation:016x}/log/"));
+        let losses = plan.report().losses.iter();
+        let own = losses.filter(|it| it.incarnation.is_some_and(is_its_own));
+        let seen = own.fold(plan.kept.blocks, |end, it| end.max(it.blocks.end));
+        key.rsplit('-').nth(1).and_then(|it| it.parse().ok()) > Some(seen)
+    };
     world.buckets.iter().any(|bucket| {
         let omits_keys = (bucket.service().lies.iter()).any(|it| it.0 == BucketLie::StaleList);
-        omits_keys && bucket.keys(&log).iter().any(|it| end_of(it) > Some(seen))
+        omits_keys && bucket.keys("/log/").iter().any(is_missed)
     })
 }
 

@@ -378,3 +378,21 @@ fn an_unreadable_object_that_no_plan_saw_is_named_and_halts_the_cluster_once_it_
     cluster.assert_waits(WaitKind::OldDisks);
     cluster.end_wait(WaitKind::OldDisks).assert_holds(paid);
 }
+
+#[test]
+fn the_first_incarnations_entries_halt_the_cluster_if_a_second_plan_did_not_see_them() {
+    let (mut cluster, kept, mut unseen) = destroyed_after(2);
+    let first = cluster.restore(&Settings::default(), &[]);
+    let its_log = format!("{:016x}/log/", first.founding.incarnation);
+    unseen.extend(cluster.bucket(0).keys(&its_log));
+    let objects = Vec::from_iter(unseen.iter().flat_map(|it| cluster.bucket(0).remove(it)));
+    cluster.destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert_eq!(plan.kept.position, kept);
+    let paid = cluster.start(ALL).open(&plan).commit(transfer(1, 2, 7));
+
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+
+    cluster.reboot(ALL).assert_waits(WaitKind::OldDisks);
+    cluster.end_wait(WaitKind::OldDisks).assert_holds(paid);
+}
