@@ -17,6 +17,11 @@ async fn with_short_window() -> Cluster {
     with_short_window_and([]).await
 }
 
+/// The same at level 4, where the ledger forgets more IDs, and only the commands keep them from being paid again.
+async fn with_short_window_at_level_4() -> Cluster {
+    with_short_window_and(["--max-level=4".to_owned()]).await
+}
+
 async fn with_short_window_and(flags: impl IntoIterator<Item = String>) -> Cluster {
     let mut cluster = Cluster::unformatted(1, &["--geometry=tiny"]);
     let mut format = cluster.member("format", 0);
@@ -61,7 +66,15 @@ pub async fn forget(cluster: &Cluster) {
 
 #[tokio::test]
 async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
-    let cluster = with_short_window().await;
+    run_commands_again_after_the_window(with_short_window().await).await;
+}
+
+#[tokio::test]
+async fn at_level_4_commands_that_are_run_again_after_the_window_pay_nothing_twice() {
+    run_commands_again_after_the_window(with_short_window_at_level_4().await).await;
+}
+
+async fn run_commands_again_after_the_window(cluster: Cluster) {
     let before = SystemTime::now();
     let date = humantime::format_rfc3339(before);
     let [undated, dated, hold] = [(); 3].map(|()| Uuid::new_v4());
@@ -155,7 +168,15 @@ fn pay_dated_now(cluster: &Cluster, id: impl std::fmt::Display, flags: &str) -> 
 
 #[tokio::test]
 async fn no_kind_of_id_is_paid_again_under_a_new_date() {
-    let cluster = with_short_window().await;
+    pay_each_kind_of_id_under_a_new_date(with_short_window().await).await;
+}
+
+#[tokio::test]
+async fn at_level_4_no_kind_of_id_is_paid_again_under_a_new_date() {
+    pay_each_kind_of_id_under_a_new_date(with_short_window_at_level_4().await).await;
+}
+
+async fn pay_each_kind_of_id_under_a_new_date(cluster: Cluster) {
     let client = cluster.client();
     let made = json_of(&cluster, "pay --from 1 --to 2 --amount 1");
     let made: Uuid = made["id"].as_str().unwrap().parse().unwrap();
@@ -424,7 +445,15 @@ async fn a_file_that_left_no_marker_is_not_paid_again_under_a_new_date() {
 
 #[tokio::test]
 async fn one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date() {
-    let cluster = with_short_window().await;
+    import_one_old_line_with_no_marker(with_short_window().await).await;
+}
+
+#[tokio::test]
+async fn at_level_4_one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date() {
+    import_one_old_line_with_no_marker(with_short_window_at_level_4().await).await;
+}
+
+async fn import_one_old_line_with_no_marker(cluster: Cluster) {
     let line = |amount| format!("{},1,2,{amount}\n", Uuid::new_v4());
     let old = line(1000);
     import_now(&cluster, "", &format!("id,from,to,amount\n{old}")).assert_ok();

@@ -64,7 +64,18 @@ async fn a_file_that_a_bank_and_the_operator_both_run_is_paid_once() {
 
 #[tokio::test]
 async fn a_bank_and_the_operator_who_start_together_pay_a_file_once() {
-    let cluster = Cluster::secure(1).await;
+    start_a_file_together(Cluster::secure(1).await).await;
+}
+
+/// The ledger does not compare their IDs yet, so only their claims keep them apart.
+#[tokio::test]
+async fn at_level_3_a_bank_and_the_operator_who_start_together_pay_a_file_once() {
+    let mut cluster = Cluster::certified(1);
+    cluster.add_flags(["--max-level=3".to_owned()]);
+    start_a_file_together(cluster.start_with_banks().await).await;
+}
+
+async fn start_a_file_together(cluster: Cluster) {
     let text = format!("{HEADER}{}", "1,2,1,Fee\n".repeat(500));
     for round in 1..=10 {
         let mut runs = ["bank-1", "operator"].map(|holder| {

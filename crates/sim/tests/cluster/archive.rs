@@ -248,6 +248,26 @@ fn puts_that_are_lost_or_garbled_leave_no_hole_in_the_log() {
     assert_eq!(world.archived_blocks(0), world.truth.committed().len());
 }
 
+/// A slow store gets objects of many blocks. A peer would step in, and fill a hole.
+#[test]
+fn a_put_that_is_garbled_before_its_last_block_leaves_no_hole_in_the_log() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 1,
+        ..Setup::of(1)
+    });
+    cluster.assert_archived().bucket(0).service().latency = millis(100);
+    cluster.bucket(0).service().lies = vec![(BucketLie::GarbledPut, 0.5)];
+
+    for _ in 0..60 {
+        cluster.commit_blocks(10).run_for(millis(200));
+    }
+
+    assert!(cluster.bucket(0).service().told.len() > 5);
+    cluster.bucket(0).heal();
+    let world = &cluster.run_for(seconds(10)).world;
+    assert_eq!(world.archived_blocks(0), world.truth.committed().len());
+}
+
 #[test]
 fn a_batch_that_is_not_committed_is_not_uploaded() {
     let mut cluster = with_buckets(1);

@@ -8,7 +8,7 @@ use mendlog_ledger::{
     Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Lane, Rejection, Reply};
-use mendlog_sim::{Cluster, Response, Setup, account, hold, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Response, Setup, account, hold, millis, seconds, transfer};
 use mendlog_state::{Answer, Found, Query};
 
 use crate::fixtures::*;
@@ -112,6 +112,22 @@ fn a_retry_gets_its_first_answer_though_its_bank_may_send_nothing_more() {
         assert_eq!(pay(&mut cluster, 1, 6, 1), Err(Rejection::NewClientLimit));
         // Repeat with a new primary, whose rate limiter has seen none of these clients.
         cluster.crash([A]).commit(transfer(1, 2, 1));
+    }
+}
+
+/// The replica that was called would look the request up too, but needs a read index for that.
+#[test]
+fn the_primary_itself_looks_up_a_retry_that_is_over_a_limit() {
+    let mut cluster = six_tiny();
+    let requests =
+        [1, 2, 3, 4, 5].map(|client| request(&mut cluster, 1, client, transfer(1, 2, 1), 1));
+    let receipts = requests.clone().map(|request| cluster.write(&request));
+    set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 0);
+    cluster.lose(Messages::of("read-index"));
+
+    for (request, receipt) in requests.into_iter().zip(receipts) {
+        let answer = cluster.ask(F, Call::Write(request));
+        assert_eq!(answer, Ok(Reply::Written(receipt)));
     }
 }
 

@@ -4,7 +4,7 @@
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Rejection, Reply};
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 use mendlog_state::{Found, Query};
 
 use crate::fixtures::*;
@@ -140,13 +140,24 @@ fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
 
 #[test]
 fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
-    read_what_the_primary_has_missed("prepare-ok", &[F]);
-    read_what_the_primary_has_missed("commit-recorded", &[E, F]);
+    read_what_the_primary_has_missed(three_sites(), "prepare-ok", &[F]);
+    read_what_the_primary_has_missed(three_sites(), "commit-recorded", &[E, F]);
+}
+
+/// Of five replicas, the primary and two backups that have not acked are a majority.
+#[test]
+fn rule_12_a_primary_that_has_a_majority_of_acks_does_not_rule_out_a_commit() {
+    let mut cluster = Cluster::led_by(A, Setup::of(5));
+    for site in [vec![A, B], vec![C, D], vec![E]] {
+        let others = cluster.all_but(site.clone());
+        cluster.delay(site, others, millis(5));
+    }
+    cluster.run_for(seconds(2));
+    read_what_the_primary_has_missed(cluster, "commit-recorded", &[B, E]);
 }
 
 /// The `stalled` answer heartbeats but never ack. C's and D's acks, or their records, do not reach the primary.
-fn read_what_the_primary_has_missed(kind: &'static str, stalled: &[u8]) {
-    let mut cluster = three_sites();
+fn read_what_the_primary_has_missed(mut cluster: Cluster, kind: &'static str, stalled: &[u8]) {
     cluster
         .stall(stalled.iter().copied(), Lane::Superblock)
         .hold(Messages::of(kind).from([C, D]));

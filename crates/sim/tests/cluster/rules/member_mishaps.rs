@@ -437,6 +437,16 @@ fn voters_doubt_a_roster_whose_cold_start_three_of_them_lack() {
     assert!(trouble.contains("member 6 says that"), "{trouble}");
 }
 
+/// A voter would take the claim for hearsay in any case. A standby has only the voters' denials.
+#[test]
+fn a_standby_doubts_a_roster_whose_cold_start_three_voters_lack() {
+    let [mut cluster, copy] = with_a_copy();
+    mount(cluster.crash(0..8), &copy, [6]);
+    cluster.start([0, 1, 2, 7]).run_for(seconds(1));
+    let trouble = cluster.start([6]).run_for(seconds(8)).status(7).trouble;
+    assert!(trouble.contains("member 6 says that"), "{trouble}");
+}
+
 #[test]
 fn a_member_doubts_its_own_roster_if_three_voters_lack_its_cold_start() {
     let trouble = trouble_beside_a_copys_successor(6);
