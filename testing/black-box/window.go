@@ -113,8 +113,12 @@ func (w *Window) Note(entries []*api.Entry, level uint32) {
 	first := entries[0]
 	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, first.Time}
 	for _, entry := range entries {
-		// These refusals judge no transfer, so the horizon need not cover their dates.
-		if entry.Outcome != duplicate && entry.Outcome != tooOld && entry.Outcome != tooManyUndated {
+		if entry.Outcome == tooManyUndated {
+			// The ID stays unused, so the horizon need not cover the date in it.
+			if date := entry.TransferOrNote().GetCreatedAt(); date <= entry.Time+furthestAhead {
+				request.latest = max(request.latest, date)
+			}
+		} else if entry.Outcome != duplicate && entry.Outcome != tooOld {
 			request.latest = max(request.latest, entry.TransferOrNote().GetCreatedAt())
 			if date, ok := dateInID(entry); ok && level >= finalityLevel && !w.IsUndated(entry) {
 				request.latest = max(request.latest, date)
