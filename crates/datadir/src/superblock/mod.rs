@@ -212,14 +212,6 @@ impl RecordedLog {
         Self::from_contents(&superblock::decode_first_copy(block)?.contents)
     }
 
-    /// The commit point once the side record in `block` is added, if that was made for this log.
-    pub fn commit_with(&self, block: &[u8]) -> Head {
-        superblock::decode_side_records(block)
-            .find_map(|(_, contents)| SideRecord::decode(&contents))
-            .filter(|record| record.heads.contains(&self.head))
-            .map_or(self.commit, |record| self.commit.max(record.commit))
-    }
-
     /// Decodes the contents of one copy of a superblock.
     pub fn from_contents(contents: &[u8]) -> Option<Self> {
         let (Superblock { state, .. }, is_end_marked) = Superblock::decode_contents(contents)?;

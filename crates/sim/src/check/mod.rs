@@ -18,6 +18,7 @@ mod reads;
 mod real_time;
 mod receipts;
 mod scheme;
+mod side_record;
 mod truth;
 
 use std::fmt::Arguments;

@@ -21,10 +21,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
 use mendlog_replica::RecordedLog;
-use mendlog_store::{Address, Block, Geometry, LogBlock};
+use mendlog_store::{Address, Block, FileName, Geometry, LogBlock};
 
+use super::side_record::SideRecord;
 use super::{Guarantee, ensure};
-use crate::{BlockLocation, Setup};
+use crate::disk::SECTOR_SIZE;
+use crate::{BlockLocation, Medium, Setup};
 
 /// The committed log, and what each replica has flushed, from which the checker confirms that every
 /// commit had a quorum.
@@ -213,8 +215,11 @@ impl GroundTruth {
             self.counted_superblocks[member.index()] = flushed;
         }
         for block in std::mem::take(&mut self.flushed_side_records[member.index()]) {
-            if let Some(superblock) = self.counted_superblocks[member.index()] {
-                self.observe_record(replica, superblock.commit_with(&block), superblock.view);
+            if let Some(superblock) = self.counted_superblocks[member.index()]
+                && let Some(record) = SideRecord::all_in(&block).next()
+                && record.heads.contains(&superblock.head)
+            {
+                self.observe_record(replica, record.commit, superblock.view);
             }
         }
     }
@@ -231,8 +236,8 @@ impl GroundTruth {
         }
     }
 
-    /// Counts the record of `commit` that a replica has started with, and returns the view whose
-    /// acks it rests on.
+    /// Checks that the `commit` that a replica has started with is recorded on its `medium`, and returns
+    /// the view whose acks it rests on.
     ///
     /// That may be later than the superblock's log `view`, if a side record has outlasted a newer
     /// superblock. Or a crash may have left the superblock on the disk without its flush having been
@@ -242,18 +247,32 @@ impl GroundTruth {
         replica: ReplicaId,
         commit: Head,
         view: View,
+        medium: &Medium,
     ) -> View {
+        let superblocks = stored_superblocks(medium);
+        let is_in_superblock = superblocks.iter().any(|it| it.commit == commit);
+        let is_in_side_record = stored_blocks(medium, FileName::SideRecords)
+            .any(|block| SideRecord::all_in(&block).any(|it| it.commit == commit));
+        ensure!(
+            is_in_superblock || is_in_side_record,
+            Guarantee::Durable,
+            "replica {replica} starts with {commit:?} as committed, which its disk does not record"
+        );
         let mut views = self.recorded.keys().copied();
         if let Some(view) = views.find(|&it| self.covered_by(commit, it).len() >= self.quorum) {
             return view;
         }
-        let head = self
-            .recorded
-            .entry(view)
-            .or_default()
-            .entry(replica)
-            .or_default();
-        *head = commit.max(*head);
+        let is_ack = |it: &RecordedLog| {
+            let (log_view, head) = it
+                .vouched
+                .map_or((it.log_view, it.head), |it| (it.view, it.head));
+            log_view == view && self.includes(head, commit)
+        };
+        if superblocks.iter().any(is_ack) {
+            let heads = self.recorded.entry(view).or_default();
+            let head = heads.entry(replica).or_default();
+            *head = commit.max(*head);
+        }
         view
     }
 
@@ -408,6 +427,26 @@ impl GroundTruth {
                 .for_each(|(&later, &start)| self.check_start(later, start, head));
         }
     }
+}
+
+/// What each block of a file holds, and what it held before any damage, which may have come after the
+/// replica read it.
+fn stored_blocks(medium: &Medium, file: FileName) -> impl Iterator<Item = Bytes> {
+    medium.written(file).into_iter().flat_map(move |index| {
+        let intended = medium.intended((file, index)).cloned();
+        medium.read(file, index, 1).into_iter().chain(intended)
+    })
+}
+
+/// Every copy of a superblock on a disk.
+fn stored_superblocks(medium: &Medium) -> Vec<RecordedLog> {
+    let files = [FileName::Superblock, FileName::SpareSuperblock];
+    let blocks = files.into_iter().flat_map(|it| stored_blocks(medium, it));
+    let copies = blocks.flat_map(|block| {
+        let sectors = (0..block.len()).step_by(SECTOR_SIZE);
+        sectors.filter_map(move |at| RecordedLog::decode(&[&block[at..], &block[..at]].concat()))
+    });
+    copies.collect()
 }
 
 /// Whether `bytes` equal the block. Most copies share memory with the original, so comparing

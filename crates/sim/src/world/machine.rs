@@ -15,6 +15,7 @@ use mendlog_replica::{
 use parking_lot::MutexGuard;
 
 use super::members::KeyOfPlace;
+use super::write_order::WriteOrder;
 use super::{Input, World, WorldEvent};
 use crate::{Clock, Drive, Fault, KEY_SEED, Mark, Medium, Outage, Rng, SimulatedDisk, millis};
 
@@ -111,8 +112,10 @@ pub(super) struct Process {
     pub(super) caught_up: bool,
     /// When the replica is next to be polled.
     pub(super) next_poll: Option<Duration>,
-    /// Jobs that have been scheduled but have not run yet, by number.
-    pub(super) jobs: BTreeMap<u64, Job>,
+    /// Jobs that have been scheduled but have not run yet, by number, each with the time at which it
+    /// was handed out.
+    pub(super) jobs: BTreeMap<u64, (Job, Duration)>,
+    pub(super) write_order: WriteOrder,
     /// The lane of each job whose result the replica has not received yet.
     pub(super) busy: Vec<Lane>,
     /// The unanswered calls, each with the simulated time by which the replica must answer it.
@@ -402,6 +405,7 @@ impl World {
             caught_up: false,
             next_poll: None,
             jobs: BTreeMap::new(),
+            write_order: WriteOrder::default(),
             busy: Vec::new(),
             calls: BTreeMap::new(),
             pause: None,
@@ -434,6 +438,7 @@ impl World {
             for job in process
                 .jobs
                 .into_values()
+                .map(|(job, _)| job)
                 .filter(|job| !machine.stalled_lanes.contains(&job.lane()))
             {
                 // In the server, jobs run on their own threads and may be partway through at a

@@ -14,6 +14,7 @@ mod machine;
 mod members;
 mod network;
 mod pruning_checker;
+mod write_order;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -417,7 +418,11 @@ impl World {
             && process.replica.status().counters.views == 0
         {
             let view = process.replica.log_view();
-            found_in = Some(self.truth.observe_found_record(place, committed, view));
+            let medium = &machine.disk.drive().medium;
+            found_in = Some(
+                self.truth
+                    .observe_found_record(place, committed, view, medium),
+            );
         }
         let mut is_counted_by_backup = false;
         self.truth.observe_commit(me, committed, || {
@@ -695,6 +700,7 @@ impl World {
     /// Schedules a job to run soon, as if on a thread pool.
     fn hand_out(&mut self, me: ReplicaId, job: Job) {
         let number = self.sequence;
+        let now = self.now;
         let delay = self.rng.about(self.setup.disk_latency);
         let process = self
             .machine(me)
@@ -702,7 +708,7 @@ impl World {
             .as_mut()
             .expect("it has just been polled");
         process.busy.push(job.lane());
-        process.jobs.insert(number, job);
+        process.jobs.insert(number, (job, now));
         self.schedule(delay, me, WorldEvent::Run(number));
     }
 
@@ -715,9 +721,11 @@ impl World {
         let may_start = process
             .jobs
             .get(&number)
+            .map(|(job, _)| job)
             .filter(|job| Some(job.name()) != self.stalled_job)
             .is_some_and(|job| !machine.stalled_lanes.contains(&job.lane()));
-        let Some(job) = may_start.then(|| process.jobs.remove(&number)).flatten() else {
+        let Some((job, handed_out)) = may_start.then(|| process.jobs.remove(&number)).flatten()
+        else {
             return;
         };
         let name = job.name();
@@ -727,11 +735,13 @@ impl World {
             machine.limit_destroyed_writes();
         }
         take_bucket_time(&self.buckets);
+        machine.disk.drive().job_writes = Some(Vec::new());
         let done = Box::new(job.run());
         let bucket_time = take_bucket_time(&self.buckets);
 
         let mut drive = machine.disk.drive();
         let (calls, blocks) = drive.take_work();
+        let writes = drive.job_writes.take().unwrap_or_default();
         let dead = drive.dead;
         let crash_kind = machine.crash_kind;
         drop(drive);
@@ -754,6 +764,9 @@ impl World {
             return self.end(me, crash_kind);
         }
         let delay = stall + bucket_time + self.rng.about(work + micros(10));
+        if let Some(process) = &mut self.machines[me.index()].process {
+            (process.write_order).observe(me, lane, handed_out..self.now + delay, &writes);
+        }
         self.schedule(
             delay,
             me,

@@ -83,7 +83,7 @@ fn read_slot(disk: &dyn Disk, directory: DirectoryId, block: u64) -> io::Result<
 }
 
 /// Decodes the intact sectors of a block of side records, each with its directory's ID.
-pub fn decode_side_records(block: &[u8]) -> impl Iterator<Item = (DirectoryId, Vec<u8>)> {
+fn decode_side_records(block: &[u8]) -> impl Iterator<Item = (DirectoryId, Vec<u8>)> {
     let sectors = block.chunks_exact(SECTOR_SIZE);
     sectors
         .filter_map(|sector| decode_with(&MAGIC, None, sector))

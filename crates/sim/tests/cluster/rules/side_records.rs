@@ -57,6 +57,16 @@ fn rule_17_a_side_record_outlasts_the_superblock_that_it_was_made_for() {
     assert_eq!(found_by(&mut cluster, B), x.position);
 }
 
+/// The checkers fail this test if the first commit point is not on the disk.
+#[test]
+fn rule_17_a_start_does_not_count_what_was_only_acked_as_committed() {
+    let mut cluster = six();
+    cluster.lose(Messages::of("prepare-ok"));
+    cluster.submit(A, transfer(1, 2, 100));
+    let acked = cluster.run_for(millis(20)).status(B).durable;
+    assert!(found_by(cluster.crash(ALL), B) < acked);
+}
+
 #[test]
 fn rule_17_a_power_cut_in_one_side_record_leaves_the_one_before() {
     let mut cluster = six();

@@ -1,0 +1,84 @@
+//! Checks rule 13 from the bytes that a process writes, and not from what it says about them.
+//!
+//! A superblock that promises end marks is never in flight beside a write of the log. One that does
+//! not, and the one after it, go to the spare file too.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Lane, RecordedLog};
+use mendlog_store::{FileName, superblock};
+
+use crate::BlockLocation;
+use crate::check::{Guarantee, ensure};
+use crate::disk::is_superblock;
+
+/// What one process has written.
+#[derive(Default)]
+pub(super) struct WriteOrder {
+    /// When its last write of the log ends.
+    append_ends: Duration,
+    /// When its last write of a superblock that promises end marks ends.
+    marked_ends: Duration,
+    newest: Option<Version>,
+}
+
+#[derive(Clone, Copy)]
+struct Version {
+    sequence: u64,
+    is_end_marked: bool,
+    /// Whether it must go to the spare file, and has not yet.
+    lacks_spare: bool,
+}
+
+impl WriteOrder {
+    /// Checks the writes of a job that is in flight for `span`.
+    pub fn observe(
+        &mut self,
+        me: ReplicaId,
+        lane: Lane,
+        span: Range<Duration>,
+        writes: &[(BlockLocation, Bytes)],
+    ) {
+        for ((file, _), block) in writes {
+            let other_ends = if lane == Lane::Log && matches!(file, FileName::LogFile(_)) {
+                self.append_ends = span.end;
+                self.marked_ends
+            } else if is_superblock(*file)
+                && let Some(version) = self.observe_slot(me, *file, block)
+                && version.is_end_marked
+            {
+                self.marked_ends = span.end;
+                self.append_ends
+            } else {
+                continue;
+            };
+            ensure!(
+                other_ends <= span.start,
+                Guarantee::Durable,
+                "replica {me} writes its log beside a superblock that promises end marks"
+            );
+        }
+    }
+
+    /// Notes a block that is written to one of the superblock's files, and returns the version in it.
+    fn observe_slot(&mut self, me: ReplicaId, file: FileName, block: &[u8]) -> Option<Version> {
+        let copy = superblock::decode_first_copy(block)?;
+        let is_end_marked = RecordedLog::from_contents(&copy.contents)?.is_end_marked;
+        let previous = self.newest.take_if(|it| it.sequence != copy.sequence);
+        ensure!(
+            previous.is_none_or(|it| !it.lacks_spare),
+            Guarantee::Durable,
+            "replica {me} has no spare of a superblock that cannot rely on end marks"
+        );
+        let version = self.newest.get_or_insert(Version {
+            sequence: copy.sequence,
+            is_end_marked,
+            lacks_spare: !(is_end_marked && previous.is_some_and(|it| it.is_end_marked)),
+        });
+        version.lacks_spare &= file != FileName::SpareSuperblock;
+        Some(*version)
+    }
+}
