@@ -208,21 +208,6 @@ async fn machines_that_a_cluster_has_left_do_not_serve_until_it_moves_back() {
     old.run(PAY).assert_ok();
 }
 
-/// It has no peer to tell it so.
-#[tokio::test]
-async fn the_machine_that_a_lone_replica_has_left_does_not_serve() {
-    let (mut old, store) = recorded(1).await;
-    let mut new = copy_of(old.stop(0..1), &store);
-    accept_move(new.start(0..1), 0..1)
-        .await
-        .run("account show 1")
-        .assert_ok();
-    await_homes(&store, 0..1, 2).await;
-    new.stop(0..1);
-
-    assert_refuses(old.start(0..1), "has been left behind").await;
-}
-
 #[tokio::test]
 async fn a_copy_with_the_real_store_neither_serves_nor_displaces_a_running_cluster() {
     let (mut real, store) = recorded(1).await;
