@@ -430,6 +430,20 @@ mod tests {
     }
 
     #[test]
+    fn lateness_counts_only_up_to_twice_the_time_of_applying() {
+        for (round_trip, applying, expected) in [(1, 1, [53, 12]), (20, 3, [150, 50])] {
+            let mut window = ReplicationWindow::default();
+            window.on_round_trip(Instant(0), Duration::from_millis(round_trip));
+            for nth in 0..200 {
+                window.on_apply_time(Duration::from_millis(applying));
+                window.on_round_trip(Instant(0), Duration::from_millis(round_trip + 8 + nth % 2));
+            }
+            let spans = [WHOLE, ONE_BANK].map(|it| (window.duration(it).as_micros() + 500) / 1000);
+            assert_eq!(spans, expected);
+        }
+    }
+
+    #[test]
     fn late_heartbeats_do_not_lengthen_the_span_while_applying_is_prompt() {
         let mut window = ReplicationWindow::default();
         for millis in 20..100 {
