@@ -230,6 +230,8 @@ pub enum Mark {
     PrunedForkMounted,
     /// A cold start with wrong disks waited until the operator accepted a log.
     LogAccepted,
+    /// A copy's disk had committed a batch that was still undecided in the real cluster.
+    CopyCommittedBatchInFlight,
     /// A standby was given the seat of a retired member.
     StandbySeated,
     /// A replica took a checkpoint.

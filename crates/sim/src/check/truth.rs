@@ -57,6 +57,9 @@ pub struct GroundTruth {
     starts: BTreeMap<View, Head>,
     /// The highest head that each view has committed.
     commits: BTreeMap<View, Head>,
+    /// The end of a batch that was in flight when the cluster was copied, if the copy has committed it
+    /// and one of the copy's disks is now mounted here.
+    pub copys_commit: Option<Head>,
 }
 
 /// An entry that has no intact copy on any of a given set of replicas.
@@ -89,6 +92,7 @@ impl GroundTruth {
             pruned: Position(0),
             starts: BTreeMap::new(),
             commits: BTreeMap::new(),
+            copys_commit: None,
         }
     }
 
@@ -226,7 +230,7 @@ impl GroundTruth {
 
     fn observe_record(&mut self, replica: ReplicaId, commit: Head, view: View) {
         self.records[replica.index()] = self.record_of(replica).max(commit);
-        if commit.blocks > self.committed.len() as u64 {
+        if commit.blocks > self.committed.len() as u64 && !self.is_only_copys(commit) {
             let covered_by = self.covered_by(commit, view);
             ensure!(
                 covered_by.len() >= self.quorum,
@@ -336,6 +340,12 @@ impl GroundTruth {
     /// cluster's replicas have flushed.
     pub fn continues_committed(&self, log: Head) -> bool {
         (self.committed.last()).is_some_and(|last| self.includes(log, last.head()))
+    }
+
+    /// Whether `head` is the copy's commit point, and no quorum of this cluster has acked it. A new primary
+    /// takes it from the copy's disk too (W230). It does not count as committed for that.
+    pub(crate) fn is_only_copys(&self, head: Head) -> bool {
+        self.copys_commit == Some(head) && self.covered_by(head, View(!0)).len() < self.quorum
     }
 
     /// Whether the log that ends at `log` begins with the log that ends at `prefix`.

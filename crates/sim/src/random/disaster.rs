@@ -28,6 +28,19 @@ use crate::{
 ///
 /// If a report is untrue, a guarantee is violated, or a replica panics.
 pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
+    run_disaster(seed, replicas, trace, false)
+}
+
+/// The same, but every disk is first put back to before the faults, so that most runs lose an entry.
+///
+/// # Panics
+///
+/// If a report is untrue, a guarantee is violated, or a replica panics.
+pub fn simulate_disaster_with_loss(seed: u64, replicas: u8, trace: Trace) -> Run {
+    run_disaster(seed, replicas, trace, true)
+}
+
+fn run_disaster(seed: u64, replicas: u8, trace: Trace, rolls_all_back: bool) -> Run {
     let mut rng = Rng::new(seed.rotate_left(32) ^ u64::from(replicas));
     let mut setup = Setup {
         trace,
@@ -51,8 +64,13 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
             .world
             .truth
             .commit_position();
+        let victims = cluster.all().into_iter().filter(|_| rolls_all_back);
+        let images: Vec<_> = victims.map(|it| (it, cluster.disk_image(it))).collect();
         nemesis.random_faults(&mut cluster, rng.span(millis(50), seconds(2)));
         entries_under_faults += cluster.world.truth.commit_position() - before;
+        for (victim, image) in &images {
+            cluster.roll_back(*victim, image);
+        }
         nemesis.destroy_disks(&mut cluster);
         let Some(plan) = nemesis.recover(&mut cluster) else {
             break;

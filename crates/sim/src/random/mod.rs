@@ -29,7 +29,7 @@ use std::time::Duration;
 
 pub use archive::scrub_despite_bucket_faults;
 use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
-pub use disaster::{simulate_disaster, start_after_disaster};
+pub use disaster::{simulate_disaster, simulate_disaster_with_loss, start_after_disaster};
 pub use forks::simulate_fork;
 pub use members::{simulate_every_feature, simulate_members};
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
@@ -40,7 +40,7 @@ pub use sites::{Cover, simulate_sites};
 pub use slips::simulate_slips;
 pub use special_scenarios::check_write_to_full_disks;
 use upgrades::Upgrades;
-pub use wrong_disks::simulate_wrong_disks;
+pub use wrong_disks::{simulate_copy_in_flight, simulate_wrong_disks};
 
 use crate::check::{Guarantee, ensure};
 use crate::clients::{Clients, LateTraffic};

@@ -6,10 +6,12 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::WaitKind;
+use mendlog_store::LogBlock;
 
 use crate::check::{Guarantee, ensure};
 use crate::{
-    Cluster, Coverage, Image, Mark, Paid, Rng, Setup, Trace, micros, millis, seconds, transfer,
+    Cluster, Coverage, Image, Mark, Messages, Paid, Rng, Setup, Trace, micros, millis, seconds,
+    transfer,
 };
 
 /// Cuts a cluster's power, and starts it with up to three wrong disks among six.
@@ -18,17 +20,47 @@ use crate::{
 ///
 /// If a guarantee is violated, or a replica panics.
 pub fn simulate_wrong_disks(seed: u64, replicas: u8, trace: Trace) -> Coverage {
+    start_with_wrong_disks(seed, replicas, trace, |_, _| {})
+}
+
+/// The same, with a copy that is made while a batch is in flight. Either cluster, both or neither may
+/// come to commit it.
+///
+/// # Panics
+///
+/// If a guarantee is violated, or a replica panics.
+pub fn simulate_copy_in_flight(seed: u64, replicas: u8, trace: Trace) -> Coverage {
+    start_with_wrong_disks(seed, replicas, trace, |cluster, rng| {
+        let primary = cluster.primary();
+        let mut unreached = cluster.all_but([primary]);
+        unreached.retain(|_| rng.one_in(2));
+        cluster.lose(Messages::of("prepare").to(unreached));
+        cluster.submit(primary, transfer(3, 4, 1));
+        let committed = cluster.world.truth.commit_position();
+        cluster.run_until("a disk has the batch", |it| {
+            it.all()
+                .iter()
+                .any(|&nth| it.status(nth).durable > committed)
+        });
+        cluster.heal();
+    })
+}
+
+/// `before_copy` is the last thing that happens to the cluster before it is copied.
+fn start_with_wrong_disks(
+    seed: u64,
+    replicas: u8,
+    trace: Trace,
+    before_copy: fn(&mut Cluster, &mut Rng),
+) -> Coverage {
     let mut rng = Rng::new(seed.rotate_left(11) ^ u64::from(replicas));
     let setup = Setup::draw(seed, replicas, &mut rng);
     let mut copy = Cluster::with(setup.clone());
     let mut cluster = Cluster::with(Setup { trace, ..setup });
     let all = cluster.all();
-    // A batch that is in flight would be in both logs, and perhaps committed only by the copy. The
-    // checkers could then take that disk neither for an old one nor for a foreign one.
     for it in [&mut cluster, &mut copy] {
-        it.run_for(seconds(1));
+        before_copy(it.run_for(seconds(1)), &mut Rng::new(seed));
     }
-    let shared = copy.world.truth.commit_position();
 
     if rng.one_in(4) {
         copy.readdress(all.clone(), 1);
@@ -52,13 +84,7 @@ pub fn simulate_wrong_disks(seed: u64, replicas: u8, trace: Trace) -> Coverage {
             }
             _ => {
                 copies.push(replica);
-                // A disk that has recorded none of the copy's commits may rejoin as an old one does.
-                let disk = &staging.last_disks[index];
-                if copy.start([replica]).status(replica).commit > shared {
-                    cluster.world.mount_foreign(ReplicaId(replica), disk);
-                } else {
-                    cluster.roll_back(replica, disk);
-                }
+                mount_copy(&mut cluster, &mut copy, replica, &staging.last_disks[index]);
             }
         }
     }
@@ -84,6 +110,29 @@ pub fn simulate_wrong_disks(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     }
     cluster.assert_guarantees_hold();
     cluster.world.coverage.clone()
+}
+
+/// Gives a replica the copy's disk. One that has recorded no commit that the cluster contradicts may
+/// rejoin as an old one does, but its word commits nothing.
+fn mount_copy(cluster: &mut Cluster, copy: &mut Cluster, replica: u8, disk: &Image) {
+    let recorded = copy.start([replica]).status(replica).commit;
+    let mut heads = copy.world.truth.committed().iter().map(LogBlock::head);
+    let commit = heads.find(|it| it.position == recorded);
+    let world = &mut cluster.world;
+    let mut own = world.truth.committed().iter().map(LogBlock::head);
+    if let Some(commit) = commit.filter(|&commit| own.all(|it| it != commit)) {
+        if !world.truth.continues_committed(commit) {
+            return world.mount_foreign(ReplicaId(replica), disk);
+        }
+        // The disk has the batch, although it may have flushed it only in the copy.
+        for block in world.truth.uncommitted_through(commit) {
+            let bytes = block.block().bytes().clone();
+            world.truth.observe_durable(ReplicaId(replica), bytes);
+        }
+        world.truth.copys_commit = Some(commit);
+        world.coverage.reach(Mark::CopyCommittedBatchInFlight);
+    }
+    world.roll_back(ReplicaId(replica), disk);
 }
 
 /// Acts as an operator who knows which disks are a copy's, but not which are old.

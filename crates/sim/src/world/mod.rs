@@ -407,7 +407,8 @@ impl World {
         if process.votes() {
             self.truth.observe_caught_up(me, place);
         }
-        let committed = if machine.foreign {
+        let is_hearsay = self.truth.is_only_copys(process.replica.committed());
+        let committed = if machine.foreign || is_hearsay {
             Head::GENESIS
         } else {
             process.replica.committed()

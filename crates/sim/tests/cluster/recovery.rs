@@ -889,17 +889,10 @@ fn disasters(seeds: Range<u64>, replicas: u8) -> Coverage {
 
 #[test]
 fn recovery_reports_are_true_whatever_the_disaster() {
-    let mut coverage = disasters(0..100, 6);
-    // Few disasters lose an entry, so go on until one has.
-    for seed in 100..400 {
-        if coverage.reached(Mark::RecoveryLostEntries) == 0 {
-            coverage.add(&disasters(seed..seed + 1, 6));
-        }
-    }
+    let coverage = disasters(0..100, 6);
     for mark in [
         Mark::RecoveryProven,
         Mark::RecoveryUnprovenButWhole,
-        Mark::RecoveryLostEntries,
         Mark::RecoveryDroppedBlocks,
         Mark::RecoveryInterrupted,
         Mark::RecoveryLeftOutReplica,
@@ -915,6 +908,17 @@ fn recovery_reports_are_true_whatever_the_disaster() {
     for replicas in [1, 3, 5] {
         disasters(0..10, replicas);
     }
+}
+
+/// Few ordinary disasters lose an entry.
+#[test]
+fn recovery_reports_are_true_in_disasters_that_lose_entries() {
+    let runs =
+        (0..30).map(|seed| mendlog_sim::simulate_disaster_with_loss(seed, 6, Trace::OnFailure));
+    let losses: u64 = runs
+        .map(|it| it.coverage.reached(Mark::RecoveryLostEntries))
+        .sum();
+    assert!(losses >= 5, "only {losses} recoveries lost an entry");
 }
 
 #[test]

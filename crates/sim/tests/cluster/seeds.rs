@@ -4,7 +4,8 @@
 use std::ops::Range;
 
 use mendlog_sim::{
-    Coverage, Mark, Run, Setup, Trace, simulate, simulate_every_feature, simulate_wrong_disks,
+    Coverage, Mark, Run, Setup, Trace, simulate, simulate_copy_in_flight, simulate_every_feature,
+    simulate_wrong_disks,
 };
 use rayon::prelude::*;
 
@@ -142,6 +143,16 @@ fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
 fn a_copy_is_made_only_after_the_batches_in_flight_have_committed() {
     simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
     simulate_wrong_disks(808_000_031_001_050, 6, Trace::Off);
+}
+
+#[test]
+fn a_copy_that_was_made_with_a_batch_in_flight_loses_nothing_and_brings_in_nothing() {
+    let mut coverage = Coverage::default();
+    for seed in 0..60 {
+        let replicas = [6, 6, 6, 5, 3][seed as usize % 5];
+        coverage.add(&simulate_copy_in_flight(seed, replicas, Trace::OnFailure));
+    }
+    assert!(coverage.reached(Mark::CopyCommittedBatchInFlight) > 0);
 }
 
 #[test]

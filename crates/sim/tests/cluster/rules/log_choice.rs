@@ -272,6 +272,32 @@ fn rule_8_as_many_wrong_disks_as_the_bounds_allow_lose_nothing_and_bring_in_noth
     assert!(coverage.reached(Mark::LogAccepted) > 0);
 }
 
+/// A takes the commit point from the copy's disk. The other four then rightly go on without that batch.
+#[test]
+#[should_panic(expected = "whose log is its own")]
+fn known_bug_w230_a_right_disk_rejoins_after_it_has_led_beside_a_copys_commit() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| {
+        let mut it = six();
+        it.run_for(seconds(3));
+        it.write_uncommitted(A, [B], transfer(1, 2, 7));
+        it.crash(ALL).heal();
+        it
+    });
+    copy.nominate(A).start(ALL).run_until_leading(A).heal();
+    copy.assert_converges().run_for(seconds(2)).crash(ALL);
+    cluster.roll_back(B, &copy.disk_image(B));
+    cluster.world.truth.copys_commit = copy.world.truth.committed().last().map(|it| it.head());
+
+    for kind in ["prepare", "pulled"] {
+        cluster.lose(Messages::of(kind));
+    }
+    cluster.nominate(A).start([A, B, D, E]).run_until_leading(A);
+    cluster.run_for(millis(100)).crash(ALL).heal();
+    let paid = cluster.start([C, D, E, F]).commit(transfer(1, 2, 100));
+
+    cluster.start([A]).run_until_caught_up(A).assert_holds(paid);
+}
+
 #[test]
 fn rule_19_a_backup_whose_note_is_late_for_two_cold_starts_still_catches_up() {
     let mut setup = Setup::of(6);
