@@ -158,3 +158,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [checks-of-waits.md](checks-of-waits.md) | Making the tests of waits strict again |
 | [contradictions.md](contradictions.md) | Settling the documents' contradictions |
 | [shared-ids.md](shared-ids.md) | Finding an ID that a bank and the operator share |
+| [weakened-tests.md](weakened-tests.md) | Putting back the tests that were weakened |
