@@ -249,20 +249,22 @@ impl Nemesis {
         let wrong = off_by(millis(250));
         // Smaller errors make no replica doubt a clock, so the cluster must serve in spite of them.
         let is_any_far_off = !off_by(seconds(10)).is_empty();
+        let doubting = |cluster: &Cluster| {
+            cluster.world.those(|machine| {
+                let warnings = machine.status().map(|it| it.warnings.concat());
+                warnings.is_some_and(|it| it.contains("jumped forward"))
+            })
+        };
         if voters.minus(wrong).len() < cluster.world.setup.quorum() && is_any_far_off {
             for replica in wrong.iter() {
                 cluster.world.machine(replica).clock.skew = 0;
             }
             cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup));
-        } else if cluster.world.setup.everyone().len() > 1 {
-            // Only a replica with no peers can still doubt an earlier correction.
+        } else if !voters.minus(doubting(cluster)).is_empty() {
+            // An earlier correction needs the operator only if no clock is left to confirm it.
             return;
         }
-        let doubting = cluster.world.those(|machine| {
-            let warnings = machine.status().map(|it| it.warnings.concat());
-            warnings.is_some_and(|it| it.contains("jumped forward"))
-        });
-        for replica in doubting.iter() {
+        for replica in doubting(cluster).iter() {
             let decision = mendlog_replica::Decision {
                 kind: mendlog_replica::WaitKind::Time,
                 subject: String::new(),

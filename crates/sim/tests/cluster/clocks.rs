@@ -940,3 +940,20 @@ fn a_lone_replica_that_started_with_a_slow_clock_believes_its_correction_once_to
         assert!(cluster.status(A).warnings.is_empty());
     }
 }
+
+#[test]
+fn three_slow_clocks_that_are_corrected_together_are_believed_once_the_operator_confirms_it() {
+    let mut cluster = Cluster::of(3);
+    let all = [A, B, C];
+    cluster.jump_clock(all, -448).reboot(all).assert_serves();
+    cluster.jump_clock(all, 448).run_for(seconds(10));
+    for replica in all {
+        let warnings = cluster.status(replica).warnings;
+        assert!(warnings.concat().contains("run `mendlog accept-time`"));
+    }
+
+    accept_time(&mut cluster);
+
+    cluster.commit(hold(1, 2, 100, 2));
+    assert_eq!(cluster.run_for(seconds(4)).status(A).open_holds, 0);
+}
