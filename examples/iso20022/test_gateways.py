@@ -57,6 +57,16 @@ class Gateways(unittest.TestCase):
         self.payee.receive("pacs.008", uetr)
         return uetr
 
+    def go_back_to(self, position: int) -> None:
+        """Restores the ledger to a position, and lets both gateways go on from there."""
+        self.payer.stop()
+        self.payee.stop()
+        self.command.restore(position)
+        for bank in (self.payer, self.payee):
+            (bank.home / "cursor").write_text(f"{position} 0")
+            bank.start()
+        self.settle()
+
     def hold_directly(self, uetr: str, cents: int, attachment: bytes) -> None:
         (self.home / "attachment").write_bytes(attachment)
         flags = f"--id={uetr} --created-at={datetime.now(UTC).isoformat()} --attachment=attachment --timeout={TIMEOUT}s"
@@ -352,17 +362,37 @@ class Gateways(unittest.TestCase):
         kept = self.last_position()
         payee.start()
         self.assertEqual([self.result(it) for it in uetrs], ["ACSC", "RJCT AC01"])
-        payer.stop()
-        payee.stop()
-        self.command.restore(kept)
         (payee.home / "customers.txt").write_text(f"{CUSTOMER}\n{STRANGER}\n")
-        for bank in (payer, payee):
-            (bank.home / "cursor").write_text(f"{kept} 0")
-            bank.start()
-        self.settle()
+        self.go_back_to(kept)
         results = [[Message.read(it).result for it in payer.files("pacs.002", uetr)] for uetr in uetrs]
         self.assertEqual(results, [["ACSC"] * 2, ["RJCT AC01"] * 2])
         self.assertEqual(self.balance(2), 101)
+
+    def test_a_payment_that_could_not_be_checked_stays_rejected_after_a_restore(self) -> None:
+        payer, payee = self.payer, self.payee
+        payee.stop()
+        settings = payee.home / "gateway.properties"
+        whole = settings.read_text()
+        settings.write_text(whole.replace("PAYRDEF0", "OTHRDEF0"))
+        uetr = payer.pay(100)
+        payer.wait_for("the hold", lambda: not list(payer.home.glob("in/*")))
+        kept = self.last_position()
+        payee.start()
+        self.assertEqual(self.result(uetr), "RJCT FF01")
+        settings.write_text(whole)
+        self.go_back_to(kept)
+        self.assertEqual([Message.read(it).result for it in payer.files("pacs.002", uetr)], ["RJCT FF01"] * 2)
+        self.assertEqual(self.balance(2), 1)
+
+    def test_a_name_in_out_is_not_given_again_although_told_lacks_it(self) -> None:
+        payer, payee = self.payer, self.payee
+        payee.stop()
+        uetr = payer.pay(100)
+        payer.wait_for("the hold", lambda: not list(payer.home.glob("in/*")))
+        (payer.home / f"out/{uetr}.pacs.002.xml").write_text("an earlier result")
+        payee.start()
+        self.settle()
+        self.assertEqual(Message.read(payer.home / f"out/{uetr}.2.pacs.002.xml").result, "ACSC")
 
     def test_only_a_whole_line_names_a_customer(self) -> None:
         customers = self.payee.home / "customers.txt"

@@ -605,6 +605,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V20](V20.md) | A kept refusal is not shared with its bank if the restore also cuts off the debit account | fixed |
 | [V21](V21.md) | A plan that keeps over 8 MiB of refusals cannot be stored | fixed |
 | [V22](V22.md) | A restore to a position says that current disks are old | fixed |
+| [V24](V24.md) | A restore undoes a bank's sign-off in silence | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
 | [W2](W2.md) | The clients cannot list open holds while the archive is down | fixed |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |

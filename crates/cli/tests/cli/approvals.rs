@@ -182,3 +182,23 @@ async fn the_receipt_of_a_control_that_lacked_approval_proves_that_reason() {
         "needs_approval"
     );
 }
+
+#[tokio::test]
+async fn a_grant_from_before_a_restore_runs_no_later_proposal() {
+    let mut cluster = under_the_rule(3).await;
+    cluster.assert_converges().await;
+    crate::denied_replicas::restore_in_place(&mut cluster, "");
+    run_as(cluster.start(0..3), ALICE, "open").assert_ok();
+    let position = propose(&cluster, "pay --from 1 --to 2 --amount 900 --propose");
+
+    for flags in ["", "--incarnation 7"] {
+        let grant = format!("approval grant {position} {flags}");
+        run_as(&cluster, BOB, &grant).assert_fails(2, "may be another proposal");
+    }
+    assert_eq!(balance(&cluster, 2).await, 0);
+
+    let shown = run_as(&cluster, BOB, &format!("approval show {position}")).assert_ok();
+    let (_, grant) = shown.split_once("to approve it: mendlog ").unwrap();
+    run_as(&cluster, BOB, grant).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 900);
+}

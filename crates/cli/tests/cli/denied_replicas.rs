@@ -189,16 +189,7 @@ async fn a_restored_founder_says_that_its_certificate_is_denied_and_joins_with_a
     let mut cluster = Cluster::secure(3).await;
     let serial = serial_of(&cluster, 2);
     through(&cluster, 0, &format!("access deny {serial}")).assert_ok();
-    cluster.stop(0..3);
-    for replica in 0..3 {
-        fs::rename(
-            cluster.data(replica),
-            cluster.root().join(format!("old-{replica}")),
-        )
-        .unwrap();
-    }
-    let restore = "restore --salvage old-0 old-1 old-2 --data 0 1 2 --gone 0,1,2";
-    operate(&cluster, &crate::restore::confirmed(&cluster, restore)).assert_ok();
+    restore_in_place(&mut cluster, "");
 
     cluster.start([0, 2]);
 
@@ -211,4 +202,36 @@ async fn a_restored_founder_says_that_its_certificate_is_denied_and_joins_with_a
     .await;
     cluster.certs("--dir certs --issue replica-2");
     through(cluster.start([1]), 2, "access list").assert_ok();
+}
+
+/// Stops a cluster of three, and restores it from its own disks onto the same machines.
+pub fn restore_in_place(cluster: &mut Cluster, flags: &str) {
+    cluster.stop(0..3);
+    for replica in 0..3 {
+        let old = cluster.root().join(format!("old-{replica}"));
+        fs::rename(cluster.data(replica), old).unwrap();
+    }
+    let restore = format!("restore --salvage old-0 old-1 old-2 --data 0 1 2 --gone 0,1,2 {flags}");
+    operate(cluster, &crate::restore::confirmed(cluster, &restore)).assert_ok();
+}
+
+#[tokio::test]
+async fn machines_forget_a_denial_that_a_restore_has_undone() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.assert_converges().await;
+    let kept = cluster.replica(0).status().await.unwrap().commit_position;
+    let serial = serial_of(&cluster, 2);
+    through(&cluster, 0, &format!("access deny {serial}")).assert_ok();
+    eventually(async || {
+        let files = fs::read_dir(cluster.root())
+            .unwrap()
+            .map(|it| it.unwrap().path());
+        let mut lists = files.filter(|it| it.extension().is_some_and(|it| it == "denials-0"));
+        lists.next().map(drop).ok_or("no list".into())
+    })
+    .await;
+
+    restore_in_place(&mut cluster, &format!("--to-position {kept}"));
+
+    through(cluster.start(0..3), 2, "access list").assert_ok();
 }

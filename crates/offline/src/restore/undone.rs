@@ -119,6 +119,36 @@ fn describe(control: Control) -> Option<String> {
         Control::SetAccountRange { bank, .. } => {
             Some(format!("a change to the account range of bank {}", bank.0))
         }
-        _ => None,
+        Control::SetReceiving {
+            bank,
+            firm_only,
+            signed_off,
+        } if [firm_only, signed_off].contains(&Some(true)) => {
+            Some(format!("a restriction on what bank {} takes", bank.0))
+        }
+        Control::WithdrawProposal(_) => Some("the withdrawal of a proposal".into()),
+        // These lift restrictions.
+        Control::SetAccess { .. }
+        | Control::FreezeAccount { .. }
+        | Control::SetBankStatus { .. }
+        | Control::RequireApproval { .. }
+        | Control::SetNetDebitCap { .. }
+        | Control::SetReceiving { .. } => None,
+        // These concern the cluster, and stop no payment.
+        Control::Restored(_)
+        | Control::GaveUp(_)
+        | Control::Open { .. }
+        | Control::Archived { .. }
+        | Control::AcceptArchiveLoss { .. }
+        | Control::RecordStore(_)
+        | Control::AcceptDisks { .. }
+        | Control::DropStore { .. }
+        | Control::SetIdWindow(_)
+        | Control::MoveHorizon(_)
+        | Control::RaiseLevel(_)
+        | Control::Members(_)
+        | Control::MemberAddress { .. }
+        | Control::MemberKey(_)
+        | Control::AllowDates { .. } => None,
     }
 }
