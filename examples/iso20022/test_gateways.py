@@ -386,13 +386,16 @@ class Gateways(unittest.TestCase):
 
     def test_a_name_in_out_is_not_given_again_although_told_lacks_it(self) -> None:
         payer, payee = self.payer, self.payee
+        settled = payer.files("pacs.002", self.settle())[0].read_bytes()
         payee.stop()
-        uetr = payer.pay(100)
-        payer.wait_for("the hold", lambda: not list(payer.home.glob("in/*")))
-        (payer.home / f"out/{uetr}.pacs.002.xml").write_text("an earlier result")
+        uetrs = [payer.pay(100), payer.pay(20, STRANGER)]
+        payer.wait_for("both holds", lambda: not list(payer.home.glob("in/*")))
+        for uetr in uetrs:
+            (payer.home / f"out/{uetr}.pacs.002.xml").write_bytes(settled)
         payee.start()
         self.settle()
-        self.assertEqual(Message.read(payer.home / f"out/{uetr}.2.pacs.002.xml").result, "ACSC")
+        results = [sorted(Message.read(it).result for it in payer.files("pacs.002", uetr)) for uetr in uetrs]
+        self.assertEqual(results, [["ACSC"], ["ACSC", "RJCT AC01"]])
 
     def test_only_a_whole_line_names_a_customer(self) -> None:
         customers = self.payee.home / "customers.txt"

@@ -583,6 +583,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U25](U25.md) | The payee's gateway settles for an IBAN that is commented out | fixed |
 | [U26](U26.md) | An imported post does not get its hold's reference | fixed |
 | [U27](U27.md) | A bank pays again the operator's future-dated ID from before the raise | fixed |
+| [U29](U29.md) | An upgraded gateway drops a result whose name the old one had used | fixed |
+| [U30](U30.md) | A payee's gateway accepts after a restore what it had rejected as malformed | fixed |
+| [U31](U31.md) | A grant that is retried after a restore runs another proposal | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -606,6 +609,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V21](V21.md) | A plan that keeps over 8 MiB of refusals cannot be stored | fixed |
 | [V22](V22.md) | A restore to a position says that current disks are old | fixed |
 | [V24](V24.md) | A restore undoes a bank's sign-off in silence | fixed |
+| [V25](V25.md) | Machines enforce a denial that a restore has undone, so no view forms | fixed |
 | [W1](W1.md) | A payee's look-up of a new payment searches the archive | open |
 | [W2](W2.md) | The clients cannot list open holds while the archive is down | fixed |
 | [W3](W3.md) | Granting a new payment needs the archive | fixed |

@@ -6,7 +6,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use mendlog_server::Security;
+use mendlog_replica::Founding;
+use mendlog_server::{Handle, Security};
 
 use crate::output::replace_file;
 
@@ -29,6 +30,25 @@ pub async fn keep(path: PathBuf, mut written: String, security: Security) {
             if let Ok(Some(text)) = tokio::task::spawn_blocking(write).await {
                 written = text;
             }
+        }
+    }
+}
+
+/// Forgets the denials of the `former` founding's log, once a later plan's log has been applied. The
+/// plan may have undone them, and no view may form while they stand.
+pub async fn forget_after_a_plan(former: Founding, replica: Handle, security: Security) {
+    loop {
+        let status = replica.status().await;
+        // Meanwhile the denials that this log has kept come into force.
+        tokio::time::sleep(PERIOD).await;
+        match status.founding {
+            Some(it) if it.ledger != former.ledger || it.generation() <= former.generation() => {
+                return;
+            }
+            Some(it) if it.incarnation == status.incarnation => {
+                return security.forget_logged_denials();
+            }
+            _ => {}
         }
     }
 }

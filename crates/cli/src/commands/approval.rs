@@ -40,7 +40,7 @@ enum Action {
     /// Show all that an open proposal would do
     Show(One),
     /// Approve another operator's proposal, which runs it
-    Grant(One),
+    Grant(Grant),
     /// Close a proposal, yours or another's, without running it
     Withdraw(One),
 }
@@ -61,6 +61,15 @@ struct One {
     common: Common,
 }
 
+#[derive(clap::Args)]
+struct Grant {
+    #[command(flatten)]
+    one: One,
+    /// The incarnation that `mendlog approval show` gives, if the ledger has been restored
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    incarnation: u64,
+}
+
 /// Runs `mendlog approval`.
 pub async fn run(args: Args) -> Result {
     match args.action {
@@ -77,8 +86,8 @@ pub async fn run(args: Args) -> Result {
             args.format.print_one(&found, || table(&found))
         }
         Action::Show(One { proposal, common }) => {
-            let (_, entries) = find(&common.cluster.client()?, proposal).await?;
-            common.format.print(&entries, lines)
+            let (proposal, entries) = find(&common.cluster.client()?, proposal).await?;
+            common.format.print(&entries, |it| lines(&proposal, it))
         }
         Action::Grant(args) => grant(args).await,
         Action::Withdraw(One { proposal, common }) => {
@@ -165,9 +174,19 @@ async fn check_same_holds(client: &Client, proposed: &[Entry]) -> Result {
     Ok(())
 }
 
-async fn grant(One { proposal, common }: One) -> Result {
+async fn grant(Grant { one, incarnation }: Grant) -> Result {
+    let (position, common) = (one.proposal, one.common);
     let client = common.cluster.client()?;
-    let (proposal, mut entries) = find(&client, proposal).await?;
+    let (proposal, mut entries) = find(&client, position).await?;
+    if proposal.incarnation != incarnation {
+        return Err(Error::new(
+            "a restore uses positions again, so this may be another proposal than the one you saw",
+        )
+        .help(format!(
+            "nothing was approved: `mendlog approval show {position}` gives the command"
+        ))
+        .exit(Exit::Usage));
+    }
     check_not_paid(&client, &entries).await?;
     check_same_holds(&client, &entries).await?;
     let receipts = client.approve(&proposal).await?;
@@ -213,11 +232,23 @@ struct Granted {
 
 /// Each entry's line in the log, and each transfer's card. The line alone omits terms that an
 /// approver must see, such as a hold's timeout.
-fn lines(entries: &[Entry]) -> String {
+fn lines(proposal: &Proposal, entries: &[Entry]) -> String {
+    let Proposal {
+        position,
+        incarnation,
+        ..
+    } = *proposal;
+    let command = (incarnation != 0).then(|| {
+        format!("to approve it: mendlog approval grant {position} --incarnation {incarnation}")
+    });
     let parts = entries
         .iter()
         .flat_map(|entry| [Some(log::line(entry)), lookup::card(entry, None)]);
-    parts.flatten().collect::<Vec<_>>().join("\n")
+    parts
+        .flatten()
+        .chain(command)
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 fn table(found: &Proposals) -> String {

@@ -183,6 +183,10 @@ pub async fn run(args: Args) -> Result {
             tokio::spawn(settings_notes::keep(path, contents, server.handle()));
         }
     }
+    if let Some(former) = founding_file.as_ref().and_then(FoundingFile::expected) {
+        let forget = denials_file::forget_after_a_plan(former, server.handle(), security.clone());
+        tokio::spawn(forget);
+    }
     if let Some(file) = founding_file {
         tokio::spawn(file.keep(server.handle()));
     }

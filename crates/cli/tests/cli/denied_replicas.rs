@@ -222,14 +222,8 @@ async fn machines_forget_a_denial_that_a_restore_has_undone() {
     let kept = cluster.replica(0).status().await.unwrap().commit_position;
     let serial = serial_of(&cluster, 2);
     through(&cluster, 0, &format!("access deny {serial}")).assert_ok();
-    eventually(async || {
-        let files = fs::read_dir(cluster.root())
-            .unwrap()
-            .map(|it| it.unwrap().path());
-        let mut lists = files.filter(|it| it.extension().is_some_and(|it| it == "denials-0"));
-        lists.next().map(drop).ok_or("no list".into())
-    })
-    .await;
+    let list = cluster.root().join("certs/replica-0.founding.denials-0");
+    eventually(async || list.exists().then_some(()).ok_or("no list".into())).await;
 
     restore_in_place(&mut cluster, &format!("--to-position {kept}"));
 

@@ -320,6 +320,7 @@ async fn a_plan_names_the_restrictions_that_it_undoes_and_opening_asks_about_the
     let kept = cluster.replica(0).status().await.unwrap().commit_position;
     cluster.run("account freeze 1").assert_ok();
     cluster.run("access deny bank-1").assert_ok();
+    cluster.run("bank sign-off 1").assert_ok();
     fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
     let restore = format!("restore --salvage old --gone 0 --data 0 --to-position {kept}");
 
@@ -327,6 +328,7 @@ async fn a_plan_names_the_restrictions_that_it_undoes_and_opening_asks_about_the
 
     assert!(plan.contains("undoes the freeze of account 1"), "{plan}");
     assert!(plan.contains("undoes the denial of bank-1"), "{plan}");
+    assert!(plan.contains("on what bank 1 takes"), "{plan}");
     assert!(!plan.contains("account 2"), "{plan}");
     let confirm = format!("--confirm {}", &plan.split_once("TOKEN: ").unwrap().1[..32]);
     cluster.run(&format!("{restore} {confirm}")).assert_ok();

@@ -196,11 +196,11 @@ impl CertReloader {
         sent.expect("its thread runs for as long as the process");
     }
 
-    /// Enforces the entries that an earlier process had, until their sources have been read.
-    pub fn remember(&self, entries: &str) {
+    /// Changes the deny list that is in force.
+    pub fn edit_deny_list(&self, edit: impl FnOnce(&mut DenyList)) {
         let _changing = self.changing.lock();
         let mut deny_list = DenyList::clone(&self.trust().deny_list);
-        deny_list.remember(entries);
+        edit(&mut deny_list);
         self.set_deny_list(deny_list);
     }
 

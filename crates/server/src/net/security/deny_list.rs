@@ -78,8 +78,13 @@ impl DenyList {
     pub fn set_logged(&mut self, logged: LoggedDenials) {
         self.logged = logged.denials;
         if logged.is_caught_up {
-            self.remembered_logged.clear();
+            self.forget_logged();
         }
+    }
+
+    /// Drops the entries that an earlier process had from the log.
+    pub fn forget_logged(&mut self) {
+        self.remembered_logged.clear();
     }
 
     /// The entries with their sources, one to a line. An entry that both sources have appears twice.

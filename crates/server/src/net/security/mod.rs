@@ -132,7 +132,14 @@ impl Security {
     /// one has read the file and caught up with the log. Call it before the server starts.
     pub fn remember_denied(&self, entries: &str) {
         if let Some(cert_reloader) = &self.0 {
-            cert_reloader.remember(entries);
+            cert_reloader.edit_deny_list(|it| it.remember(entries));
+        }
+    }
+
+    /// Stops enforcing what an earlier process had from the log.
+    pub fn forget_logged_denials(&self) {
+        if let Some(cert_reloader) = &self.0 {
+            cert_reloader.edit_deny_list(deny_list::DenyList::forget_logged);
         }
     }
 

@@ -259,12 +259,21 @@ abstract class Gateway {
 
   /** Gives the bank the pacs.002 for one of its own messages, which the labelled entry decided. */
   final void report(UUID id, String label, byte[] status) throws IOException {
-    out.deliver(id.toString(), "pacs.002", label, status);
+    out.deliver(id.toString(), "pacs.002", label, status, other -> !agree(status, other));
+  }
+
+  private boolean agree(byte[] status, byte[] other) {
+    try {
+      String reason = Messages.readStatus(status, scheme).reason();
+      return reason.equals(Messages.readStatus(other, scheme).reason());
+    } catch (BadMessage unreadable) {
+      return false;
+    }
   }
 
   /** Gives the bank the message that tells it to credit a customer. */
   final void deliver(UUID uetr, Entry entry, String kind, byte[] message) throws IOException {
-    out.deliver(uetr + "." + entry.position(), kind, label(entry), message);
+    out.deliver(uetr + "." + entry.position(), kind, label(entry), message, other -> false);
   }
 
   /** Sets aside a message from the feed that cannot be used, with what its entry really did. */

@@ -28,14 +28,23 @@ record Outbox(Spool out, Spool told, Spool givenUp) {
 
   /**
    * Delivers a message as {@code STEM.KIND.xml}, or as {@code STEM.2.KIND.xml} and so on if another
-   * entry has that name. {@code label} is the {@link Label} of the entry that it reports.
+   * entry has that name. {@code label} is the {@link Label} of the entry that it reports. A file
+   * that {@code told/} does not know is taken for another entry's if it {@code saysOtherwise}.
    */
-  void deliver(String stem, String kind, String label, byte[] message) throws IOException {
+  void deliver(
+      String stem, String kind, String label, byte[] message, Predicate<byte[]> saysOtherwise)
+      throws IOException {
     String name = name(stem, kind);
-    for (int nth = 2; !told.putOnce(name, label.getBytes(UTF_8)); nth++) {
+    for (int nth = 2; !claim(name, label, saysOtherwise); nth++) {
       name = name(stem + "." + nth, kind);
     }
     out.putOnce(name, message);
+  }
+
+  private boolean claim(String name, String label, Predicate<byte[]> saysOtherwise)
+      throws IOException {
+    boolean isAnothers = !told.has(name) && out.get(name).filter(saysOtherwise).isPresent();
+    return !isAnothers && told.putOnce(name, label.getBytes(UTF_8));
   }
 
   /** Lists the names of the entries after a position that no longer stand. */

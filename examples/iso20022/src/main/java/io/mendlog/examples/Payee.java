@@ -114,12 +114,12 @@ public final class Payee extends Gateway {
 
   /** The post or the void that answers a hold, with a pacs.002. */
   private Transfer answer(Entry entry, Transfer hold) throws IOException {
+    // A rejection is final, even if a restore gives it up: the payer may have paid again since.
+    String rejection = label(entry) + ".rejected";
     Transfer answer;
     try {
       Messages.Payment payment =
           Messages.readPayment(hold.attachment().toByteArray(), scheme).describing(hold);
-      // A rejection is final, even if a restore gives it up: the payer may have paid again since.
-      String rejection = label(entry) + ".rejected";
       String reason = payments.text(rejection).orElse(screen(payment));
       if (!reason.isEmpty()) {
         payments.putOnce(rejection, reason.getBytes(UTF_8));
@@ -130,6 +130,7 @@ public final class Payee extends Gateway {
                   Messages.writeStatus(payment.subject(), label(entry), entry.time(), reason));
     } catch (BadMessage problem) {
       System.err.println("rejecting " + hold.id() + ": " + problem.getMessage());
+      payments.putOnce(rejection, "FF01".getBytes(UTF_8));
       answer = hold.voidHold().withReason("FF01");
     }
     return answer.withId(answerId(entry, hold), entry.time());
