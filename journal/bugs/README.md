@@ -712,6 +712,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W151](W151.md) | An abandoned restore to a position halts the old cluster | fixed |
 | [W154](W154.md) | A plan takes a current disk for a left one, on the word of a dropped store | fixed |
 | [V23](V23.md) | A restore to a position still calls a refilled store not read | fixed |
+| [W183](W183.md) | Old machines start without voters that they cannot call back | open |
 | [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | open |
 | [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | open |
 | [W221](W221.md) | One unreadable object of a given-up log keeps a store out of use | fixed |

@@ -212,3 +212,22 @@ fn a_restart_of_a_replica_that_lagged_lets_no_clones_disk_win() {
 
     assert_objects(&mut cluster, D, "either their disks are a copy's");
 }
+
+#[test]
+#[should_panic(expected = "broke the guarantee Durable: view")]
+fn known_bug_w183_old_machines_wait_for_voters_that_they_cannot_call_back() {
+    let mut cluster = running();
+    let old = [D, E, F].map(|it| (it, cluster.disk_image(it)));
+    cluster.crash(ALL).start([A, B, D, E, F]).assert_serves();
+    cluster.crash(ALL).cut([C, D, E, F], [A, B]);
+    for (replica, image) in &old {
+        renew(cluster.roll_back(*replica, image), [*replica]);
+    }
+
+    cluster
+        .start([A, B])
+        .run_for(seconds(3))
+        .start([C, D, E, F]);
+
+    assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+}
