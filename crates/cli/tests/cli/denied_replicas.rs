@@ -227,5 +227,5 @@ async fn machines_forget_a_denial_that_a_restore_has_undone() {
 
     restore_in_place(&mut cluster, &format!("--to-position {kept}"));
 
-    through(cluster.start([0, 2]), 2, "access list").assert_ok();
+    through(cluster.start(0..3), 2, "access list").assert_ok();
 }

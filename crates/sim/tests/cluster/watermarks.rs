@@ -214,7 +214,7 @@ fn a_restart_of_a_replica_that_lagged_lets_no_clones_disk_win() {
 }
 
 #[test]
-#[should_panic(expected = "broke the guarantee Durable: view")]
+#[should_panic(expected = "was committed before it started")]
 fn known_bug_w183_old_machines_wait_for_voters_that_they_cannot_call_back() {
     let mut cluster = running();
     let old = [D, E, F].map(|it| (it, cluster.disk_image(it)));
