@@ -693,6 +693,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | fixed |
 | [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | open |
+| [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
 | [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | open |
 | [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |
 | [W212](W212.md) | A copy of a data directory has a receipt key that is in use, if 0.4.0 made the raise to level 4 | open |

@@ -64,6 +64,12 @@ impl Owners {
         uses.any(|(_, receipt)| receipt.outcome == Outcome::Accepted)
     }
 
+    /// Whether `transfer`'s own leg was accepted: one with its ID and its debit account.
+    pub(crate) fn has_paid_leg(&self, transfer: &Transfer) -> bool {
+        let mut uses = self.uses.get(&transfer.id).into_iter().flatten();
+        uses.any(|(owner, it)| it.outcome == Outcome::Accepted && owner.debit == transfer.debit)
+    }
+
     /// Whether `transfer` may have run and been forgotten, before its ID was used again with another
     /// date. That later use's refusal, or its other contents, would then be a false answer.
     pub(crate) fn may_hide_first_use(&self, transfer: &Transfer, window_start: u64) -> bool {

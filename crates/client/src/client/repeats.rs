@@ -59,8 +59,8 @@ impl Client {
         if self.has_tls {
             let own = Owners::new([&uses.in_use.found.entries[..], &uses.archived].concat());
             // A date that the caller vouches for makes the ledger refuse a late repeat by itself.
-            let unpaid = transfers.iter().zip(wanted).filter(|&(it, &(id, date))| {
-                date.is_none() && it.kind.hold_id().is_none() && !own.was_accepted(id)
+            let unpaid = transfers.iter().zip(wanted).filter(|&(it, &(_, date))| {
+                date.is_none() && it.kind.hold_id().is_none() && !own.has_paid_leg(it)
             });
             let unpaid = Vec::from_iter(unpaid.map(|(it, _)| it));
             uses.archived.extend(self.uses_by_others(&unpaid).await?);

@@ -69,7 +69,12 @@ impl StateMachine {
         };
         let own = in_use(owner, ids)?;
         let duplicates = self.duplicates_among(position, own.iter().flatten().copied())?;
+        let repeated = BTreeSet::from_iter(repeats.iter().map(|&(_, id)| id));
+        let mut unanswered = Vec::new();
         for (&id, own) in ids.iter().zip(own) {
+            if own.is_none() && repeated.contains(&id) {
+                unanswered.push((owner, id));
+            }
             match own {
                 Some(own) if !duplicates.contains(&own) => {
                     candidates.push(own);
@@ -81,7 +86,6 @@ impl StateMachine {
                 }
             }
         }
-        let mut unanswered = Vec::new();
         for &(bank, id) in &repeats {
             if let Some(owner) = in_use(bank, &[id])?[0] {
                 candidates.push(owner);
@@ -93,8 +97,8 @@ impl StateMachine {
         }
         // A client searches the archive only for an ID with no entry, so one leg would hide another.
         unanswered.retain(|(_, id)| include_kept && answered.contains(id));
-        for (bank, id) in unanswered {
-            candidates.extend(self.forgotten_uses(position, bank, id, horizon.time)?);
+        for (sender, id) in unanswered {
+            candidates.extend(self.forgotten_uses(position, sender, id, horizon.time)?);
         }
         let mut visible = Vec::new();
         if owner != Caller::Operator {

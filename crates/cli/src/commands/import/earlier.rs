@@ -60,7 +60,7 @@ impl Comparison<'_> {
         let lines = &self.lines.items;
         uses.find(lines, None).await.map_err(unchecked)?;
         let mut began = None;
-        if !lines.iter().all(|it| uses.is_accepted(it.id)) {
+        if !lines.iter().all(|it| uses.has_paid_leg(it)) {
             began = self.find_older_runs(uses).await.map_err(unchecked)?;
         }
         let mut history = History {

@@ -102,6 +102,12 @@ impl Uses {
         self.of(id).is_some_and(|it| it.accepted)
     }
 
+    /// Whether a transfer with the ID and the debit account of `line` was accepted. Another bank's leg of
+    /// the same payment must not end the search for this one.
+    pub fn has_paid_leg(&self, line: &Transfer) -> bool {
+        self.accepted(line.id).any(|it| it.debit == line.debit)
+    }
+
     /// The transfers that were accepted under `id`.
     pub fn accepted(&self, id: Uuid) -> impl Iterator<Item = &Transfer> {
         let entries = self.entries.get(&id).into_iter().flatten();
@@ -174,7 +180,7 @@ impl Uses {
         lines: &[&Transfer],
         period: Option<Period>,
     ) -> Result {
-        let unpaid = lines.iter().filter(|it| !self.is_accepted(it.id));
+        let unpaid = lines.iter().filter(|it| !self.has_paid_leg(it));
         for lines in Vec::from_iter(unpaid).chunks(LINES_PER_REQUEST) {
             let ids: Vec<Uuid> = lines.iter().map(|it| it.id).collect();
             let debits: HashSet<_> = lines.iter().map(|it| (it.id, it.debit)).collect();

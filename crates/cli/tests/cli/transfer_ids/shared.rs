@@ -399,3 +399,38 @@ async fn known_bug_w210_a_bank_passes_on_what_the_operator_paid_before_the_raise
     let told = outcome(&banks(&cluster)[1], pay(2, 3, 5).with_id(id)).await;
     assert_eq!(told, Outcome::Accepted, "the next leg is refused");
 }
+
+#[tokio::test]
+async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
+    let mut cluster = at_level(4).await;
+    let ids = [(); 4].map(|()| Uuid::new_v4());
+    let (operators, banks_own) = ids.split_at(2);
+    let leg = |debit, id| dated_now(&pay(debit, debit + 1, 5).with_id(id));
+    for &id in operators {
+        cluster.client().pay(leg(1, id)).await.unwrap();
+    }
+    for &id in banks_own {
+        banks(&cluster)[0].pay(leg(1, id)).await.unwrap();
+    }
+    forget(&cluster).await;
+    for id in ids {
+        banks(&cluster)[1].pay(leg(2, id)).await.unwrap();
+    }
+    raise(&mut cluster, 5).await;
+    for sender in ["--default", "--bank 2"] {
+        operate(&cluster, &format!("limits set {sender} --id-with-date 1"));
+    }
+    for id in ids {
+        cluster.client().pay(leg(2, id)).await.unwrap();
+    }
+    forget(&cluster).await;
+
+    for ids in [operators, banks_own] {
+        let line = format!("pay --from 1 --to 2 --amount 5 --id {}", ids[0]);
+        operate(&cluster, &line);
+        let file = format!("id,from,to,amount\n{},1,2,5\n", ids[1]);
+        std::fs::write(cluster.root().join("leg.csv"), file).unwrap();
+        operate(&cluster, "import leg.csv");
+    }
+    assert_eq!(balance(&cluster, 1).await, -20);
+}

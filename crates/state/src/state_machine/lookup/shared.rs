@@ -195,7 +195,7 @@ impl StateMachine {
         self.shown_to_payer(position, bank, shown)
     }
 
-    /// The entries from before the ID window that decided `bank`'s use of `id`, up to `until`.
+    /// The entries from before the ID window that decided `bank`'s use of `id`, or the operator's, up to `until`.
     pub(super) fn forgotten_uses(
         &self,
         position: Position,
