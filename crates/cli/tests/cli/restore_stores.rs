@@ -121,6 +121,37 @@ async fn a_restore_onto_an_incomplete_copy_of_a_store_adds_what_only_the_origina
 }
 
 #[tokio::test]
+async fn a_restore_onto_a_backup_that_is_epochs_behind_needs_the_original_no_more() {
+    let root = tempfile::tempdir().unwrap();
+    let [original, backup] = ["original", "backup"].map(|it| root.path().join(it));
+    let mut cluster = running(&url(&original)).await;
+    cluster.stop([0]);
+    copy_directory(&original, &backup);
+    cluster.start([0]).settle().await;
+    cluster.until_pruned(&url(&original)).await;
+    let history = read_log(&cluster.client(), 0).await.unwrap();
+    cluster.destroy();
+
+    let backup = url(&backup);
+    let restore = format!("restore --archive {backup} --gone 0 --prune-with-one-store");
+    let first = confirmed(&cluster, &format!("{restore} --salvage old-0 --data first"));
+    cluster.run(&first).assert_ok();
+
+    fs::remove_dir_all(original).unwrap();
+    // Another machine has only the backup.
+    let second = first.replace("--salvage old-0 --data first", "--never-started --data 0");
+    cluster.run(&second).assert_ok();
+    let verify = format!("archive verify --archive {backup}");
+    cluster.run(&verify).assert_ok();
+    set_stores(&mut cluster, &backup).start_and_open().await;
+    let restored = read_log(&cluster.client(), 0).await.unwrap();
+    assert!(restored.starts_with(&history));
+    let (epochs, _) = cluster.pay_until(|_| true).await;
+    cluster.pay_until(|now| now > epochs + 1).await;
+    cluster.stop([0]).run(&verify).assert_ok();
+}
+
+#[tokio::test]
 async fn a_restore_copies_all_history_from_a_single_store_that_has_lost_an_old_index() {
     let root = tempfile::tempdir().unwrap();
     let [store, whole] = ["store", "whole"].map(|it| root.path().join(it));

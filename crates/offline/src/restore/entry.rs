@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_archive::{Archive, Identity, MetadataError};
+use mendlog_archive::{Identity, MetadataError};
 use mendlog_base::{Head, Position};
 use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
@@ -214,8 +214,8 @@ pub(super) fn seal(founding: Founding, kept: Head, controls: Vec<Control>) -> Ba
 
 /// The changes that put the stores which the plan has read back on the record that `Restored` clears.
 /// Without them, the new cluster could start with none of those stores, and so never learn that it has
-/// been replaced or that its disks are old. If one of the `named` stores has the whole history,
-/// only those are recorded.
+/// been replaced or that its disks are old. If one of the `named` stores is in use and not
+/// known to be incomplete, only those are recorded. Publishing gives them whatever history they lack.
 pub(super) fn store_records(
     pool: &Pool,
     chosen: &Chosen,
@@ -250,16 +250,7 @@ pub(super) fn store_records(
                 is_incomplete: before.is_some_and(|it| it.is_incomplete),
             };
             records.insert(name, record);
-            if is_named(name) && !record.is_incomplete {
-                let archive = Archive::new(
-                    bucket.clone(),
-                    pool.ledger,
-                    chosen.incarnation,
-                    identity.geometry,
-                );
-                let base = chosen.base.map_or(0, |it| it.head.blocks);
-                are_named_enough |= archive.last_marked_block()? + 1 >= base;
-            }
+            are_named_enough |= is_named(name) && !record.is_incomplete;
         }
     }
     records.retain(|&name, _| is_named(name) || !are_named_enough);

@@ -219,19 +219,19 @@ impl Held {
 }
 
 impl Plan {
-    /// The sources without the stores that the new cluster can do without, and which may therefore be
-    /// erased. It needs those that the plan records, or else those that the operator has named.
+    /// The sources without the stores that the operator may erase afterwards: those that the plan does
+    /// not record, and those that only a disk names. Neither rule applies if it would leave no store.
     pub(super) fn lasting_sources(&self, sources: &Sources) -> Sources {
-        let recorded = self.recorded_stores();
         let mut lasting = sources.clone();
-        lasting.buckets.retain(|bucket| match recorded.is_empty() {
-            true => sources.unnamed.iter().all(|it| it != bucket.name()),
-            false => (recorded.iter()).any(|it| it.name == StoreName::of(bucket.name())),
-        });
-        match lasting.buckets.is_empty() {
-            true => sources.clone(),
-            false => lasting,
-        }
+        let mut keep = |is_kept: &dyn Fn(&str) -> bool| {
+            if lasting.buckets.iter().any(|it| is_kept(it.name())) {
+                lasting.buckets.retain(|it| is_kept(it.name()));
+            }
+        };
+        let recorded = self.recorded_stores();
+        keep(&|name| recorded.iter().any(|it| it.name == StoreName::of(name)));
+        keep(&|name| sources.unnamed.iter().all(|it| it != name));
+        lasting
     }
 
     /// Whether the stores have fewer than two copies of the history that [`History::Recent`] leaves
