@@ -719,6 +719,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W221](W221.md) | One unreadable object of a given-up log keeps a store out of use | fixed |
 | [W222](W222.md) | `accept-time` does nothing while the log's time is ahead of a doubted clock | fixed |
 | [W181](W181.md) | A restore onto a backup that is epochs behind relies on the original | fixed |
+| [W182](W182.md) | A site passes over a rival restore of a lower generation | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |

@@ -253,6 +253,12 @@ impl Census {
     }
 }
 
+/// Whether a loss is of this incarnation's objects, or is one of its members from [`Census::unread`].
+pub(crate) fn names_incarnation(loss: &Loss, incarnation: u64) -> bool {
+    let suffix = format!(" of incarnation {incarnation}");
+    loss.incarnation == Some(incarnation) || loss.source.ends_with(&suffix)
+}
+
 /// The stores to which the kept log, or the rest of it up to `uncut`, gives a new ID, each with an earlier
 /// ID and its last. The log does that once a store which was emptied has been filled again. `recorded` are
 /// the stores at the end of the kept log, and `others` is [`Names::recorded_in`].

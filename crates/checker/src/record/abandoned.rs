@@ -3,7 +3,7 @@
 use mendlog_archive::MetadataError;
 use mendlog_state::is_cut_from;
 
-use super::excuses::restored_as;
+use super::excuses::restored_in;
 use super::is_in;
 use crate::kept::Kept;
 use crate::list::{Loss, LossKind};
@@ -40,7 +40,7 @@ pub(super) fn is_abandoned_plan(loss: &Loss, kept: &Kept) -> Result<bool, CheckE
         let block = block.filter(|it| *view.get_or_insert(it.stamp().view) == it.stamp().view);
         let Some(block) = block else { break };
         hash = block.block().parent();
-        if restored_as(&block) != Some(own.incarnation) {
+        if restored_in(&block).is_none_or(|it| it.incarnation != own.incarnation) {
             continue;
         }
         if let Some(last) = index.checked_sub(1)

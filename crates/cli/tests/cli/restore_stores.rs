@@ -74,6 +74,10 @@ async fn a_store_that_was_declared_gone_halts_a_site_if_a_rival_restore_has_paid
 
     set_stores(site.stop([0]), &both).start([0]);
 
+    assert_halts(&site).await;
+}
+
+async fn assert_halts(site: &Cluster) {
     eventually(async || {
         let paid = site.run(&format!("{PAY} --deadline 1s"));
         assert_ne!(paid.code, Some(0), "the rival's payment is passed over");
@@ -83,6 +87,27 @@ async fn a_store_that_was_declared_gone_halts_a_site_if_a_rival_restore_has_paid
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_rival_restore_of_a_lower_generation_halts_a_site_that_never_knew_of_it() {
+    let root = tempfile::tempdir().unwrap();
+    let [a, b] = ["a", "b"].map(|it| url(&root.path().join(it)));
+    let both = format!("{a},{b}");
+    running(&both).await.destroy();
+    let [mut site, mut rival] = [(); 2].map(|()| Cluster::unformatted(1, &["--geometry=tiny"]));
+    site.confirm_restore(&format!("--archive {a} --gone {b} --data first-try"));
+    for (cluster, own, other) in [(&mut site, &a, &b), (&mut rival, &b, &a)] {
+        cluster.confirm_restore(&format!("--archive {own} --gone {other} --data 0"));
+        set_stores(cluster, own).start_and_open().await;
+        cluster.run(PAY).assert_ok();
+        uploaded(cluster).await;
+        cluster.stop([0]);
+    }
+
+    set_stores(&mut site, &both).start([0]);
+
+    assert_halts(&site).await;
 }
 
 #[tokio::test]
