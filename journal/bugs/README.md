@@ -730,4 +730,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [posts-attachments](posts-attachments.md) | A look-up of many holds leaves out their posts' attachments | fixed |
 | [unflushed-names](unflushed-names.md) | Unflushed-names: commands report files that a power cut can lose | fixed |
 | [unreadable-notes](unreadable-notes.md) | Unreadable-notes: a note that cannot be read is taken for absent | fixed |
+| [W223](W223.md) | Two power cuts and a damaged slot make a disk count as empty | open |
+| [W224](W224.md) | The simulator confuses two superblocks with one sequence number | fixed |
 | [W230](W230.md) | A right disk takes a copy's commit point, and is then refused as a copy's | open |

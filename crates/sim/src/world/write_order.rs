@@ -73,6 +73,8 @@ impl WriteOrder {
             Guarantee::Durable,
             "replica {me} has no spare of a superblock that cannot rely on end marks"
         );
+        // A replica that changes seats reads its disk again, and may reuse a failed write's number.
+        self.newest.take_if(|it| it.is_end_marked != is_end_marked);
         let version = self.newest.get_or_insert(Version {
             sequence: copy.sequence,
             is_end_marked,

@@ -139,6 +139,18 @@ fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
     simulate(724_000_000_002_879, 6, Trace::Off);
 }
 
+/// Bug W224.
+#[test]
+fn a_new_voter_may_reuse_the_number_of_a_superblock_that_it_failed_to_write() {
+    simulate(1_000_000_004_013_528, 5, Trace::Off);
+}
+
+#[test]
+#[should_panic(expected = "replica 2 gave up a sound disk")]
+fn known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_repair() {
+    simulate(1_000_000_004_013_466, 3, Trace::Off);
+}
+
 #[test]
 fn a_copy_is_made_only_after_the_batches_in_flight_have_committed() {
     simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
