@@ -18,7 +18,7 @@ Each group was checked again by reading. No cluster was run for this, apart from
 | X10 | Reports of lost data | | See the README | Only the operator can skip a lost entry. `verify` still lists a superblock that was destroyed in mid-write, since it cannot know why |
 | X11 | Clocks | K32 | | All that depends on clocks is listed |
 | X12 | Paid once | K24 | K25, K26, K27, K63 | The exceptions are named |
-| X13 | One bank against the others | | K49, F12 | The manual points to them |
+| X13 | One bank against the others | | K49, and a flood of holds | The manual points to them |
 | X14 | Renewed certificates | K62 | | |
 | X15 | Slow and healthy replicas | K54, K67 | | No payment waits for a standby, though one on the same machine takes its cores. A mildly starved primary stays |
 | X16 | The two-person rule | | | One operator can end waits. Controls are refused one by one. `--propose` says when it is refused |

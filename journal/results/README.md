@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-09 | [Final checks](2027-01-09-final-checks.md) | What was run at the end of the round of fixes, and what failed |
 | 2027-01-09 | [Serving on busy cores](2027-01-09-serving.md) | Black-box runs before and after the fixes of needless refusals and view changes |
 | 2027-01-09 | [Failing seeds](2027-01-09-seeds.md) | Why twenty fresh seeds failed on the level 4 release |
 | 2027-01-08 | [The promises, on cores of their own](2027-01-08-promises-on-own-cores.md) | Three runs of ten minutes with gray failures and replacements, and older releases' files. No loss, but none of the three passed whole |

@@ -13,7 +13,8 @@ fn simulate(flags: &str) -> String {
         .unwrap();
     assert!(
         output.status.success(),
-        "{}",
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
         String::from_utf8_lossy(&output.stderr)
     );
     String::from_utf8(output.stdout).unwrap()
@@ -48,4 +49,10 @@ fn a_trace_shows_the_events_of_the_same_run() {
     ] {
         assert!(told.contains(words), "no {words:?} in the trace");
     }
+}
+
+#[test]
+#[should_panic(expected = "broke the guarantee Ordered")]
+fn known_bug_w231_no_read_is_stale_after_two_rebuilds_of_the_state() {
+    simulate("--clusters 1 --replicas 1 --seed 1000000004013685");
 }
