@@ -734,3 +734,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W224](W224.md) | The simulator confuses two superblocks with one sequence number | fixed |
 | [W230](W230.md) | A right disk takes a copy's commit point, and is then refused as a copy's | open |
 | [W231](W231.md) | A read is stale after the state is rebuilt twice | open |
+| [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
+| [late-repeat-of-a-version-7-id](late-repeat-of-a-version-7-id.md) | W191: a late repeat of a version 7 ID is called a conflict | open |
+| [imported-post-of-an-old-hold](imported-post-of-an-old-hold.md) | W190: an imported post of another sender's old hold gets no reference | open |

@@ -11,11 +11,15 @@
 | Planted bugs | Just before 5e0e3acb | All 622 caught |
 | Ten minutes in the lab with every fault, ending in a restore | e33a0eb4 | **Failed.** *History* broke eight times: two replicas refused calls as "fallen behind" while the primary had the `blur` fault. The last faults also overran the time |
 | Ten minutes in the lab, with an upgrade from b6526551 and the raise | ae27f3a7 | Passed |
+| Ten minutes in the lab with every fault and two standbys | 4c739bda | **Failed.** *History* broke five times. The first was a refusal as "fallen behind" |
+| Ten minutes in the lab, ending in a restore | 4c739bda | **Failed.** *Rules* broke once: a transfer got `TOO_MANY_UNDATED_IDS`, and the model gives `DUPLICATE_ID`. Which is right was not found out. The last faults also overran the time |
+| The Rust tests, at a load of 380 | 4c739bda | **One failed:** in `denials_that_are_sent_together_to_different_replicas_leave_a_quorum`, the third denial got no answer. Not diagnosed |
+| Timing against b6526551 | | **Not run.** The cost of the fixes is unknown |
 | `upgrade.sh`, with a debug build on three cores | Before 476bfca4 | **Failed.** Writes paused for 329 ms, and `bench` got no answer |
 
 ## Seeds
 
-Of the first 28,000 seeds from 1000000004000000, at every size and a fifth of them disasters, 17 failed. They ran on each build as it came, from da9cd9c0 to 4c739bda.
+Of 30,000 seeds from 1000000004000000, at every size and a fifth of them disasters, 17 failed. They ran on each build as it came, from da9cd9c0 on.
 The first ten pass after [W221](../bugs/W221.md), [W222](../bugs/W222.md), [E119](../bugs/E119.md) and three corrections of the simulator. These are the others:
 
 | Seed | Replicas | Failure |
@@ -23,9 +27,9 @@ The first ten pass after [W221](../bugs/W221.md), [W222](../bugs/W222.md), [E119
 | 1000000004013685 | 1 | A stale read: [W231](../bugs/W231.md) |
 | 1000000004027503 | 5 | A replica computed a different checkpoint. Not diagnosed |
 | 1000000004023682 | 1 | A write was never answered. Not diagnosed |
-| 1000000004013528, 1000000004020292 | 5, 6 | A superblock had no spare |
-| 1000000004013466 | 3 | A replica gave up a disk that the simulator took for sound |
-| 1000000004014301 | 3 | A plan was refused, since its sources' logs could not be compared |
+| 1000000004013528, 1000000004020292 | 5, 6 | A superblock had no spare. The first was the simulator's fault ([W224](../bugs/W224.md)), and the second was not run again |
+| 1000000004013466 | 3 | A replica gave up a disk that the simulator took for sound: [W223](../bugs/W223.md) |
+| 1000000004014301 | 3 | A plan was refused, since its sources' logs could not be compared. The simulated operator has no case for that |
 
 ## Checks that are weaker than they were
 
