@@ -152,7 +152,9 @@ class Ledger:
         token = json.loads(self.run(f"{restore} --json"))["token"]
         self.run(f"{restore} --confirm={token} --data {' '.join(disks)}")
         self.start()
-        self("operator", "open")
+        # A gateway makes its bank firm-only as it signs on, and opening asks before that is given up.
+        # The plan's token confirms only what the plan named.
+        self("operator", f"open --confirm={token}")
 
 
 class Scheme(NamedTuple):
