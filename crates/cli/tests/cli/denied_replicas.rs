@@ -126,11 +126,18 @@ async fn denials_that_are_sent_together_to_different_replicas_leave_a_quorum() {
             .arg(&cert)
             .arg("--tls-key")
             .arg(&key);
-        tokio::task::spawn_blocking(move || Ran::of(&mut command).code)
+        tokio::task::spawn_blocking(move || Ran::of(&mut command))
     });
-    let mut codes = Vec::from_iter(join_all(runs).await.into_iter().map(Result::unwrap));
-    codes.sort();
-    assert_eq!(codes, [Some(0), Some(0), Some(3)]);
+    let mut runs = Vec::from_iter(join_all(runs).await.into_iter().map(Result::unwrap));
+    runs.sort_by_key(|it| it.code);
+    let [first, second, third] = runs.try_into().unwrap();
+    first.assert_ok();
+    second.assert_ok();
+    // An attempt that timed out may still run, so the refusal of the next leaves the outcome unknown.
+    let timed_out = third.stderr.contains("the outcome is unknown: members");
+    third.assert_fails(if timed_out { 5 } else { 3 }, "nothing was denied");
+    let log = through(&cluster, 0, "log").assert_ok();
+    assert_eq!(log.matches(" denied").count(), 2, "{log}");
     pay(&cluster).await;
 }
 
