@@ -333,26 +333,49 @@ class Gateways(unittest.TestCase):
         self.assertEqual(len(ids), 5)
         self.assertLessEqual(max(map(len, ids)), 35)
 
-    def test_an_entry_that_the_bank_has_undone_comes_back_under_a_new_name(self) -> None:
-        payee = self.payee
+    def settle_and_give_up(self) -> tuple[list[str], int]:
+        """Settles two payments, and restores the ledger to the position between them."""
         standing = self.settle()
         kept = self.last_position()
         undone = self.settle(500)
         self.payer.stop()
-        payee.stop()
+        self.payee.stop()
         last = self.last_position()
-        plan = f"restore {self.command.archive} --json"
-        payee.wait_for("the archive", lambda: json.loads(self.command.run(plan))["kept_position"] >= last)
+        self.payee.wait_for("the archive", lambda: self.plan()["kept_position"] >= last)
         self.command.restore(kept)
-        self.assert_stops(payee, "StaleCursor")
-        (payee.home / "cursor").write_text("0 0")
-        mistaken = json.loads(self.command.run(plan))["parent_incarnation"]
+        return [standing, undone], kept
+
+    def plan(self) -> dict:
+        return json.loads(self.command.run(f"restore {self.command.archive} --json"))
+
+    def undo_restore(self) -> int:
+        mistaken = self.plan()["parent_incarnation"]
         gone = ",".join(f"{replica}@{mistaken}" for replica in range(6))
         self.command.restore_with(f"--from-incarnation=0 --gone={gone}")
-        payee.start()
+        return mistaken
+
+    def assert_only_the_second_comes_again(self, uetrs: list[str]) -> None:
+        self.payee.start()
         self.payer.start()
         self.settle()
-        self.assertEqual([len(payee.files("pacs.008", it)) for it in (standing, undone)], [1, 2])
+        self.assertEqual([len(self.payee.files("pacs.008", it)) for it in uetrs], [1, 2])
+
+    def test_an_entry_that_the_bank_has_undone_comes_back_under_a_new_name(self) -> None:
+        uetrs, _ = self.settle_and_give_up()
+        self.assert_stops(self.payee, "StaleCursor")
+        (self.payee.home / "cursor").write_text("0 0")
+        self.undo_restore()
+        self.assert_only_the_second_comes_again(uetrs)
+
+    def test_a_standing_entry_that_the_bank_is_told_to_undo_comes_back_under_a_new_name(self) -> None:
+        uetrs, kept = self.settle_and_give_up()
+        mistaken = self.undo_restore()
+        # For this incarnation the ledger vouches for less than it has, as after a restore with too few witnesses.
+        cursor = self.payee.home / "cursor"
+        cursor.write_text(f"{cursor.read_text().split()[0]} {mistaken}")
+        self.assert_stops(self.payee, f"after position {kept},")
+        cursor.write_text(f"0 {mistaken}")
+        self.assert_only_the_second_comes_again(uetrs)
 
     def test_a_hold_whose_answer_was_given_up_gets_the_same_answer(self) -> None:
         payer, payee = self.payer, self.payee

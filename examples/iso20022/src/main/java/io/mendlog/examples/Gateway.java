@@ -27,6 +27,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +44,7 @@ abstract class Gateway {
   private static final int MAX_MESSAGE_BYTES = 4096;
   private static final int POLL_MILLIS = 10;
   private static final int RETRY_MILLIS = 500;
+  private static final Pattern UNDO_AFTER = Pattern.compile("you read after position (\\d+)");
 
   final Scheme scheme;
   final Client ledger;
@@ -159,8 +162,11 @@ abstract class Gateway {
     try {
       persist(step);
     } catch (MendlogException.StaleCursor stale) {
+      // The bank undoes all that follows the position in the message, even an entry that was kept.
+      Matcher named = UNDO_AFTER.matcher(stale.getMessage());
+      long vouchedFor = named.find() ? Long.parseLong(named.group(1)) : Long.MAX_VALUE;
       try {
-        persist(() -> out.noteGivenUp(0, this::stands));
+        persist(() -> out.noteGivenUp(0, it -> it.position() <= vouchedFor && stands(it)));
       } catch (RuntimeException unrecorded) {
         stale.addSuppressed(unrecorded);
       }
