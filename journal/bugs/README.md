@@ -586,6 +586,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U29](U29.md) | An upgraded gateway drops a result whose name the old one had used | fixed |
 | [U30](U30.md) | A payee's gateway accepts after a restore what it had rejected as malformed | fixed |
 | [U31](U31.md) | A grant that is retried after a restore runs another proposal | fixed |
+| [U32](U32.md) | A gateway delivers a credit under a name that the bank was told to undo | fixed |
+| [U33](U33.md) | After a restore, a spreadsheet's save revives a refused line | fixed |
+| [U34](U34.md) | An import that outlasts a restore reports undone lines as paid | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -734,6 +737,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W224](W224.md) | The simulator confuses two superblocks with one sequence number | fixed |
 | [W230](W230.md) | A right disk takes a copy's commit point, and is then refused as a copy's | open |
 | [W231](W231.md) | A read is stale after the state is rebuilt twice | open |
+| [W240](W240.md) | An altered `pay --id` pays a forgotten leg again | fixed |
+| [W242](W242.md) | A withdrawal that is repeated after a restore closes another proposal | fixed |
 | [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
 | [late-repeat-of-a-version-7-id](late-repeat-of-a-version-7-id.md) | W191: a late repeat of a version 7 ID is called a conflict | open |
 | [imported-post-of-an-old-hold](imported-post-of-an-old-hold.md) | W190: an imported post of another sender's old hold gets no reference | open |

@@ -10,6 +10,7 @@ use mendlog_client::{
 use super::{controls, log, lookup};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
+use crate::incarnation;
 use crate::output::{self, Format};
 use crate::payment::has_later_hold;
 use crate::proposing::propose;
@@ -40,9 +41,9 @@ enum Action {
     /// Show all that an open proposal would do
     Show(One),
     /// Approve another operator's proposal, which runs it
-    Grant(Grant),
+    Grant(Seen),
     /// Close a proposal, yours or another's, without running it
-    Withdraw(One),
+    Withdraw(Seen),
 }
 
 #[derive(clap::Args)]
@@ -62,7 +63,7 @@ struct One {
 }
 
 #[derive(clap::Args)]
-struct Grant {
+struct Seen {
     #[command(flatten)]
     one: One,
     /// The incarnation that `mendlog approval show` gives, if the ledger has been restored
@@ -90,9 +91,29 @@ pub async fn run(args: Args) -> Result {
             common.format.print(&entries, |it| lines(&proposal, it))
         }
         Action::Grant(args) => grant(args).await,
-        Action::Withdraw(One { proposal, common }) => {
+        Action::Withdraw(seen) => {
+            let client = seen.one.common.cluster.client()?;
+            seen.check(incarnation::read(&client, false).await?)?;
+            let One { proposal, common } = seen.one;
             common.apply(Control::WithdrawProposal { proposal }).await
         }
+    }
+}
+
+impl Seen {
+    /// Fails unless the proposal was seen in the ledger's `present` incarnation.
+    fn check(&self, present: u64) -> Result {
+        if present == self.incarnation {
+            return Ok(());
+        }
+        Err(Error::new(
+            "a restore uses positions again, so this may be another proposal than the one you saw",
+        )
+        .help(format!(
+            "nothing was changed: `mendlog approval show {}` gives the --incarnation",
+            self.one.proposal
+        ))
+        .exit(Exit::Usage))
     }
 }
 
@@ -145,7 +166,12 @@ async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
     let earlier = client.earlier_receipts(&transfers).await?;
     let ids = Vec::from_iter(transfers.iter().map(|it| it.id));
     let in_use = client.transfers_in_use(Some(Sender::Own), &ids).await?;
-    let remembered: HashSet<u64> = in_use.entries.iter().map(|it| it.position).collect();
+    // The answer can have forgotten uses too, beside a remembered leg.
+    let recent = in_use
+        .entries
+        .iter()
+        .filter(|it| it.time > in_use.window_start);
+    let remembered: HashSet<u64> = recent.map(|it| it.position).collect();
     let mut positions = earlier.into_iter().flatten().map(|it| it.position);
     let Some(position) = positions.find(|it| !remembered.contains(it)) else {
         return Ok(());
@@ -174,19 +200,11 @@ async fn check_same_holds(client: &Client, proposed: &[Entry]) -> Result {
     Ok(())
 }
 
-async fn grant(Grant { one, incarnation }: Grant) -> Result {
-    let (position, common) = (one.proposal, one.common);
+async fn grant(seen: Seen) -> Result {
+    let common = &seen.one.common;
     let client = common.cluster.client()?;
-    let (proposal, mut entries) = find(&client, position).await?;
-    if proposal.incarnation != incarnation {
-        return Err(Error::new(
-            "a restore uses positions again, so this may be another proposal than the one you saw",
-        )
-        .help(format!(
-            "nothing was approved: `mendlog approval show {position}` gives the command"
-        ))
-        .exit(Exit::Usage));
-    }
+    let (proposal, mut entries) = find(&client, seen.one.proposal).await?;
+    seen.check(proposal.incarnation)?;
     check_not_paid(&client, &entries).await?;
     check_same_holds(&client, &entries).await?;
     let receipts = client.approve(&proposal).await?;

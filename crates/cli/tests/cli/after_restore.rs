@@ -165,8 +165,59 @@ async fn a_refused_line_is_not_paid_under_a_rewritten_reference_after_a_restore(
     };
     import(&cluster, "2,3,5,0004178").assert_fails(3, "1 of 1 lines were refused");
     restore(&mut cluster, &format!("--to-position {kept}")).await;
+    import(&cluster, "2,3,5,4178").assert_fails(2, "only its reference differs");
     import(&cluster, "1,2,10,Top-up").assert_ok();
     import(&cluster, "2,3,5,4178").assert_fails(2, "only its reference differs");
+}
+
+#[tokio::test]
+async fn an_import_that_outlasts_a_restore_stops_and_leaves_no_line_unmarked() {
+    const LINES: i64 = 40_000;
+    let mut cluster = archiving().await;
+    let kept = cluster.client().pay(pay(1, 3, 1)).await.unwrap();
+    let file = cluster.root().join("pay.csv");
+    let save = |digits: usize| {
+        let lines = String::from_iter((0..LINES).map(|it| format!("1;2;1;{it:0digits$}\n")));
+        fs::write(&file, format!("from;to;amount;reference\n{lines}")).unwrap();
+    };
+    save(6);
+    let line = "import pay.csv --name may --deadline 5m";
+    let mut command = cluster.command();
+    command.args(line.split(' ')).stdout(Stdio::null());
+    let mut import = command.spawn().unwrap();
+    let client = cluster.client();
+    while client.accounts(&[AccountId(2)]).await.unwrap()[0].balance == 0 {
+        assert_eq!(import.try_wait().unwrap(), None);
+    }
+    signal(&import, Signal::STOP);
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    signal(&import, Signal::CONT);
+
+    assert_eq!(import.wait().unwrap().code(), Some(5));
+    // The request that was on its way, if there was one, has run in the restored ledger.
+    let paid = balance(&cluster, 2);
+    save(1);
+    if paid > 0 {
+        cluster.run(line).assert_fails(2, "a spreadsheet may have");
+        save(6);
+    }
+    cluster.run(line).assert_ok();
+    assert_eq!(balance(&cluster, 2), LINES);
+
+    // So whichever request a restored ledger gets first, it has the name's marker.
+    let mut feed = client.read_log(0);
+    let (mut marked, mut lines) = (None, 0);
+    while let Some(entries) = feed.next().await.unwrap() {
+        for entry in entries {
+            let request = Some((entry.client_id, entry.request_number));
+            match entry.transfer() {
+                Some(it) if it.reference == "marker of mendlog import" => marked = request,
+                Some(it) if it.credit == AccountId(2) => lines += i64::from(marked == request),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(lines, LINES);
 }
 
 #[tokio::test]

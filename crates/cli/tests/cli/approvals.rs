@@ -192,8 +192,10 @@ async fn a_grant_from_before_a_restore_runs_no_later_proposal() {
     let position = propose(&cluster, "pay --from 1 --to 2 --amount 900 --propose");
 
     for flags in ["", "--incarnation 7"] {
-        let grant = format!("approval grant {position} {flags}");
-        run_as(&cluster, BOB, &grant).assert_fails(2, "may be another proposal");
+        for action in ["grant", "withdraw"] {
+            let line = format!("approval {action} {position} {flags}");
+            run_as(&cluster, BOB, &line).assert_fails(2, "may be another proposal");
+        }
     }
     assert_eq!(balance(&cluster, 2).await, 0);
 

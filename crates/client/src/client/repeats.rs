@@ -10,7 +10,7 @@ use super::find::Wanted;
 use crate::idempotency::{Owners, chains};
 use crate::transfer::date_now;
 use crate::validation::check_transfers;
-use crate::{Client, Entry, Found, Period, Receipt, Result, Sender, Transfer};
+use crate::{Client, Entry, Found, Outcome, Period, Receipt, Result, Sender, Transfer};
 
 /// What history says about some transfers that are about to be sent.
 struct Verdict {
@@ -45,8 +45,8 @@ impl Client {
 
     /// Makes the search of [`resubmit_by_id`](Self::resubmit_by_id), and sends nothing. A transfer
     /// gets `None` if it is safe to send, propose or approve. Otherwise it gets its original receipt,
-    /// or [`DuplicateId`](crate::Outcome::DuplicateId) if a different transfer has used its ID and
-    /// the ledger has forgotten that.
+    /// or [`DuplicateId`](Outcome::DuplicateId) if a different transfer has used its ID and the
+    /// ledger has forgotten that, or has paid it from the same account.
     pub async fn earlier_receipts(&self, transfers: &[Transfer]) -> Result<Vec<Option<Receipt>>> {
         Ok(self.judge(transfers, &ids_alone(transfers)).await?.receipts)
     }
@@ -67,7 +67,8 @@ impl Client {
             uses.archived.sort_by_key(|it| it.position);
         }
         let keeps_undated = uses.in_use.keeps_undated;
-        let archived = Owners::new(uses.archived.clone());
+        let mut archived = Owners::new(uses.archived.clone());
+        archived.extend(unguarded(&uses.in_use.found, transfers, wanted));
         let owners = Owners::new(uses.whole().entries);
 
         let mut receipts = Vec::with_capacity(transfers.len());
@@ -176,6 +177,19 @@ impl Client {
             .await?
             .whole())
     }
+}
+
+/// The uses among `in_use` for which the ledger may not refuse `transfers`. The replicas give
+/// forgotten uses beside a remembered leg, and may forget a payment before the write arrives.
+fn unguarded(in_use: &Found, transfers: &[Transfer], wanted: &[Wanted]) -> Vec<Entry> {
+    let by_id_alone = transfers.iter().zip(wanted).filter(|it| it.1.1.is_none());
+    let legs: HashSet<_> = by_id_alone.map(|(it, _)| (it.id, it.debit)).collect();
+    let is_unguarded = |entry: &&Entry| {
+        let leg = entry.transfer().map(|it| (it.id, it.debit));
+        leg.is_some_and(|it| legs.contains(&it))
+            && (entry.time <= in_use.window_start || entry.outcome == Some(Outcome::Accepted))
+    };
+    Vec::from_iter(in_use.entries.iter().filter(is_unguarded).cloned())
 }
 
 fn ids_and_dates(transfers: &[Transfer]) -> Vec<Wanted> {

@@ -19,10 +19,10 @@ mod workload;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use clap::value_parser;
-use mendlog_client::{AccountId, Client, Options, Period};
+use mendlog_client::{AccountId, Options};
 use rand::seq::SliceRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -31,6 +31,7 @@ use self::followers::Followers;
 use self::report::Report;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
+use crate::incarnation;
 use crate::output::Format;
 
 /// Measure a running cluster, and check every answer
@@ -211,7 +212,7 @@ pub async fn run(args: Args) -> Result {
     )
     .ok();
     let client = args.cluster.client()?;
-    let first_incarnation = incarnation(&client).await?;
+    let first_incarnation = incarnation::read(&client, false).await?;
     let expected = Arc::new(ExpectedBalances::open(&client, &args).await?);
     let mut followers = None;
     if args.followers > 0 {
@@ -242,7 +243,7 @@ pub async fn run(args: Args) -> Result {
     };
     // A restore may give up acknowledged transfers and end the feeds, so nothing can be concluded.
     if tally.wrong > 0
-        && incarnation(&client)
+        && incarnation::read(&client, false)
             .await
             .is_ok_and(|it| it != first_incarnation)
     {
@@ -270,16 +271,4 @@ pub async fn run(args: Args) -> Result {
             .help("so the balances were not checked")
             .exit(Exit::NoAnswer)
     })
-}
-
-/// The ledger's incarnation, from a feed of the newest entries, which needs no old history. Only
-/// a bank's feed has messages while the log is idle.
-async fn incarnation(client: &Client) -> Result<u64> {
-    let from_now = Period {
-        since: Some(SystemTime::now()),
-        until: None,
-    };
-    let mut feed = client.read_log(0).during(from_now).of_bank(1).follow();
-    feed.next_or_progress().await?;
-    Ok(feed.incarnation())
 }

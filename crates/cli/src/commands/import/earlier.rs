@@ -39,6 +39,8 @@ pub struct Comparison<'a> {
     pub deadline: Duration,
     /// A time from before the comparison.
     pub started: SystemTime,
+    /// Whether the ledger has been restored, which keeps records of refusals without their name's marker.
+    pub was_restored: bool,
 }
 
 fn unchecked(cause: mendlog_client::Error) -> Error {
@@ -136,7 +138,9 @@ impl Comparison<'_> {
                     .help("if it really is another payment, put only that line in a new file, under a new --name"));
             }
         }
-        let refused = Refused::read(uses, lines, self.name, period)
+        let has_run = period.is_some() || lines.iter().any(|it| uses.of(it.id).is_some());
+        let may_have_run = has_run || self.was_restored;
+        let refused = Refused::read(uses, lines, self.name.filter(|_| may_have_run), period)
             .await
             .map_err(unchecked)?;
         let revived = refused.revived(uses, self.lines, self.name);

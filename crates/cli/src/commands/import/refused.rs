@@ -27,8 +27,7 @@ impl Refused {
         period: Option<Period>,
     ) -> Result<Self> {
         let mut records = Self::default();
-        let has_run = period.is_some() || lines.iter().any(|it| uses.of(it.id).is_some());
-        let Some(name) = name.filter(|_| has_run) else {
+        let Some(name) = name else {
             return Ok(records);
         };
         let unpaid = lines.iter().filter(|it| !uses.is_accepted(it.id));

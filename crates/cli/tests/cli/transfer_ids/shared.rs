@@ -426,6 +426,15 @@ async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
     forget(&cluster).await;
 
     for ids in [operators, banks_own] {
+        for altered in [
+            "pay --amount 6",
+            "pay --amount 5 --reference x",
+            "hold --amount 5",
+        ] {
+            let line = format!("{altered} --from 1 --to 2 --id {}", ids[0]);
+            let ran = crate::members::operate(&cluster, &line);
+            assert_eq!(ran.code, Some(6), "{line}: {ran:?}");
+        }
         let line = format!("pay --from 1 --to 2 --amount 5 --id {}", ids[0]);
         operate(&cluster, &line);
         let file = format!("id,from,to,amount\n{},1,2,5\n", ids[1]);
