@@ -341,15 +341,15 @@ class Gateways(unittest.TestCase):
         self.payer.stop()
         self.payee.stop()
         last = self.last_position()
-        self.payee.wait_for("the archive", lambda: self.plan()["kept_position"] >= last)
+        self.payee.wait_for("the archive", lambda: self.planned("kept_position") >= last)
         self.command.restore(kept)
         return [standing, undone], kept
 
-    def plan(self) -> dict:
-        return json.loads(self.command.run(f"restore {self.command.archive} --json"))
+    def planned(self, field: str) -> int:
+        return int(json.loads(self.command.run(f"restore {self.command.archive} --json"))[field])
 
     def undo_restore(self) -> int:
-        mistaken = self.plan()["parent_incarnation"]
+        mistaken = self.planned("parent_incarnation")
         gone = ",".join(f"{replica}@{mistaken}" for replica in range(6))
         self.command.restore_with(f"--from-incarnation=0 --gone={gone}")
         return mistaken
