@@ -425,6 +425,15 @@ cases:
       - pay: {id: $id-a, debit: 1, credit: 2, amount: 6}
       - {as: bank-1, submit: [*first_use], expect: [{outcome: accepted, earlier: true, position: $paid.position}]}
 
+  - name: a late repeat is no conflict because another transfer under its ID was too old
+    short_window: true
+    steps:
+      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
+      - {as: bank-1, pay: *first_use, save: paid}
+      - {as: bank-1, forget: $id-a}
+      - {as: bank-1, submit: [{id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 6}], expect: [too_old]}
+      - {as: bank-1, submit: [*first_use], expect: [{outcome: accepted, earlier: true, position: $paid.position}]}
+
   - name: at its limit of undated IDs a bank can send the same ID with a date, if the operator has so chosen
     short_window: true
     steps:

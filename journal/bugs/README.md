@@ -723,6 +723,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W222](W222.md) | `accept-time` does nothing while the log's time is ahead of a doubted clock | fixed |
 | [W181](W181.md) | A restore onto a backup that is epochs behind relies on the original | fixed |
 | [W182](W182.md) | A site passes over a rival restore of a lower generation | fixed |
+| [W190](W190.md) | An imported post of another sender's old hold gets no reference | fixed |
+| [W191](W191.md) | A late repeat is called a conflict after another transfer was too old | fixed |
 | [approval-of-a-forgotten-id](approval-of-a-forgotten-id.md) | A library's approval pays a forgotten ID again | fixed |
 | [chain-at-the-limit](chain-at-the-limit.md) | A chain that meets the limit of undated IDs uses up its other IDs | fixed |
 | [cursor-past-the-end](cursor-past-the-end.md) | A feed accepts a cursor beyond the end of the log | fixed |
@@ -740,5 +742,3 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W240](W240.md) | An altered `pay --id` pays a forgotten leg again | fixed |
 | [W242](W242.md) | A withdrawal that is repeated after a restore closes another proposal | fixed |
 | [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
-| [late-repeat-of-a-version-7-id](late-repeat-of-a-version-7-id.md) | W191: a late repeat of a version 7 ID is called a conflict | open |
-| [imported-post-of-an-old-hold](imported-post-of-an-old-hold.md) | W190: an imported post of another sender's old hold gets no reference | open |

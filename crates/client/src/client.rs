@@ -470,13 +470,15 @@ impl Client {
             let look_up = with_time_left
                 .look_up(Some(Sender::Own), scope, &missing)
                 .await?;
-            let lacks_some = matches!(scope, Scope::InUse) && look_up.forgotten.is_some();
+            let is_first = matches!(scope, Scope::InUse);
+            let lacks_some = is_first && look_up.forgotten.is_some();
             let mut found = look_up.found;
             found.entries.retain(|entry| entry.position < end);
             owners.extend(found.entries);
-            let hidden = transfers
-                .iter()
-                .filter(|it| lacks_some && owners.may_hide_first_use(it, found.window_start));
+            let hidden = transfers.iter().filter(|it| {
+                lacks_some && owners.may_hide_first_use(it, found.window_start)
+                    || is_first && owners.has_only_late_rivals(it)
+            });
             let hidden = BTreeSet::from_iter(hidden.map(|it| it.id));
             missing.retain(|id| !owners.contains(*id) || hidden.contains(id));
             if missing.is_empty() || found.window_start == 0 {

@@ -81,6 +81,13 @@ impl Owners {
             })
     }
 
+    /// Whether all that is known of `transfer`'s ID is that different transfers were too old. Such a
+    /// refusal takes the ID, and so hides a use that has been forgotten.
+    pub(crate) fn has_only_late_rivals(&self, transfer: &Transfer) -> bool {
+        let mut uses = self.uses.get(&transfer.id).into_iter().flatten();
+        uses.all(|(owner, it)| it.outcome == Outcome::TooOld && !transfer.is_repeat_of(owner))
+    }
+
     /// The position of the first earlier transfer with `id` whose outcome was not `TooOld`. A
     /// `TooOld` outcome is skipped because it does not show whether the ID had been used before.
     fn first_decided_at(&self, id: Uuid) -> Option<u64> {

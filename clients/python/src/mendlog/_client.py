@@ -23,7 +23,7 @@ from mendlog._errors import (
 )
 from mendlog._feed import read_log
 from mendlog._first_id import accepted_positions, why_not_open
-from mendlog._idempotency import Receipt, duplicate_ids, hidden_ids, with_first_outcomes
+from mendlog._idempotency import Receipt, duplicate_ids, hidden_ids, ids_of_late_rivals, with_first_outcomes
 from mendlog._look_up import get_holds, get_transfers, with_references
 from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
@@ -497,7 +497,10 @@ class Client:
             for entry in found.entries:
                 if entry.position <= receipts[-1].position:
                     owners.setdefault(transfer_or_note(entry).id, []).append(entry)
-            missing -= owners.keys() - hidden_ids(write.transfers, owners, found)
+            hidden = hidden_ids(write.transfers, owners, found)
+            if since is None and found.window_start:
+                hidden |= ids_of_late_rivals(write.transfers, owners)
+            missing -= owners.keys() - hidden
             if not missing:
                 return owners
             if not found.window_start:

@@ -51,6 +51,18 @@ def hidden_ids(
     return {it.id.lower() for it in old if not any(settles(use, it) for use in owners.get(it.id.lower(), []))}
 
 
+def ids_of_late_rivals(transfers: Sequence[api.Transfer], owners: dict[str, list[api.Entry]]) -> set[str]:
+    """The IDs of which all that is known is that different transfers were too old.
+
+    Such a refusal takes the ID, and so hides a use that has been forgotten.
+    """
+
+    def is_late_rival(use: api.Entry, transfer: api.Transfer) -> bool:
+        return use.outcome == api.OUTCOME_TOO_OLD and not _is_repeat(transfer, transfer_or_note(use))
+
+    return {it.id.lower() for it in transfers if all(is_late_rival(use, it) for use in owners.get(it.id.lower(), []))}
+
+
 def with_first_outcomes(
     transfers: Sequence[api.Transfer], receipts: Sequence[Receipt], owners: dict[str, list[api.Entry]]
 ) -> list[Receipt]:

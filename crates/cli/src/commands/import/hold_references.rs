@@ -71,6 +71,13 @@ impl References {
             };
             self.add_accepted(&client.search_transfers(window, &hidden).await?.entries);
         }
+
+        // Another sender's hold can stay open after it has left the window.
+        let unfound = lines.iter().filter(|it| self.of(it).is_none());
+        let old = Vec::from_iter(unfound.filter_map(|it| it.kind.hold_id()));
+        if !old.is_empty() {
+            self.add_accepted(&client.find_transfers(None, &old).await?.entries);
+        }
         Ok(())
     }
 }

@@ -443,3 +443,32 @@ async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
     }
     assert_eq!(balance(&cluster, 1).await, -20);
 }
+
+#[tokio::test]
+async fn an_imported_post_gets_the_reference_of_another_senders_old_hold() {
+    let cluster = at_level(5).await;
+    let held = hold(1, 2, 5).with_reference("Invoice 88");
+    banks(&cluster)[0].pay(held.clone()).await.unwrap();
+    forget(&cluster).await;
+    let file = format!("from,to,amount,kind,hold_id\n1,2,5,post,{}\n", held.id);
+    std::fs::write(cluster.root().join("post.csv"), file).unwrap();
+    run_as(&cluster, "bank-2", "import post.csv --name posts").assert_ok();
+
+    let operator = cluster.client();
+    let statement = operator.statement(held.credit, None, 1).await.unwrap();
+    let post = statement.entries[0].transfer().unwrap();
+    assert_eq!(post.kind.hold_id(), Some(held.id));
+    assert_eq!(post.reference, held.reference);
+}
+
+#[tokio::test]
+async fn a_late_repeat_is_no_conflict_after_another_transfer_was_too_old() {
+    let cluster = at_level(5).await;
+    let [payer, ..] = banks(&cluster);
+    let payment = pay(1, 2, 5);
+    let paid_at = payer.pay(payment.clone()).await.unwrap();
+    forget(&cluster).await;
+    outcome(&payer, pay(1, 2, 6).with_id(payment.id)).await;
+
+    assert_eq!(payer.pay(payment).await.unwrap(), paid_at);
+}

@@ -455,7 +455,9 @@ final class Batcher {
           }
           Idempotency.addOwners(owners, laterUses, receipts);
           Idempotency.addOwners(owners, found.getEntriesList(), receipts);
-          var later = Idempotency.takeLaterUses(owners, batch.request.transfers(), found);
+          var later =
+              Idempotency.takeLaterUses(
+                  owners, batch.request.transfers(), found, request.hasSince());
           finish(batch, receipts, owners);
           boolean hasSearchedAll = request.hasSince() && request.getSince() == 0;
           if (batch.waiting.isEmpty() || found.getWindowStart() == 0 || hasSearchedAll) {

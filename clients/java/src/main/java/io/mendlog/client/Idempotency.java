@@ -45,21 +45,25 @@ final class Idempotency {
   /**
    * Removes and returns the owners that may hide a transfer's first use: it may have run and been
    * forgotten, before its ID was used with another date. That later use's refusal, or its other
-   * contents, would be a false answer.
+   * contents, would be a false answer. So would a different transfer that was too old, unless the
+   * archive {@code wasSearched}.
    */
   static List<io.mendlog.v1.Entry> takeLaterUses(
       Map<String, List<io.mendlog.v1.Entry>> owners,
       List<io.mendlog.v1.Transfer> transfers,
-      GetTransfersResponse found) {
+      GetTransfersResponse found,
+      boolean wasSearched) {
     List<io.mendlog.v1.Entry> later = new ArrayList<>();
     for (var transfer : transfers) {
       long date = transfer.getCreatedAt();
       var uses = owners.get(transfer.getId());
-      if (uses != null
-          && found.getForgotten().getEpochs() > 0
-          && date > 0
-          && date <= found.getWindowStart()
-          && uses.stream().noneMatch(use -> settles(use, transfer))) {
+      if (uses == null || found.getWindowStart() == 0) {
+        continue;
+      }
+      boolean isOld =
+          found.getForgotten().getEpochs() > 0 && date > 0 && date <= found.getWindowStart();
+      if (isOld && uses.stream().noneMatch(use -> settles(use, transfer))
+          || !wasSearched && uses.stream().allMatch(use -> isLateRival(use, transfer))) {
         later.addAll(owners.remove(transfer.getId()));
       }
     }
@@ -69,6 +73,10 @@ final class Idempotency {
   private static boolean settles(io.mendlog.v1.Entry use, io.mendlog.v1.Transfer transfer) {
     return hasSameDate(use, transfer)
         || Wire.decode(use.getOutcome()) == Outcome.ACCEPTED && isRepeat(use, transfer);
+  }
+
+  private static boolean isLateRival(io.mendlog.v1.Entry use, io.mendlog.v1.Transfer transfer) {
+    return Wire.decode(use.getOutcome()) == Outcome.TOO_OLD && !isRepeat(use, transfer);
   }
 
   private static boolean hasSameDate(io.mendlog.v1.Entry use, io.mendlog.v1.Transfer transfer) {
