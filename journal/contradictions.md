@@ -2,6 +2,7 @@
 
 A model that wrote none of the code read the documents of 0.4.0 against each other, and listed 22 groups of contradictions, X1 to X22.
 There were three ways to settle one: fix the product, list an open bug, or correct the text. A promise was never to be narrowed to fit, so text was corrected only where it misdescribed a behaviour that is right.
+Two corrections do promise less than the text of 0.4.0 did, although the behaviour is the same. "Every retry gets the first answer" now excepts entries that the operator has given up (X9), since no copy of that answer exists. "Only a transfer's date depends on clocks" now lists four more things (X11).
 Each group was checked again by reading. No cluster was run for this, apart from the bugs' own tests.
 
 | | About | Fixed in the product | Still an open bug | Text corrected |

@@ -693,7 +693,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W144](W144.md) | A late repeat gets the refusal of a later use of its ID | fixed |
 | [W145](W145.md) | The raise to level 5 gives the operator's transfer the bank's outcome | fixed |
 | [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
-| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | fixed |
+| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | open |
 | [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | open |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
@@ -740,5 +740,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W230](W230.md) | A right disk takes a copy's commit point, and is then refused as a copy's | open |
 | [W231](W231.md) | A read is stale after the state is rebuilt twice | open |
 | [W240](W240.md) | An altered `pay --id` pays a forgotten leg again | fixed |
+| [W241](W241.md) | An empty machine enforces a denial that a restore has undone | open |
 | [W242](W242.md) | A withdrawal that is repeated after a restore closes another proposal | fixed |
 | [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |

@@ -211,28 +211,54 @@ async fn a_restored_founder_says_that_its_certificate_is_denied_and_joins_with_a
     through(cluster.start([1]), 2, "access list").assert_ok();
 }
 
-/// Stops a cluster of three, and restores it from its own disks onto the same machines.
+/// Stops a cluster, and restores it from its own disks onto the same machines.
 pub fn restore_in_place(cluster: &mut Cluster, flags: &str) {
-    cluster.stop(0..3);
-    for replica in 0..3 {
+    cluster.stop(cluster.all());
+    for replica in cluster.all() {
         let old = cluster.root().join(format!("old-{replica}"));
         fs::rename(cluster.data(replica), old).unwrap();
     }
-    let restore = format!("restore --salvage old-0 old-1 old-2 --data 0 1 2 --gone 0,1,2 {flags}");
+    let list =
+        |prefix, comma| Vec::from_iter(cluster.all().map(|it| format!("{prefix}{it}"))).join(comma);
+    let (old, new, gone) = (list("old-", " "), list("", " "), list("", ","));
+    let restore = format!("restore --salvage {old} --data {new} --gone {gone} {flags}");
     operate(cluster, &crate::restore::confirmed(cluster, &restore)).assert_ok();
+}
+
+/// Denies some replicas' certificates, and returns the stopped cluster once a restore has undone that.
+async fn restored_to_before_denials(replicas: usize, denied: &[usize]) -> Cluster {
+    let mut cluster = Cluster::secure(replicas).await;
+    cluster.assert_converges().await;
+    let kept = cluster.replica(0).status().await.unwrap().commit_position;
+    let serials = Vec::from_iter(denied.iter().map(|&it| serial_of(&cluster, it))).join(" ");
+    through(&cluster, 0, &format!("access deny {serials}")).assert_ok();
+    for replica in 0..2 {
+        let name = format!("certs/replica-{replica}.founding.denials-{replica}");
+        let list = cluster.root().join(name);
+        eventually(async || list.exists().then_some(()).ok_or("no list".into())).await;
+    }
+
+    restore_in_place(&mut cluster, &format!("--to-position {kept}"));
+    cluster
 }
 
 #[tokio::test]
 async fn machines_forget_a_denial_that_a_restore_has_undone() {
-    let mut cluster = Cluster::secure(3).await;
-    cluster.assert_converges().await;
-    let kept = cluster.replica(0).status().await.unwrap().commit_position;
-    let serial = serial_of(&cluster, 2);
-    through(&cluster, 0, &format!("access deny {serial}")).assert_ok();
-    let list = cluster.root().join("certs/replica-0.founding.denials-0");
-    eventually(async || list.exists().then_some(()).ok_or("no list".into())).await;
-
-    restore_in_place(&mut cluster, &format!("--to-position {kept}"));
+    let mut cluster = restored_to_before_denials(3, &[2]).await;
 
     through(cluster.start(0..3), 2, "access list").assert_ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has not rebuilt")]
+async fn known_bug_w241_an_empty_machine_forgets_a_denial_that_a_restore_has_undone() {
+    let mut cluster = restored_to_before_denials(6, &[4, 5]).await;
+    for replica in 0..2 {
+        fs::remove_dir_all(cluster.data(replica)).unwrap();
+    }
+    through(cluster.start(2..6), 4, "access list").assert_ok();
+
+    let read = through(cluster.start(0..2), 0, "approval list --deadline 15s");
+
+    assert_eq!(read.code, Some(0), "it has not rebuilt: {read:?}");
 }
