@@ -152,7 +152,7 @@ impl Cluster {
     pub fn jump_clock(&mut self, whom: impl IntoIterator<Item = u8>, seconds: i64) -> &mut Self {
         self.each(whom, |world, replica| {
             world.inject(Fault::ClockJump, format_args!("r{replica}, by {seconds} s"));
-            world.machine(replica).clock.skew += seconds * 1_000_000_000;
+            world.machine(replica).step_clock(seconds * 1_000_000_000);
         })
     }
 }

@@ -81,6 +81,8 @@ pub(super) struct Nemesis {
     /// The replicas whose disks have been given blocks from the earlier cluster in
     /// `earlier_founding`.
     pub(super) given_foreign_blocks: ReplicaSet,
+    /// For each loss in a store that a restore has listed, its incarnation and where its blocks end.
+    pub(super) listed_losses: Vec<(u64, u64)>,
     scheduled: Vec<(Duration, Action)>,
 }
 
@@ -127,6 +129,7 @@ impl Nemesis {
             bucket_faults: None,
             upgrades: None,
             member_changes: None,
+            listed_losses: Vec::new(),
             enabled_faults,
             fault_rates,
             gap: rng.span(millis(30), millis(600)),

@@ -39,7 +39,10 @@ impl Nemesis {
             // wiped yet.
             return true;
         };
-        let is_blind = has_missed_a_tip(&cluster.world, &plan);
+        let losses = plan.report().losses.iter();
+        let losses = losses.filter_map(|it| Some((it.incarnation?, it.blocks.end)));
+        self.listed_losses.extend(losses);
+        let is_blind = has_missed_a_tip(&cluster.world, plan.kept.blocks, &self.listed_losses);
         cluster.wipe(cluster.all());
         self.forget_old_disks();
 
@@ -130,10 +133,13 @@ impl Nemesis {
                 Err(
                     RestoreError::Salvage(..) | RestoreError::NoLedger | RestoreError::TwoLogs(_),
                 ) if !salvaged.is_empty() => salvaged.clear(),
-                // A log that was given up now ends at a block that no list names.
+                // A log that was given up now ends at a block that no list names, or a hole has cut
+                // this cluster's log in two.
                 Err(RestoreError::TwoLogs(branches))
                     if settings.branch.is_none()
-                        && (has_new_tip || are_pieces_of_a_lost_log(&cluster.world, &branches)) =>
+                        && (has_new_tip
+                            || are_pieces_of_a_lost_log(&cluster.world, &branches)
+                            || are_parted_by_a_hole(&cluster.world, &branches)) =>
                 {
                     settings.branch = Some(branches[0].hash);
                 }
@@ -210,25 +216,38 @@ fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
         return false;
     };
     let is_given_up = |it: &Branch| world.truth.was_given_up(it.hash, founding.first_view());
-    let is_cut = |fault| world.coverage.injected(fault) > 0;
-    (is_cut(Fault::LostObject) || is_cut(Fault::CorruptObject))
-        && !is_given_up(own)
-        && others.iter().all(is_given_up)
+    has_cut_objects(world) && !is_given_up(own) && others.iter().all(is_given_up)
 }
 
-/// Whether a bucket's listings leave out keys, and the plan has neither kept nor listed the last
-/// block that some incarnation has there.
-fn has_missed_a_tip(world: &World, plan: &Plan) -> bool {
+/// Whether every branch is a part of this cluster's log, which a damaged or missing object has cut in
+/// every bucket. No hash leads across such a hole, so the planner cannot compare the parts.
+fn are_parted_by_a_hole(world: &World, branches: &[Branch]) -> bool {
+    let log = world.truth.committed();
+    let end_of = |branch: &Branch| log.iter().position(|it| it.head().hash == branch.hash);
+    let has_all = |nth| Some(world.archived_blocks(nth)) > end_of(&branches[0]);
+    has_cut_objects(world)
+        && branches.iter().all(|it| end_of(it).is_some())
+        && !(0..world.buckets.len()).any(has_all)
+}
+
+fn has_cut_objects(world: &World) -> bool {
+    let faults = [Fault::LostObject, Fault::CorruptObject];
+    faults.iter().any(|&it| world.coverage.injected(it) > 0)
+}
+
+/// Whether the listings of one of this ledger's buckets leave out keys, and it has a block that a plan
+/// has not `kept`, and that neither it nor an earlier plan has `listed`.
+fn has_missed_a_tip(world: &World, kept: u64, listed: &[(u64, u64)]) -> bool {
     let is_missed = |key: &String| {
         let is_its_own = |incarnation: u64| key.contains(&format!("-{incarnation:016x}/log/"));
-        let losses = plan.report().losses.iter();
-        let own = losses.filter(|it| it.incarnation.is_some_and(is_its_own));
-        let seen = own.fold(plan.kept.blocks, |end, it| end.max(it.blocks.end));
+        let own = listed.iter().filter(|it| is_its_own(it.0));
+        let seen = own.fold(kept, |end, it| end.max(it.1));
         key.rsplit('-').nth(1).and_then(|it| it.parse().ok()) > Some(seen)
     };
     world.buckets.iter().any(|bucket| {
         let omits_keys = (bucket.service().lies.iter()).any(|it| it.0 == BucketLie::StaleList);
-        omits_keys && bucket.keys("/log/").iter().any(is_missed)
+        let is_foreign = bucket.service().foreign_objects.is_some();
+        omits_keys && !is_foreign && bucket.keys("/log/").iter().any(is_missed)
     })
 }
 
@@ -252,5 +271,32 @@ fn mend_buckets(world: &mut World) {
         bucket
             .objects
             .with_objects(|objects| objects.retain(|key, _| !keys.contains(key)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Setup;
+
+    /// Bug W264.
+    #[test]
+    fn a_stale_listing_excuses_a_halt_only_beside_own_blocks_that_no_plan_has_seen() {
+        let mut cluster = Cluster::with(Setup {
+            buckets: 1,
+            ..Setup::of(1)
+        });
+        cluster.commit_blocks(4).run_for(seconds(5));
+        let end = cluster.world.archived_blocks(0) as u64;
+        assert!(!has_missed_a_tip(&cluster.world, 1, &[]));
+        let bucket = cluster.bucket(0);
+        bucket.service().lies.push((BucketLie::StaleList, 0.1));
+
+        let is_excused = |listed: &[_]| has_missed_a_tip(&cluster.world, 1, listed);
+
+        assert!(is_excused(&[(0, end - 1), (7, end)]));
+        assert!(!is_excused(&[(0, end)]));
+        bucket.service().foreign_objects = Some(Default::default());
+        assert!(!is_excused(&[]));
     }
 }

@@ -182,7 +182,7 @@ impl Nemesis {
         let set_right = |cluster: &mut Cluster| {
             wrong
                 .iter()
-                .for_each(|it| cluster.world.machine(it).clock.skew = 0)
+                .for_each(|it| cluster.world.machine(it).correct_clock())
         };
         let most = self.rng.of(&[15, 15, 100_000]);
         set_right(cluster);
@@ -219,7 +219,7 @@ impl Nemesis {
         let mut silent = Vec::new();
         for turn in 0..3 {
             for machine in &mut cluster.world.machines {
-                machine.clock.skew = 0;
+                machine.correct_clock();
             }
             cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup) + millis(10));
             let heard = numbers(everyone)
@@ -239,7 +239,8 @@ impl Nemesis {
 
     /// If more clocks are wrong than the guarantee allows, the replicas may refuse holds until the
     /// operator acts. This does what their status then asks: it corrects the clocks, and confirms
-    /// the correction at those replicas that doubt it, and no others.
+    /// the correction at those replicas that doubt it, and no others. The doubt of a replica whose
+    /// clock was never set forward is baseless, so the operator does not end it.
     pub(super) fn correct_too_many_wrong_clocks(&mut self, cluster: &mut Cluster) {
         let voters = cluster.world.staying_voters();
         let off_by = |error: Duration| {
@@ -252,12 +253,13 @@ impl Nemesis {
         let doubting = |cluster: &Cluster| {
             cluster.world.those(|machine| {
                 let warnings = machine.status().map(|it| it.warnings.concat());
-                warnings.is_some_and(|it| it.contains("jumped forward"))
+                machine.has_stepped_forward
+                    && warnings.is_some_and(|it| it.contains("jumped forward"))
             })
         };
         if voters.minus(wrong).len() < cluster.world.setup.quorum() && is_any_far_off {
             for replica in wrong.iter() {
-                cluster.world.machine(replica).clock.skew = 0;
+                cluster.world.machine(replica).correct_clock();
             }
             cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup));
         } else if !voters.minus(doubting(cluster)).is_empty() {
@@ -484,4 +486,27 @@ pub(super) fn await_health(cluster: &mut Cluster) {
         "a scrub left a superblock damaged\n{}",
         cluster.describe()
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Rng, Setup};
+
+    /// Bug W265.
+    #[test]
+    fn the_operator_accepts_the_time_only_where_a_clock_was_set_forward() {
+        for was_set in [false, true] {
+            let mut cluster = Cluster::formatted(Setup::of(1));
+            cluster.jump_clock([0], -100).start([0]).run_for(seconds(2));
+            let is_in_doubt = |it: &Cluster| it.status(0).warnings.concat().contains("jumped");
+            cluster.world.machines[0].correct_clock();
+            cluster.world.machines[0].has_stepped_forward = was_set;
+            assert!(is_in_doubt(cluster.run_for(seconds(2))));
+
+            Nemesis::draw(Rng::new(0), 1).correct_too_many_wrong_clocks(&mut cluster);
+
+            assert_eq!(is_in_doubt(cluster.run_for(seconds(2))), !was_set);
+        }
+    }
 }

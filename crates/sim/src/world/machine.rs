@@ -25,6 +25,8 @@ pub struct Machine {
     pub disk: Arc<SimulatedDisk>,
     /// The drift and skew of the machine's clocks.
     pub clock: Clock,
+    /// Whether its wall clock has ever been set forward.
+    pub(crate) has_stepped_forward: bool,
     /// Whether a fault has rolled the disk back or left it empty.
     pub condition: DiskCondition,
     /// How many times longer than usual the machine's disk operations take.
@@ -149,6 +151,7 @@ impl Machine {
         Self {
             disk: Arc::new(SimulatedDisk::new(Medium::default(), rng)),
             clock: Clock::TRUE,
+            has_stepped_forward: false,
             condition: DiskCondition::default(),
             slowness: 1,
             stalled_until: Duration::ZERO,
@@ -165,6 +168,17 @@ impl Machine {
             boots: 0,
             kernel: None,
         }
+    }
+
+    /// Sets the wall clock forward, or back if `nanoseconds` is negative.
+    pub(crate) fn step_clock(&mut self, nanoseconds: i64) {
+        self.clock.skew += nanoseconds;
+        self.has_stepped_forward |= nanoseconds > 0;
+    }
+
+    /// Sets the wall clock to real time.
+    pub(crate) fn correct_clock(&mut self) {
+        self.step_clock(-self.clock.skew);
     }
 
     /// Whether this machine's replica has a process, paused or not.

@@ -733,6 +733,7 @@ impl World {
         let lane = job.lane();
         let boot = machine.boots;
         if name == "recover" {
+            process.write_order.on_reread();
             machine.limit_destroyed_writes();
         }
         take_bucket_time(&self.buckets);

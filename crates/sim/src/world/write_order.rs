@@ -63,6 +63,12 @@ impl WriteOrder {
         }
     }
 
+    /// Notes that the process reads its disk again, as at a start, and so gives up any write that had
+    /// failed. Its next superblock must go to the spare file, whatever the last one was.
+    pub fn on_reread(&mut self) {
+        self.newest = None;
+    }
+
     /// Notes a block that is written to one of the superblock's files, and returns the version in it.
     fn observe_slot(&mut self, me: ReplicaId, file: FileName, block: &[u8]) -> Option<Version> {
         let copy = superblock::decode_first_copy(block)?;
@@ -73,8 +79,6 @@ impl WriteOrder {
             Guarantee::Durable,
             "replica {me} has no spare of a superblock that cannot rely on end marks"
         );
-        // A replica that changes seats reads its disk again, and may reuse a failed write's number.
-        self.newest.take_if(|it| it.is_end_marked != is_end_marked);
         let version = self.newest.get_or_insert(Version {
             sequence: copy.sequence,
             is_end_marked,

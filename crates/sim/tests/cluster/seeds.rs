@@ -145,6 +145,18 @@ fn a_new_voter_may_reuse_the_number_of_a_superblock_that_it_failed_to_write() {
     simulate(1_000_000_004_013_528, 5, Trace::Off);
 }
 
+/// Bug W262.
+#[test]
+fn a_new_voter_may_give_up_a_superblock_that_failed_to_reach_the_spare_file() {
+    simulate(1_000_000_004_020_292, 6, Trace::Off);
+}
+
+/// Bug W263.
+#[test]
+fn the_operator_names_the_furthest_log_when_a_hole_has_cut_it_in_every_store() {
+    simulate(1_000_000_004_014_301, 3, Trace::Off);
+}
+
 #[test]
 #[should_panic(expected = "replica 2 gave up a sound disk")]
 fn known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_repair() {
