@@ -182,11 +182,14 @@ impl Catalog {
 
     /// The [kept part](Run::kept_part) of a run whose epochs have ended.
     pub fn kept_part(&self, run: &Run) -> Option<Run> {
-        let start = self.end_of_epochs(run.segments().start / self.geometry.epoch_segments());
-        run.kept_part(
-            &self.kept_keys,
-            start.expect("the epoch has begun").position,
-        )
+        let size = self.geometry.epoch_segments();
+        let end_of = |epochs| {
+            let end = self.end_of_epochs(epochs);
+            end.expect("the run's epochs have ended").position
+        };
+        let after = end_of(run.segments().start / size);
+        let through = end_of(run.segments().end.div_ceil(size));
+        run.kept_part(&self.kept_keys, after, through)
     }
 
     /// The segments that have left the ID window and are still in memory, whose kept IDs are in no

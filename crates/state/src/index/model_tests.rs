@@ -226,7 +226,7 @@ fn an_index_agrees_with_a_map_through_a_raise_restarts_and_forgotten_epochs() {
                 let epoch = index.runs.remove(0);
                 model.first_segment = epoch.segments().end;
                 let mut inputs = kept.split_off(rng.usize(..=kept.len()));
-                inputs.extend(epoch.kept_part(&Default::default(), Position(0)));
+                inputs.extend(epoch.kept_part(&Default::default(), Position(0), Position(0)));
                 if let Some(first) = inputs.first() {
                     let name = TableName {
                         kind: TableKind::KeptIds,

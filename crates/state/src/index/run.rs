@@ -2,7 +2,7 @@
 //! SSTable in other LSM trees.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use mendlog_base::Position;
@@ -57,9 +57,19 @@ impl Run {
     }
 
     /// Returns a view of the run that has only the transfer IDs which are kept for good, or `None`
-    /// if there can be none. The run's entries are all after position `after`.
-    pub(crate) fn kept_part(&self, kept: &KeptKeys, after: Position) -> Option<Self> {
-        let may_carry = kept.carried.as_ref().is_some_and(|it| after < *it.end());
+    /// if there can be none. The run's entries are all after position `after`, and none is after
+    /// `through`.
+    ///
+    /// For epochs that left the ID window before the raise, the answer must not depend on whether the
+    /// raise has been applied. Replicas copy those at different times, and must write the same runs.
+    pub(crate) fn kept_part(
+        &self,
+        kept: &KeptKeys,
+        after: Position,
+        through: Position,
+    ) -> Option<Self> {
+        let overlaps = |it: &RangeInclusive<Position>| after < *it.end() && *it.start() <= through;
+        let may_carry = kept.carried.as_ref().is_some_and(overlaps);
         (self.shape().has_kept || may_carry).then(|| Self {
             only_kept: Some(kept.clone()),
             ..self.clone()

@@ -150,3 +150,28 @@ fn at_its_limit_only_that_senders_undated_transfers_are_refused_and_can_be_dated
     );
     archived.rig.check_retry_lookup(&refused).unwrap();
 }
+
+/// Bug W260.
+#[test]
+fn epochs_that_left_the_window_before_the_raise_keep_the_same_ids_however_late_they_are_copied() {
+    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+        let mut archived = Archived::at_level(GEOMETRY, level);
+        archived.forget();
+        let raise = Operation::Control(Control::RaiseLevel(Level::EVIDENCE));
+        assert_eq!(
+            archived.send(&request(999, 1, [raise])).unwrap(),
+            [Accepted]
+        );
+        archived.forget();
+        let rig = &mut archived.rig;
+        let first = std::mem::take(&mut rig.checkpoints);
+
+        // A replica that catches up can apply the raise before it has copied any epoch's IDs.
+        for batch in rig.reopen(None, 5).unwrap() {
+            rig.replay(&batch).unwrap();
+        }
+        rig.finish_maintenance();
+
+        assert_eq!(rig.checkpoints.last_key_value(), first.last_key_value());
+    }
+}
