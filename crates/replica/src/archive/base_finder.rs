@@ -17,6 +17,22 @@ use crate::config::{BASE_SEARCH_ATTEMPTS, BUCKET_PROBE_PERIOD};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 
+/// Why a search has no result yet.
+pub(super) struct Failure {
+    miss: Miss,
+    /// A block of the replica's own log that stopped the search, since no bucket supplied it either.
+    damage: Option<Damage>,
+}
+
+impl<T: Into<Miss>> From<T> for Failure {
+    fn from(miss: T) -> Self {
+        Self {
+            miss: miss.into(),
+            damage: None,
+        }
+    }
+}
+
 /// Runs one search at a time, and keeps the last result.
 #[derive(Default)]
 pub(super) struct BaseFinder {
@@ -51,13 +67,18 @@ impl BaseFinder {
 
     /// Records the result of a search. One that met an outage is made again later. So is one that
     /// found objects missing, a few times, since a bucket may say that wrongly.
+    ///
+    /// Returns the damage that stopped the search, which must be repaired. Nothing else may read that
+    /// block while there is no manifest, and only a repair asks the peers or splices it.
     pub fn on_finished(
         &mut self,
         cx: &Context,
         search: BaseSearch,
-        result: Result<Option<Checkpoint>, Miss>,
-    ) {
+        result: Result<Option<Checkpoint>, Failure>,
+    ) -> Option<Damage> {
         self.is_running = false;
+        let damage = result.as_ref().err().and_then(|it| it.damage);
+        let result = result.map_err(|it| it.miss);
         self.misses += u32::from(result == Err(Miss::Missing));
         if result.is_ok() || self.misses >= BASE_SEARCH_ATTEMPTS {
             self.misses = 0;
@@ -65,6 +86,7 @@ impl BaseFinder {
         } else {
             self.retry_at = cx.now + BUCKET_PROBE_PERIOD;
         }
+        damage
     }
 }
 
@@ -73,7 +95,7 @@ fn find(
     store: &Store,
     archives: &[Archive],
     search: BaseSearch,
-) -> Result<Option<Checkpoint>, Miss> {
+) -> Result<Option<Checkpoint>, Failure> {
     let mut markers = Vec::new();
     let mut outage = None;
     for archive in archives {
@@ -84,26 +106,20 @@ fn find(
     }
     // One bucket that has the history is enough. There was a marker, or nothing had been pruned.
     if markers.is_empty() {
-        return Err(outage.map_or(Miss::Missing, Miss::Unavailable));
+        return Err(outage.map_or(Miss::Missing, Miss::Unavailable).into());
     }
     markers.retain(|(it, _)| it.segments < search.limit);
     markers.sort_by_key(|(it, _)| it.segments);
     let mut own = last_block(search.descendant);
     // If a marker or its manifest cannot be read, the bucket may be saying that wrongly.
-    let mut if_none = Ok(None);
+    let mut if_none = Ok::<_, Miss>(None);
     for (listed, archive) in markers.into_iter().rev() {
         let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(&listed))? else {
             if_none = Err(Miss::Missing);
             continue;
         };
         let theirs = last_block(marker.head);
-        own = match follow_back(store, own, theirs.address.index()) {
-            Ok(own) => own,
-            Err(damage) if damage.flaw == Flaw::Unreachable => {
-                return Err(Outage::new(OutageCause::Unreachable, "it does not answer").into());
-            }
-            Err(_) => return Err(Miss::Missing),
-        };
+        own = follow_back(store, own, theirs.address.index())?;
         if own != theirs {
             continue;
         }
@@ -116,19 +132,28 @@ fn find(
             _ => return Ok(Some(base)),
         }
     }
-    if_none
+    Ok(if_none?)
 }
 
 /// Follows the log back from the block `name`, and returns the name of its block at `index`. If that
 /// is not before `name`, it returns `name`.
-fn follow_back(store: &Store, mut name: BlockRef, index: u64) -> Result<BlockRef, Damage> {
+fn follow_back(store: &Store, mut name: BlockRef, index: u64) -> Result<BlockRef, Failure> {
     while let Some(count @ 1..) = name.address.index().checked_sub(index) {
         let walked = walk_back(store, name, count, drop);
         name = walked.next;
-        if walked.flaw.is_some() {
+        if let Some(damage) = walked.damage() {
+            let fetched = store.read_all(&[name]).map_err(|it| Failure {
+                miss: match it.flaw {
+                    Flaw::Unreachable => {
+                        Outage::new(OutageCause::Unreachable, "it does not answer").into()
+                    }
+                    _ => Miss::Missing,
+                },
+                damage: Some(damage),
+            })?;
             name = BlockRef {
                 address: Address::Log(name.address.index() - 1),
-                hash: store.read_all(&[name])?[0].parent(),
+                hash: fetched[0].parent(),
             };
         }
     }

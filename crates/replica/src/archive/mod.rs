@@ -73,7 +73,7 @@ mod used;
 
 use std::time::Duration;
 
-use mendlog_archive::{Archive, Miss};
+use mendlog_archive::Archive;
 use mendlog_base::{Hash, Instant, Level};
 use mendlog_ledger::{Control, RecordStore, StoreName};
 use mendlog_state::{ArchiveMarks, Checkpoint};
@@ -151,7 +151,7 @@ enum JobResult {
     /// The job read this member's homes in the bucket with this index.
     Visited(usize, Visited),
     Recompute(Attempt),
-    Base(BaseSearch, Result<Option<Checkpoint>, Miss>),
+    Base(BaseSearch, Result<Option<Checkpoint>, base_finder::Failure>),
 }
 
 /// Something that an archive job found, and that the rest of the replica must act on.
@@ -618,8 +618,8 @@ impl Archiver {
                 return must_stop.then_some(Discovery::Displaced);
             }
             JobResult::Base(search, result) => {
-                self.base_finder.on_finished(cx, search, result);
-                return None;
+                let damage = self.base_finder.on_finished(cx, search, result);
+                return damage.map(Discovery::Damage);
             }
             JobResult::Recompute(attempt) => {
                 if let Some(address) = attempt.missing {

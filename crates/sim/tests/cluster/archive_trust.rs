@@ -470,6 +470,32 @@ fn lose_manifests(cluster: &mut Cluster) -> &mut Cluster {
     cluster
 }
 
+/// Bug W261.
+#[test]
+fn lost_manifests_are_recomputed_past_a_damaged_log_block_that_no_store_can_supply() {
+    let (mut cluster, paid) = pruned(2);
+    lose_manifests(&mut cluster);
+    // The block is between the last base checkpoint and the replicas' own checkpoints.
+    let log = cluster.world.truth.committed();
+    let block = log[log.len() - 8].clone();
+    for key in cluster.bucket(1).keys("/log/") {
+        let end = key.rsplit('-').nth(1).and_then(|it| it.parse().ok());
+        if end > Some(block.index()) {
+            cluster.bucket(1).make_unreadable(&key);
+        }
+    }
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    // The checks that follow a start would find the damage.
+    cluster.start(ALL).run_for(seconds(5));
+
+    let location = cluster.world.truth.location(&block);
+    cluster.damage_block(ALL, location, Corruption::FlipBit);
+
+    cluster.run_for(seconds(20)).waive_stores();
+    cluster.assert_serves().assert_holds(paid);
+    assert!(!cluster.has_event(|it| matches!(it, Event::Recomputing(Position(0)))));
+}
+
 #[test]
 fn lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_whole_log() {
     let (mut cluster, _) = pruned(1);
