@@ -742,4 +742,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W240](W240.md) | An altered `pay --id` pays a forgotten leg again | fixed |
 | [W241](W241.md) | An empty machine enforces a denial that a restore has undone | open |
 | [W242](W242.md) | A withdrawal that is repeated after a restore closes another proposal | fixed |
+| [W231](W231.md) | A lone replica's read is stale after its state is rebuilt | fixed |
+| [W260](W260.md) | Replicas compute different checkpoints after the raise to level 5 | fixed |
+| [W261](W261.md) | A damaged log block stops the search for a base checkpoint | fixed |
+| [W262](W262.md) | The simulator wants a spare of a superblock whose write was given up | fixed |
+| [W263](W263.md) | The simulated operator cannot restore across a hole in every store | fixed |
+| [W264](W264.md) | The simulator excuses a restored cluster's halt too readily | fixed |
+| [W265](W265.md) | The simulated operator accepts the time on a baseless warning | fixed |
 | [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |

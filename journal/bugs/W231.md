@@ -1,13 +1,20 @@
-# W231: a read is stale after the state is rebuilt twice
+# W231: a lone replica's read is stale after its state is rebuilt
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a run of fresh seeds, by a model.
 
-**How it showed.** In a simulated cluster of one, a replica lost a table, and began to replay its log from the start twice within 30 ms. It then answered a look-up as of position 322, although 359 had been shown before the call. It has not been seen on real processes, or at another size.
+**How it showed.** In seed 1000000004013685 of one replica, the replica lost a table, and replayed its log. During the replay it answered a look-up as of position 322, although 359 had been shown before the call.
 
-**Cause.** Not found. Queued look-ups are refused at a reload, a new one waits until its read index is applied, and results of an older generation are dropped. Reading showed no gap in those three.
+**Cause.** The read's bound was too low. While sites count as distant, a read waits for what the replicas have *recorded* as committed. A lone replica shows a commit without waiting for its record,
+so its record can be a batch behind. That is hidden while the state machine has applied all that was shown. A replay passes through the earlier position.
 
-**Fix.** None.
+The seed had set `far_after_timeouts` to 0. No flag sets that. With the shipped value, a lone replica answers its own heartbeats at once, and no way was found to make it take its sites for distant.
 
-**Test.** `known_bug_w231_no_read_is_stale_after_two_rebuilds_of_the_state` runs the seed, so an unrelated change can hide it.
+The first guess, that two rebuilds in a row let a queued look-up through, was wrong. Printing each read's bound showed 73 blocks where 75 had been shown.
+
+**Fix.** A cluster with one voter never reads from records. It always asks for the primary's read index.
+
+**Test.** `a_lone_replica_that_recomputes_shows_every_payment_that_it_has_acknowledged`
+
+**Cost.** None.

@@ -24,18 +24,18 @@ The first ten pass after [W221](../bugs/W221.md), [W222](../bugs/W222.md), [E119
 
 | Seed | Replicas | Failure |
 |---|---|---|
-| 1000000004013685 | 1 | A stale read: [W231](../bugs/W231.md) |
-| 1000000004027503 | 5 | A replica computed a different checkpoint. Not diagnosed |
-| 1000000004023682 | 1 | A write was never answered. Not diagnosed |
-| 1000000004013528, 1000000004020292 | 5, 6 | A superblock had no spare. The first was the simulator's fault ([W224](../bugs/W224.md)), and the second was not run again |
+| 1000000004013685 | 1 | A stale read, since fixed: [W231](../bugs/W231.md) |
+| 1000000004027503 | 5 | A replica computed a different checkpoint, since fixed: [W260](../bugs/W260.md) |
+| 1000000004023682 | 1 | A write was never answered, since fixed: [W261](../bugs/W261.md) |
+| 1000000004013528, 1000000004020292 | 5, 6 | A superblock had no spare. Both were the simulator's fault: [W224](../bugs/W224.md), [W262](../bugs/W262.md) |
 | 1000000004013466 | 3 | A replica gave up a disk that the simulator took for sound: [W223](../bugs/W223.md) |
-| 1000000004014301 | 3 | A plan was refused, since its sources' logs could not be compared. The simulated operator has no case for that |
+| 1000000004014301 | 3 | A plan was refused, since its sources' logs could not be compared. The simulated operator had no case for that: [W263](../bugs/W263.md) |
 
 ## Checks that are weaker than they were
 
-An independent reader found these, and they were not mended:
+An independent reader found these:
 
-- `has_missed_a_tip` also excuses a halt beside a foreign ledger's objects, or a tail that an earlier plan gave up.
-- The simulated operator gives `accept-time` on the replicas' own warning, so a baseless doubt by all of them passes.
+- `has_missed_a_tip` also excuses a halt beside a foreign ledger's objects, or a tail that an earlier plan gave up. Since mended: [W264](../bugs/W264.md).
+- The simulated operator gives `accept-time` on the replicas' own warning, so a baseless doubt by all of them passes. Since mended: [W265](../bugs/W265.md).
 - The lab's `judgeDenial` excuses a missing receipt in more cases than the one that it was changed for.
 - Random runs no longer reach E116, and no planted bug removes only `Standing::Displaced`.

@@ -682,8 +682,10 @@ impl Node {
         if let Some(view) = self.active_view() {
             let is_distant = self.are_backups_far()
                 || matches!(&self.role, Role::Backup(it) if it.are_sites_distant);
+            // A lone voter shows a commit before it has recorded it, so its record bounds no read.
+            let asks_for_records = is_distant && self.common.members.voters().len() > 1;
             self.reads
-                .send(&mut self.common, log_state, view, is_distant);
+                .send(&mut self.common, log_state, view, asks_for_records);
         }
         self.poll_role(log_state);
         let committed = match &self.role {

@@ -50,9 +50,3 @@ fn a_trace_shows_the_events_of_the_same_run() {
         assert!(told.contains(words), "no {words:?} in the trace");
     }
 }
-
-#[test]
-#[should_panic(expected = "broke the guarantee Ordered")]
-fn known_bug_w231_no_read_is_stale_after_two_rebuilds_of_the_state() {
-    simulate("--clusters 1 --replicas 1 --seed 1000000004013685");
-}

@@ -3,7 +3,7 @@
 
 use mendlog_base::Position;
 use mendlog_ledger::{Transfer, TransferKind};
-use mendlog_replica::{Call, Event, Lane};
+use mendlog_replica::{Call, Event, Lane, Reply};
 use mendlog_sim::{Cluster, Messages, Setup, hold, millis, seconds, transfer};
 use mendlog_store::TableKind;
 
@@ -87,6 +87,40 @@ fn a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute() {
     assert_eq!(cluster.run_for(seconds(3)).balance(4), 24);
     assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
     cluster.leave_room([0], 1 << 40).assert_repairs();
+}
+
+/// Bug W231.
+#[test]
+fn a_lone_replica_that_recomputes_shows_every_payment_that_it_has_acknowledged() {
+    // The replay goes in steps, and one of them must end just short of the last payment.
+    for seed in 0..120 {
+        let blocks = 26 + seed as usize % 12;
+        let mut setup = Setup {
+            seed,
+            ..Setup::of(1).tiny()
+        };
+        // Any pause between heartbeats now makes the sites count as distant.
+        setup.tuning.far_after_timeouts = 0;
+        let mut cluster = Cluster::with(setup);
+        cluster.commit_blocks(blocks).run_for(seconds(1));
+        let segment = tables(&cluster, TableKind::SegmentIndex)[0];
+        cluster
+            .tamper([0], |drive| drive.medium.lose_file(segment))
+            .call(0, Call::Scrub);
+        cluster.run_until_event(0, "has lost it", |it| matches!(it, Event::Lost(_)));
+
+        // No superblock records this commit yet when the read arrives and the replay begins.
+        let payment = transfer(1, 2, 1);
+        let paid = cluster.commit(payment);
+        let read = cluster.pause([0]).look_up(0, payment.id);
+        cluster.run_for(seconds(1)).resume([0]);
+
+        if let Ok(Reply::Read(answer)) = cluster.response(read) {
+            assert!(answer.position >= paid.position);
+        }
+        assert!(cluster.has_event(|it| matches!(it, Event::Recomputing(_))));
+        cluster.assert_holds(paid);
+    }
 }
 
 #[test]
