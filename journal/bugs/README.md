@@ -558,6 +558,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T16](T16.md) | One flipped bit makes a replica sign with another key | fixed |
 | [T17](T17.md) | A restart ends the wait for a watermark | fixed |
 | [T18](T18.md) | Writes stay refused after a lost entry has been repaired | fixed |
+| [T20](T20.md) | An approval that searches the archive outlasts five seconds, and may never end | open |
 | [U1](U1.md) | A return by ID pays back another payment | fixed |
 | [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
 | [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |
@@ -589,6 +590,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [U32](U32.md) | A gateway delivers a credit under a name that the bank was told to undo | fixed |
 | [U33](U33.md) | After a restore, a spreadsheet's save revives a refused line | fixed |
 | [U34](U34.md) | An import that outlasts a restore reports undone lines as paid | fixed |
+| [U35](U35.md) | A refused line is paid once it is given a reference | fixed |
 | [V1](V1.md) | A restore to a position keeps the payments of a restore that was undone | fixed |
 | [V2](V2.md) | A log that was cut off hides the intact payments before a hole | fixed |
 | [V3](V3.md) | `recover` leaves the only intact copy on a salvaged disk | fixed |
@@ -716,6 +718,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W151](W151.md) | An abandoned restore to a position halts the old cluster | fixed |
 | [W154](W154.md) | A plan takes a current disk for a left one, on the word of a dropped store | fixed |
 | [V23](V23.md) | A restore to a position still calls a refilled store not read | fixed |
+| [V26](V26.md) | A replica that missed the end of a denial does not rejoin while that replica leads | open |
 | [W183](W183.md) | Old machines start without voters that they cannot call back | open |
 | [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | open |
 | [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | open |

@@ -14,4 +14,4 @@ A refusal by an earlier release's command gets its marker only when the unaltere
 
 **Test.** `a_rewritten_reference_does_not_revive_a_refused_line`
 
-**Cost.** One entry for each refused line that has a reference and no `id`, and one more look-up for each unpaid line of a name that has run.
+**Cost.** One entry for each refused line that has no `id` ([U35](U35.md)), and one more look-up for each unpaid line of a name that has run.

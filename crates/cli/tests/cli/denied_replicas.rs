@@ -5,6 +5,7 @@ use std::process::Command;
 
 use futures::future::join_all;
 use mendlog_client::Uuid;
+use mendlog_client::api::Role;
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::members::{operate, pay};
@@ -261,4 +262,47 @@ async fn known_bug_w241_an_empty_machine_forgets_a_denial_that_a_restore_has_und
     let read = through(cluster.start(0..2), 0, "approval list --deadline 15s");
 
     assert_eq!(read.code, Some(0), "it has not rebuilt: {read:?}");
+}
+
+/// Reads through a replica that was down when the primary's denial was ended. `None` if the lead has
+/// moved meanwhile, as it can under load.
+async fn read_after_a_missed_end_of_denial() -> Option<Ran> {
+    let mut cluster = Cluster::secure(5).await;
+    let primary = cluster.settle().await;
+    let (denied, absent) = ((primary + 1) % 5, (primary + 2) % 5);
+    let serial = serial_of(&cluster, denied);
+    through(&cluster, absent, &format!("access deny {serial}")).assert_ok();
+    let name = format!("certs/replica-{absent}.founding.denials-{absent}");
+    let list = cluster.root().join(name);
+    eventually(async || list.exists().then_some(()).ok_or("no list".into())).await;
+    cluster.stop([absent]);
+    through(&cluster, primary, &format!("access allow {serial}")).assert_ok();
+    eventually(
+        async || match operate(&cluster, &format!("hand-over --to {denied}")) {
+            ran if ran.code == Some(0) => Ok(()),
+            ran => Err(ran.stderr),
+        },
+    )
+    .await;
+
+    let status = cluster.replica(denied).status().await.unwrap();
+    let read = through(
+        cluster.start([absent]),
+        absent,
+        "approval list --deadline 10s",
+    );
+    let view = cluster.replica(denied).status().await.unwrap().view;
+    (status.role == Role::Primary && status.view == view).then_some(read)
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has not rejoined")]
+async fn known_bug_v26_a_replica_that_missed_the_end_of_the_primarys_denial_rejoins() {
+    let read = async || {
+        read_after_a_missed_end_of_denial()
+            .await
+            .ok_or("the lead moved".into())
+    };
+    let read = eventually(read).await;
+    assert_eq!(read.code, Some(0), "it has not rejoined: {read:?}");
 }

@@ -91,6 +91,14 @@ async fn a_rewritten_reference_does_not_revive_a_refused_line() {
 }
 
 #[tokio::test]
+async fn an_added_reference_does_not_revive_a_refused_line() {
+    let cluster = with_accounts(1).await;
+    let run = |line| import(&cluster, "--name may", line);
+    run(",1,9,500,pay,\n").assert_fails(3, "1 of 1 lines were refused");
+    run(",1,9,500,pay,Invoice 88\n").assert_fails(2, "only its reference differs");
+}
+
+#[tokio::test]
 async fn an_import_that_meets_the_limit_of_undated_ids_is_unfinished() {
     let cluster = with_short_window_and_banks().await;
     forget(&cluster).await;

@@ -105,3 +105,42 @@ async fn forgotten_use<Read: Future<Output = Result<Answer>>>(
 fn transfer_of(entry: &Entry) -> Option<Transfer> {
     entry.result?.0.as_transfer().copied()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use mendlog_base::Timestamp;
+    use mendlog_state::ForgottenIds;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the call outlasts five seconds")]
+    async fn known_bug_t20_a_check_whose_search_gets_no_answer_ends_in_time() {
+        let read = async |query| {
+            sleep(Duration::from_secs(3)).await;
+            if !matches!(query, Query::TransfersOrKept { .. }) {
+                return Err(ConnectError::unavailable("the search has yet to end"));
+            }
+            let forgotten = ForgottenIds {
+                times: Some(Timestamp(0)..=Timestamp(1)),
+                epochs: 1,
+                kept_since: None,
+            };
+            Ok(Answer {
+                position: Position(1),
+                found: Found::TransfersOrKept(Vec::new(), Default::default(), forgotten),
+            })
+        };
+        let began = Instant::now();
+
+        forgotten_use(Caller::Operator, &[], read)
+            .await
+            .unwrap_err();
+
+        let took = began.elapsed();
+        assert!(took.as_secs() <= 5, "the call outlasts five seconds");
+    }
+}

@@ -80,7 +80,7 @@ impl Refused {
         let likeness = likeness(name, line);
         let ids = self.0.entry(likeness).or_default();
         let earlier = ids.len();
-        let is_new = !line.reference.is_empty() && ids.insert(line.id);
+        let is_new = ids.insert(line.id);
         is_new.then(|| markers::of_refusal(likeness, earlier, line.id))
     }
 }
