@@ -753,3 +753,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W264](W264.md) | The simulator excuses a restored cluster's halt too readily | fixed |
 | [W265](W265.md) | The simulated operator accepts the time on a baseless warning | fixed |
 | [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
+| [W193](W193.md) | `open` misses a silent member's unidentified store | fixed |
+| [late-repeat-of-a-version-7-id](late-repeat-of-a-version-7-id.md) | W191: a late repeat of a version 7 ID is called a conflict | open |
+| [imported-post-of-an-old-hold](imported-post-of-an-old-hold.md) | W190: an imported post of another sender's old hold gets no reference | open |

@@ -1019,7 +1019,16 @@ fn bodies() -> Vec<Body> {
             },
         ),
         Body::BucketNews(BucketId(1), crate::message::BucketNews::Overtaken),
-        Body::PeerStores([(ReplicaId(1), gossip().archive.store_ids())].into()),
+        Body::PeerStores(
+            [(
+                ReplicaId(1),
+                crate::message::StoreIds {
+                    urls: vec![3, 4],
+                    ..gossip().archive.store_ids()
+                },
+            )]
+            .into(),
+        ),
         Body::WindowDivision {
             entries: 4,
             division: crate::message::Division {

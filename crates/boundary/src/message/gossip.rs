@@ -133,6 +133,7 @@ impl ArchiveGossip {
         StoreIds {
             configured: self.configured,
             known: self.buckets.iter().flatten().map(|it| it.id).collect(),
+            urls: Vec::new(),
         }
     }
 
@@ -159,6 +160,8 @@ pub struct StoreIds {
     pub configured: u8,
     /// The IDs of those that it has reached.
     pub known: Vec<BucketId>,
+    /// A hash of each store's URL. Gossip does not give these, so the list may be empty.
+    pub urls: Vec<u64>,
 }
 
 impl StoreIds {
@@ -167,9 +170,17 @@ impl StoreIds {
         usize::from(self.configured).saturating_sub(self.known.len())
     }
 
-    /// Whether `other` has more stores, or has one that is not known to be among these.
+    /// Whether `other` has more stores, or has one that is not known to be among these. A store that
+    /// has not shown its ID is known only by its URL.
     pub fn may_lack_one_of(&self, other: &Self) -> bool {
-        other.configured > self.configured || self.unmatched_in(other) > 0
+        other.configured > self.configured
+            || self.unmatched_in(other) > 0
+            || other.unidentified() > 0 && self.lacks_a_url_of(other)
+    }
+
+    /// Whether the settings of `other` name a URL that these do not.
+    pub fn lacks_a_url_of(&self, other: &Self) -> bool {
+        other.urls.iter().any(|url| !self.urls.contains(url))
     }
 
     /// Whether `other` has a further store, whatever the unidentified ones turn out to be.

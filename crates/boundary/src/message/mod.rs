@@ -172,7 +172,8 @@ pub enum Body {
 
     /// What the sender has found in the bucket with this ID.
     BucketNews(BucketId, BucketNews) = 83,
-    /// While a restored ledger is closed: the members that have had a store which the sender lacks.
+    /// While a restored ledger is closed: the members that have had a store which the sender lacks,
+    /// and the sender itself if its gossip does not identify all its stores.
     PeerStores(BTreeMap<MemberId, StoreIds>) = 174,
 
     /// Where the sender runs, and where its disk has run.

@@ -154,7 +154,8 @@ pub enum LackedStore {
     Certain(String),
     /// It has yet to hear from a store or from its peers.
     Possible(String),
-    /// These members had other stores when they were last heard. They may never come back.
+    /// These members may have had other stores when they were last heard. They may never come back,
+    /// or never reach those stores.
     OfSilentMembers(Vec<ReplicaId>),
 }
 

@@ -529,3 +529,84 @@ async fn the_store_of_a_member_that_has_gone_can_be_given_up_without_a_restart()
         .assert_ok();
     cluster.run(PAY).assert_ok();
 }
+
+/// Gives member 2 and the rest these stores, from their next starts.
+fn give_stores(cluster: &mut Cluster, of_member_2: &[&str], of_rest: &[&str]) {
+    let flags =
+        [of_rest, of_member_2].map(|it| Vec::from_iter(it.iter().map(|name| flag(cluster, name))));
+    let others = std::mem::replace(&mut cluster.flags, Box::new(|_| Vec::new()));
+    cluster.flags = Box::new(move |replica| {
+        let others = others(replica).into_iter();
+        let others = others.filter(|it| !it.starts_with("--archive="));
+        others
+            .chain(flags[usize::from(replica == 2)].clone())
+            .collect()
+    });
+}
+
+/// All of six members but member 2.
+const REST: [usize; 5] = [0, 1, 3, 4, 5];
+
+/// A closed cluster that serves reads, whose member 2 has been restarted with these stores. The store
+/// `down` is out of reach.
+async fn with_member_2_given(stores: &[&str]) -> Cluster {
+    let mut cluster = restored(6).await;
+    let read_at = async |cluster: &Cluster, replica| {
+        let read = format!("account show 1 --addresses {}", cluster.address(replica));
+        succeeds(cluster, &read).await;
+    };
+    cluster.start(0..6);
+    for replica in cluster.all() {
+        read_at(&cluster, replica).await;
+    }
+    // A file in the directory's place keeps the store out of reach.
+    fs::write(cluster.root().join("down"), "").unwrap();
+    give_stores(&mut cluster, stores, &["archive"]);
+    read_at(cluster.stop([2]).start([2]), 2).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_store_that_only_one_member_names_and_has_never_reached_needs_a_token() {
+    const WHY: &str = "another store that member 2 had";
+    let mut cluster = with_member_2_given(&["down"]).await;
+    stays_closed_at(&cluster, 0, WHY).await;
+
+    cluster.kill([2]).stop(REST).start(REST);
+
+    let refusal = stays_closed_at(&cluster, 0, WHY).await;
+    let confirm = format!("open --confirm {}", token(&refusal));
+    cluster.run(&confirm).assert_ok();
+    cluster.run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn a_new_store_does_not_stand_in_for_one_that_a_silent_member_never_reached() {
+    const WHY: &str = "another store that member 2 had";
+    let mut cluster = with_member_2_given(&["archive", "down"]).await;
+    stays_closed_at(&cluster, 0, "member 2 has more stores").await;
+    stays_closed_at(cluster.kill([2]), 0, WHY).await;
+
+    give_stores(&mut cluster, &[], &["archive", "new"]);
+    cluster.stop(REST).start(REST);
+
+    stays_closed_at(&cluster, 0, WHY).await;
+}
+
+#[tokio::test]
+async fn a_member_that_has_another_url_for_the_same_store_needs_no_token() {
+    let mut cluster = restored(3).await;
+    std::os::unix::fs::symlink("archive", cluster.root().join("alias")).unwrap();
+    give_stores(&mut cluster, &["alias"], &["archive"]);
+
+    let open = format!("open --addresses {}", cluster.start(0..3).address(0));
+
+    eventually(async || match cluster.run(&open) {
+        ran if ran.code == Some(0) => Ok(()),
+        ran => {
+            assert!(!ran.stderr.contains("another store that member"), "{ran:?}");
+            Err(format!("{ran:?}"))
+        }
+    })
+    .await;
+}

@@ -241,9 +241,11 @@ impl Archiver {
 
     /// Which stores this replica has.
     pub fn store_ids(&self) -> StoreIds {
+        let urls = self.config.buckets.iter().map(|it| it.name());
         StoreIds {
             configured: self.config.buckets.len() as u8,
             known: self.targets().iter().filter_map(Target::id).collect(),
+            urls: urls.map(|it| Hash::of(it.as_bytes()).short()).collect(),
         }
     }
 

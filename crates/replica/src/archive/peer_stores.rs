@@ -3,12 +3,15 @@
 //! That store may hold entries that the plan never saw, and its member may go down before the ledger
 //! is opened. Any replica can be asked to open it. So each keeps what it has heard in a note, which
 //! outlasts a restart, and tells its peers, which may have started later or lost their disks.
+//!
+//! Gossip says nothing of a store that is out of reach. So a member with such a store also reports
+//! its own URLs, and a peer that does not have them all takes it for another store.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::MemberId;
+use mendlog_base::{Instant, MemberId, ReplicaId};
 use mendlog_store::NoteKind;
 
 use super::Peers;
@@ -22,6 +25,8 @@ use crate::note::Note;
 pub(crate) struct PeerStores {
     note: Note,
     noted: Noted,
+    /// When a member last began to report a URL that this replica lacks.
+    other_url_heard_at: Option<Instant>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -40,7 +45,13 @@ impl PeerStores {
         Self {
             note,
             noted: noted.unwrap_or_default(),
+            other_url_heard_at: None,
         }
+    }
+
+    /// Whether a member with other URLs may only have started, and be about to identify its stores.
+    pub fn awaits_ids(&self, cx: &Context) -> bool {
+        (self.other_url_heard_at).is_some_and(|it| cx.now - it < cx.tuning.joining_timeout())
     }
 
     /// The members that had a store which is not among `own`, and are not naming all their stores now.
@@ -53,24 +64,30 @@ impl PeerStores {
     }
 
     /// Brings the note up to date, and tells the peers what it holds. Call this just before gossip is
-    /// sent, so that a peer which counts that gossip has been told.
+    /// sent, so that a peer which counts that gossip has been told. `gossiped` is what it says of `own`.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         peers: &Peers,
         checkpoints: &CheckpointSet,
         own: &StoreIds,
+        gossiped: &StoreIds,
     ) {
         let mut wanted = self.noted.by_member.clone();
         wanted.retain(|&member, stores| is_in_doubt(cx, peers, own, member, stores));
         let heard = peers.last_gossip(cx).filter_map(|(place, gossip)| {
-            let stores = gossip.archive.store_ids();
+            let mut stores = gossip.archive.store_ids();
             let member = cx.roster.holder(place)?;
+            if let Some(noted) = wanted.get(&member) {
+                stores.urls.clone_from(&noted.urls);
+            }
             own.lacks_one_of(&stores).then_some((member, stores))
         });
         let heard = Vec::from_iter(heard);
+        let is_restored = cx.founding.is_some_and(|it| it.incarnation != 0);
+        let mut reports_itself = is_restored && gossiped.unidentified() > 0;
         if let Some(state_machine) = checkpoints.state_machine()
-            && !(heard.is_empty() && wanted.is_empty())
+            && (reports_itself || !heard.is_empty() || !wanted.is_empty())
         {
             let ledger = state_machine.stats();
             if ledger.closed {
@@ -78,6 +95,7 @@ impl PeerStores {
             } else if cx.founding.map(|it| it.incarnation) == Some(ledger.incarnation) {
                 // In an earlier incarnation, the replay has yet to reach the `Restored` entry.
                 wanted.clear();
+                reports_itself = false;
             }
         }
         if wanted != self.noted.by_member {
@@ -86,15 +104,36 @@ impl PeerStores {
         }
         self.noted.incarnation = cx.founding.map_or(0, |it| it.incarnation);
         self.note.poll(cx, Lane::Read, &self.noted);
+        if reports_itself {
+            wanted.insert(cx.member, own.clone());
+        }
         if !wanted.is_empty() {
             cx.broadcast(cx.audience(), Body::PeerStores(wanted));
         }
     }
 
-    /// Takes a peer's word for the members that the note does not have.
-    pub fn on_report(&mut self, cx: &Context, peers: &Peers, report: BTreeMap<MemberId, StoreIds>) {
+    /// Takes a peer's word for its own stores, and for the members that the note does not have.
+    pub fn on_report(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        own: &StoreIds,
+        from: ReplicaId,
+        report: BTreeMap<MemberId, StoreIds>,
+    ) {
         for (member, stores) in report {
-            if !self.noted.by_member.contains_key(&member) && !names_all(cx, peers, member) {
+            let noted = self.noted.by_member.get(&member);
+            let is_news = if cx.roster.holder(from) == Some(member) {
+                own.lacks_a_url_of(&stores)
+                    && own.may_lack_one_of(&stores)
+                    && noted.is_none_or(|it| it.urls != stores.urls)
+            } else {
+                noted.is_none() && !names_all(cx, peers, member)
+            };
+            if is_news {
+                if noted.is_none() && own.lacks_a_url_of(&stores) {
+                    self.other_url_heard_at = Some(cx.now);
+                }
                 self.noted.by_member.insert(member, stores);
                 self.note.change();
             }

@@ -325,6 +325,10 @@ pub(super) fn lacked(
         let why = "too few replicas have said which stores they have; try again";
         return Some(LackedStore::Possible(why.into()));
     }
+    if !departed.is_empty() && peer_stores.is_some_and(|it| it.awaits_ids(cx)) {
+        let why = "a member has yet to reach one of its stores; try again";
+        return Some(LackedStore::Possible(why.into()));
+    }
     departed.sort();
     departed.dedup();
     (!departed.is_empty()).then_some(LackedStore::OfSilentMembers(departed))

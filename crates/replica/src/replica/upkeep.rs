@@ -161,8 +161,9 @@ impl Upkeep {
         checkpoints: &CheckpointSet,
     ) {
         let own = self.archiver.store_ids();
+        let gossiped = self.archiver.gossip(cx).store_ids();
         if let Some(peer_stores) = self.archiver.peer_stores_mut() {
-            peer_stores.poll(cx, peers, checkpoints, &own);
+            peer_stores.poll(cx, peers, checkpoints, &own, &gossiped);
         }
     }
 
@@ -195,8 +196,9 @@ impl Upkeep {
         match body {
             Body::BucketNews(id, news) => self.archiver.on_news(cx, from, id, news),
             Body::PeerStores(report) => {
+                let own = self.archiver.store_ids();
                 if let Some(peer_stores) = self.archiver.peer_stores_mut() {
-                    peer_stores.on_report(cx, peers, report);
+                    peer_stores.on_report(cx, peers, &own, from, report);
                 }
             }
             Body::RequestBlocks(request) => self.on_request_blocks(cx, log, peers, from, request),
