@@ -719,7 +719,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W154](W154.md) | A plan takes a current disk for a left one, on the word of a dropped store | fixed |
 | [V23](V23.md) | A restore to a position still calls a refilled store not read | fixed |
 | [V26](V26.md) | A replica that missed the end of a denial does not rejoin while that replica leads | open |
-| [W183](W183.md) | Old machines start without voters that they cannot call back | open |
+| [W183](W183.md) | Old machines start without voters that they cannot call back | fixed |
 | [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | open |
 | [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | open |
 | [W221](W221.md) | One unreadable object of a given-up log keeps a store out of use | fixed |
@@ -752,7 +752,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W263](W263.md) | The simulated operator cannot restore across a hole in every store | fixed |
 | [W264](W264.md) | The simulator excuses a restored cluster's halt too readily | fixed |
 | [W265](W265.md) | The simulated operator accepts the time on a baseless warning | fixed |
-| [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
 | [W193](W193.md) | `open` misses a silent member's unidentified store | fixed |
-| [late-repeat-of-a-version-7-id](late-repeat-of-a-version-7-id.md) | W191: a late repeat of a version 7 ID is called a conflict | open |
-| [imported-post-of-an-old-hold](imported-post-of-an-old-hold.md) | W190: an imported post of another sender's old hold gets no reference | open |

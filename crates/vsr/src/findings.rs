@@ -31,8 +31,11 @@ pub struct Findings {
     pub accepted: Option<Head>,
     /// The furthest commit point that any machine remembers apart from its disk.
     pub watermark: Option<Head>,
-    /// Whether a voter has yet to say what its machine remembers.
+    /// Whether a voter has yet to say what its machine remembers, or one that cannot be called back
+    /// has yet to say what it has committed.
     pub awaits_watermark: bool,
+    /// The furthest commit point of the replicas that cannot be called back, if no voter has reached it.
+    pub unreached_commit: Option<Head>,
     /// The watermark of each voter whose machine has one.
     pub own_watermarks: BTreeMap<ReplicaId, Head>,
     /// The last view that may have written the log, if no voter's machine knows the ledger.
@@ -146,6 +149,9 @@ impl Findings {
             |newest| log.blocks == 0 || self.last_view(log).is_some_and(|it| it <= newest);
         !self.awaits_watermark
             && self.has_watermark(log)
+            && self
+                .unreached_commit
+                .is_none_or(|it| self.may_include(log, it))
             && self.newest_unvouched_view.is_none_or(is_unused)
     }
 
@@ -172,10 +178,13 @@ impl Findings {
             && voters.iter().filter(lacks_them).count() >= quorums.witnesses()
     }
 
-    /// Only lengths are compared if the hash at the watermark is pruned or damaged.
     fn has_watermark(&self, log: Head) -> bool {
-        self.watermark
-            .is_none_or(|it| it.blocks <= log.blocks && self.includes(log, it) != Some(false))
+        self.watermark.is_none_or(|it| self.may_include(log, it))
+    }
+
+    /// Only lengths are compared if the hash at `point` is pruned or damaged.
+    fn may_include(&self, log: Head, point: Head) -> bool {
+        point.blocks <= log.blocks && self.includes(log, point) != Some(false)
     }
 
     /// The `voters`, and then the absentees.

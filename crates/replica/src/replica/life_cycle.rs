@@ -194,15 +194,16 @@ impl Replica {
         }
         self.support.fencing.observe(&mut self.cx, from, message);
         let is_ours = message.founding.is_some() && message.founding == self.cx.founding;
-        if !is_ours || matches!(message.body, Body::Announce(_)) {
+        if !is_ours {
             return false;
         }
-        if !self
-            .support
-            .fencing
-            .founder()
-            .is_verified(from, message.boot)
-        {
+        let founder = self.support.fencing.founder();
+        let is_verified = founder.is_verified(from, message.boot);
+        if self.cx.peers().contains(from) {
+            self.replication
+                .hear_caller(&self.cx, from, message, is_verified);
+        }
+        if !is_verified || matches!(message.body, Body::Announce(_)) {
             return false;
         }
         if message.levels.in_force > self.cx.offered {

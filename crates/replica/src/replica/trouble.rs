@@ -206,6 +206,15 @@ impl Replica {
                  mounted; if the right ones are gone for good, see \"Old disks\" in docs/operations.md"
             ));
         }
+        if let Some((replica, commit)) = self.replication.unreached_commit(cx, cluster) {
+            let member = cx.roster.holder(replica).unwrap_or(replica);
+            let position = commit.position;
+            return Some(format!(
+                "replica {member} calls this one but cannot be called back, and has committed position {position}, \
+                 which no replica in touch has, so their disks may be old; check --peers and the network; if that \
+                 caller belongs to a copy of the cluster, stop it"
+            ));
+        }
         let present = self.in_touch();
         let founding = cx.founding?;
         let are_strangers = cx.members.is_majority(present)

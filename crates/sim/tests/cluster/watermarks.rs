@@ -2,7 +2,7 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::WatermarkFile;
-use mendlog_sim::{Cluster, Setup, seconds, transfer};
+use mendlog_sim::{Cluster, Paid, Setup, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -213,21 +213,76 @@ fn a_restart_of_a_replica_that_lagged_lets_no_clones_disk_win() {
     assert_objects(&mut cluster, D, "either their disks are a copy's");
 }
 
-#[test]
-#[should_panic(expected = "was committed before it started")]
-fn known_bug_w183_old_machines_wait_for_voters_that_they_cannot_call_back() {
-    let mut cluster = running();
+/// Has A and B commit a payment that C misses, stops `cluster`, and rolls the machines D, E and F back
+/// whole. A and B can then call the other four, but hear none of them.
+fn roll_back_all_but_the_deaf(cluster: &mut Cluster, has_cold_start: bool) -> Paid {
     let old = [D, E, F].map(|it| (it, cluster.disk_image(it)));
-    cluster.crash(ALL).start([A, B, D, E, F]).assert_serves();
-    cluster.crash(ALL).cut([C, D, E, F], [A, B]);
+    match has_cold_start {
+        true => cluster.crash(ALL).start([A, B, D, E, F]),
+        false => cluster.crash([C]),
+    };
+    let paid = cluster.assert_serves().commit(transfer(1, 2, 100));
+    cluster.run_for(seconds(2)).crash(ALL);
+    cluster.cut([C, D, E, F], [A, B]);
     for (replica, image) in &old {
-        renew(cluster.roll_back(*replica, image), [*replica]);
+        let machine = cluster.world.machine(ReplicaId(*replica));
+        if machine.watermark != WatermarkFile::NotKept {
+            machine.watermark = WatermarkFile::Kept(None);
+        }
+        cluster.roll_back(*replica, image);
+    }
+    paid
+}
+
+#[test]
+fn old_machines_wait_for_voters_that_they_cannot_call_back() {
+    for has_cold_start in [true, false] {
+        for mut cluster in [running(), six()] {
+            let paid = roll_back_all_but_the_deaf(&mut cluster, has_cold_start);
+
+            cluster.start([A, B]).run_for(seconds(3)).start(ALL);
+
+            assert_objects(&mut cluster, D, "cannot be called back");
+            cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+            cluster.heal().assert_serves().assert_holds(paid);
+        }
+    }
+}
+
+#[test]
+fn old_machines_also_wait_for_such_voters_if_all_start_at_once() {
+    let mut cluster = running();
+    roll_back_all_but_the_deaf(&mut cluster, true);
+
+    assert_objects(cluster.start(ALL), D, "cannot be called back");
+}
+
+#[test]
+fn right_disks_start_without_voters_that_they_cannot_call_back() {
+    for mut cluster in [running(), six()] {
+        let paid = cluster.commit(transfer(1, 2, 100));
+        // A and B are left with a batch that was never committed.
+        cluster.cut([A, B], [C, D, E, F]);
+        cluster.submit(A, transfer(1, 2, 1));
+        cluster.run_for(millis(20)).crash(ALL).heal();
+
+        cluster.cut([C, D, E, F], [A, B]).start(ALL);
+
+        cluster.run_for(seconds(10));
+        assert!(cluster.leader().is_some());
+        cluster.heal().assert_serves().assert_holds(paid);
+    }
+}
+
+#[test]
+fn a_voter_that_keeps_restarting_and_cannot_be_called_back_holds_up_no_start() {
+    let mut cluster = running();
+    cluster.crash(ALL).cut([C, D, E, F], [A]);
+    cluster.start([C, D, E, F]);
+
+    for _ in 0..40 {
+        cluster.start([A]).run_for(millis(250)).crash([A]);
     }
 
-    cluster
-        .start([A, B])
-        .run_for(seconds(3))
-        .start([C, D, E, F]);
-
-    assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+    assert!(cluster.leader().is_some());
 }

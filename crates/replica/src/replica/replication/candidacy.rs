@@ -196,6 +196,7 @@ impl Candidacy {
         findings.accepted = self.accepted;
         findings.vacant = cx.roster.successors().map(|(seat, _)| seat).collect();
         let watermark = findings.watermark;
+        let unreached_commit = findings.unreached_commit;
         let Some(fetch) = &mut self.fetch else { return };
 
         // Any voter may know of a wait for the log of a replica that is absent now. One that gave no
@@ -239,7 +240,7 @@ impl Candidacy {
         divergence.retry_heads();
 
         let points = reports.flat_map(|(_, report)| [report.head, report.commit]);
-        let points = points.chain(watermark);
+        let points = points.chain(watermark).chain(unreached_commit);
         let compared = points.filter_map(|point| Some((point, fetch.includes(point)?)));
         let mut examined = Examined {
             head: fetch.head(),

@@ -5,9 +5,11 @@
 //! | `protocol` | What `mendlog_vsr` is told about the disk, and what its effects do |
 //! | `candidacy` | The facts from which a candidate chooses a log |
 //! | `watermarks` | Which logs the replicas' machines know to be old |
+//! | `callers` | Which logs the voters that cannot be called back know to be old |
 //! | `follow` | How a backup gets the primary's log |
 //! | `durability` | What is written next, and what must be on the disk first |
 
+mod callers;
 mod candidacy;
 mod durability;
 mod follow;
@@ -31,6 +33,7 @@ use crate::message::{Body, Gossip};
 use crate::repair::Repairer;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{Event, Message};
+use callers::Callers;
 use candidacy::Candidacy;
 pub(super) use watermarks::Watermarks;
 
@@ -44,6 +47,7 @@ pub(super) struct Replication {
     puller: LogPuller,
     candidacy: Candidacy,
     watermarks: Watermarks,
+    callers: Callers,
     overflow: Overflow,
     /// What is left of the log, if this replica started as empty.
     remnants: Remnants,
@@ -90,6 +94,7 @@ impl Replication {
             puller: LogPuller::default(),
             candidacy: Candidacy::open(cx, ledger),
             watermarks,
+            callers: Callers::default(),
             overflow: Overflow::default(),
             remnants,
             leadership: None,
@@ -142,6 +147,17 @@ impl Replication {
         let longest = lengths.fold(own.max(self.log.head()).blocks, u64::max);
         let shortfall = self.watermarks.shortfall(cx, longest);
         shortfall.filter(|_| cx.members.is_majority(heard))
+    }
+
+    /// A voter that cannot be called back, and its commit point, if that is beyond those of a majority
+    /// which has no view.
+    pub fn unreached_commit(&self, cx: &Context, cluster: &Cluster) -> Option<(ReplicaId, Head)> {
+        let gossip = || cluster.peers().gossip(cx);
+        let heard = gossip().map(|it| it.0).chain([cx.me]).collect();
+        let commits = gossip().map(|(_, it)| it.commit.blocks);
+        let committed = commits.fold(self.log.commit().blocks, u64::max);
+        let caller = self.callers.commit_beyond(cx, committed);
+        caller.filter(|_| cluster.active().is_none() && cx.members.is_majority(heard))
     }
 
     /// The progress of fetching missed batches.
@@ -274,6 +290,21 @@ impl Replication {
     /// Tells the protocol that a peer's connection has closed.
     pub fn disconnect(&mut self, peer: ReplicaId) {
         self.node.disconnected(peer);
+    }
+
+    /// Notes whether a voter's message is from a process that hears this one, and if not, what it
+    /// has committed.
+    pub fn hear_caller(
+        &mut self,
+        cx: &Context,
+        from: ReplicaId,
+        message: &Message,
+        is_verified: bool,
+    ) {
+        match is_verified {
+            true => self.callers.on_verified(cx, from),
+            false => self.callers.on_unverified(cx, from, message),
+        }
     }
 
     /// Keeps what a message says about its sender's disk. Even a forked peer is a witness (rule 8).

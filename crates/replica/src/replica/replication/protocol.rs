@@ -160,7 +160,11 @@ impl Replication {
         }
         let watermarks = &mut self.watermarks;
         findings.watermark = watermarks.highest(cx).map(|it| it.1);
-        findings.awaits_watermark = watermarks.awaits_claim(cx, &reports);
+        findings.awaits_watermark =
+            watermarks.awaits_claim(cx, &reports) || self.callers.awaits_commit(cx);
+        let committed = reports.iter().map(|it| it.1.commit.blocks).max();
+        let caller = self.callers.commit_beyond(cx, committed.unwrap_or(0));
+        findings.unreached_commit = caller.map(|it| it.1);
         findings.own_watermarks = watermarks.heads(cx).collect();
         let are_strangers = watermarks.are_strangers(cx, reports.iter().map(|it| it.0).collect());
         let unvouched = cx.founding.filter(|_| are_strangers);

@@ -1,0 +1,78 @@
+//! Keeps a cold start from dropping entries that a voter has committed, if that voter calls this
+//! replica but cannot be called back, as after a change of its address.
+//!
+//! Such a *caller* has not echoed this replica's boot ID, so it may belong to a copy of the cluster,
+//! and nothing else that it says is believed. It counts only while it calls, and only for a seat that
+//! no other process answers for. Every right log includes every real commit point, so a real caller
+//! stops no start on right disks. See `docs/design/cold-start.md`.
+
+use mendlog_base::{Head, Instant, ReplicaId};
+
+use crate::Message;
+use crate::cluster::failure_detector::is_recent;
+use crate::context::Context;
+use crate::message::Body;
+
+/// What the processes that cannot be called back have said, by the seats that they claim.
+#[derive(Default)]
+pub(in crate::replica) struct Callers([Seat; ReplicaId::LIMIT as usize]);
+
+#[derive(Clone, Copy, Default)]
+struct Seat {
+    /// When a process that hears this one last sent from the seat.
+    answered_at: Option<Instant>,
+    /// When any other process first did so since then, and when one last did.
+    called: Option<(Instant, Instant)>,
+    /// The furthest commit point that such a process has given lately, and when it last gave it.
+    commit: Option<(Head, Instant)>,
+}
+
+impl Callers {
+    /// Notes a message from a voter's process that has echoed this replica's boot ID.
+    pub fn on_verified(&mut self, cx: &Context, from: ReplicaId) {
+        self.0[from.index()] = Seat {
+            answered_at: Some(cx.now),
+            ..Seat::default()
+        };
+    }
+
+    /// Notes a message of this founding from a voter's process that has not.
+    pub fn on_unverified(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
+        let seat = &mut self.0[from.index()];
+        seat.called = Some((seat.called.map_or(cx.now, |it| it.0), cx.now));
+        let commit = match &message.body {
+            Body::Testimony(testimony) => Some(testimony.report.commit),
+            Body::Watermark(claim) => claim.head,
+            _ => None,
+        };
+        let known = seat.commit.filter(|it| is_recent(cx, it.1));
+        if let Some(commit) = commit.filter(|it| known.is_none_or(|old| old.0.blocks <= it.blocks))
+        {
+            seat.commit = Some((commit, cx.now));
+        }
+    }
+
+    /// Whether a caller has yet to give its commit point. One that hears no peer only announces itself
+    /// until its joining timeout. The wait does not begin again if it restarts.
+    pub fn awaits_commit(&self, cx: &Context) -> bool {
+        let limit = cx.tuning.joining_timeout() + cx.tuning.peer_timeout();
+        self.unanswered(cx).any(|(_, seat)| {
+            let is_joining = |(first, last)| is_recent(cx, last) && cx.now - first < limit;
+            seat.commit.is_none() && seat.called.is_some_and(is_joining)
+        })
+    }
+
+    /// The furthest commit point of any caller, and its seat, if it is beyond `committed` blocks.
+    pub fn commit_beyond(&self, cx: &Context, committed: u64) -> Option<(ReplicaId, Head)> {
+        let commits = self.unanswered(cx).filter_map(|(peer, seat)| {
+            let (commit, at) = seat.commit?;
+            (commit.blocks > committed && is_recent(cx, at)).then_some((peer, commit))
+        });
+        commits.max_by_key(|it| it.1.blocks)
+    }
+
+    fn unanswered(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Seat)> {
+        let seats = cx.peers().iter().map(|it| (it, self.0[it.index()]));
+        seats.filter(|it| !it.1.answered_at.is_some_and(|at| is_recent(cx, at)))
+    }
+}
