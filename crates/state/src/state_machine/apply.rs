@@ -328,10 +328,11 @@ impl Writer {
             let offset = decoded.offset(group.first);
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
-            late.claim(ledger, catalog.open(), decoded, group, taken);
+            let open = catalog.open();
+            let claim_own = late.claimer(ledger, open, decoded, group);
             search_result
                 .shared_ids
-                .claim(ledger, catalog.open(), decoded, group, taken);
+                .claim(ledger, open, decoded, group, taken, claim_own);
             // The ledger cannot see the index or the archive, so it takes one `taken` flag for each
             // operation to learn what they rule out. For a transfer, the flag means that its ID is
             // in use. A move of the horizon has no ID, so the same flag tells the ledger that the

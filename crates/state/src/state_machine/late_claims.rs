@@ -57,41 +57,43 @@ impl LateClaims {
         self.0.is_empty()
     }
 
-    /// Makes the claims of the request that is about to run, and sets its `taken` flags.
+    /// Returns a function that makes the claims of the request that is about to run. Given the
+    /// `taken` flags of the request's first operations, it makes their remaining claims and sets them.
     #[inline]
-    pub fn claim(
+    pub fn claimer(
         &mut self,
         ledger: &Ledger,
         open: &OpenSegment,
         decoded: &Decoded,
         group: &Group,
-        taken: &mut [bool],
-    ) {
-        let end = group.first + taken.len() as u64;
+    ) -> impl FnMut(&mut [bool]) {
         let operations = &decoded.prepared.operations()[group.operations.clone()];
         let mut unused = None;
-        while let Some((key, position)) = self.0.pop_front_if(|claim| claim.1 < end) {
-            let nth = (position - group.first) as usize;
-            let sender = group.request.expect("only a request claims IDs").caller;
-            let unused = unused.get_or_insert_with(|| {
-                ledger.unused_ids(sender, operations, decoded.batch.stamp().time)
-            });
-            let transfer = operations[nth]
-                .as_transfer()
-                .expect("only a transfer has an ID");
-            // No bank may use an ID that the operator has owned since before the raise to level 5.
-            let operators = ledger
-                .carried_hold(Caller::Operator, transfer.id)
-                .filter(|_| !transfer.closes_hold());
-            taken[nth] |= operators.is_some();
-            if ledger.hold_owning(sender, transfer.id).is_some() {
-                taken[nth] = true;
-            } else if !taken[nth] && unused.binary_search(&nth).is_ok() {
-                let mut owner = [None];
-                open.look_up(&[key], &mut owner);
-                taken[nth] = owner[0].is_some();
-            } else {
-                taken[nth] |= !open.claim(&[(key, position)]).is_empty();
+        move |taken| {
+            let end = group.first + taken.len() as u64;
+            while let Some((key, position)) = self.0.pop_front_if(|claim| claim.1 < end) {
+                let nth = (position - group.first) as usize;
+                let sender = group.request.expect("only a request claims IDs").caller;
+                let unused = unused.get_or_insert_with(|| {
+                    ledger.unused_ids(sender, operations, decoded.batch.stamp().time)
+                });
+                let transfer = operations[nth]
+                    .as_transfer()
+                    .expect("only a transfer has an ID");
+                // No bank may use an ID that the operator has owned since before the raise to level 5.
+                let operators = ledger
+                    .carried_hold(Caller::Operator, transfer.id)
+                    .filter(|_| !transfer.closes_hold());
+                taken[nth] |= operators.is_some();
+                if ledger.hold_owning(sender, transfer.id).is_some() {
+                    taken[nth] = true;
+                } else if !taken[nth] && unused.binary_search(&nth).is_ok() {
+                    let mut owner = [None];
+                    open.look_up(&[key], &mut owner);
+                    taken[nth] = owner[0].is_some();
+                } else {
+                    taken[nth] |= !open.claim(&[(key, position)]).is_empty();
+                }
             }
         }
     }

@@ -43,8 +43,9 @@ impl SharedIds {
         self.0.contains_key(&key)
     }
 
-    /// Makes the claims of the request that is about to run, and adds to its `taken` flags. The
-    /// request must have made its claims among its sender's own IDs.
+    /// Makes the claims of the request that is about to run, and adds to its `taken` flags.
+    /// `claim_own` makes the [late claims](super::late_claims) among its sender's own IDs. The two kinds
+    /// go in turn, because a transfer that loses here takes its own key from the transfers after it.
     #[inline]
     pub fn claim(
         &self,
@@ -53,18 +54,20 @@ impl SharedIds {
         decoded: &Decoded,
         group: &Group,
         taken: &mut [bool],
+        mut claim_own: impl FnMut(&mut [bool]),
     ) {
         let Some(request) = group.request.filter(|_| !self.is_empty()) else {
-            return;
+            return claim_own(taken);
         };
         let sender = request.caller;
         if sender == Caller::Operator && !decoded.authored.contains(&group.first) {
-            return;
+            return claim_own(taken);
         }
         let time = decoded.batch.stamp().time;
         let operations = &decoded.prepared.operations()[group.operations.clone()];
         let unused = ledger.unused_ids(sender, operations, time);
         for (nth, transfer) in sharing(decoded, group) {
+            claim_own(&mut taken[..=nth]);
             let &PreparedTransfer { id, debit, .. } = transfer;
             let bank = ledger.bank_of(debit);
             let shared_key = match (sender, bank) {
@@ -117,6 +120,7 @@ impl SharedIds {
                 }
             }
         }
+        claim_own(taken);
     }
 
     fn owner(&self, open: &OpenSegment, key: Key) -> Option<Position> {

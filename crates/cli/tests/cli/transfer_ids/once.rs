@@ -548,6 +548,37 @@ async fn an_operator_at_its_limit_gets_the_outcome_of_a_banks_payment() {
 }
 
 #[tokio::test]
+async fn an_id_that_an_operator_at_its_limit_loses_is_taken_for_the_rest_of_that_request() {
+    let cluster = at_level(5).await;
+    forget(&cluster).await;
+    let [payer, ..] = banks(&cluster);
+    let [random, dated] = [Uuid::new_v4(), pay(1, 2, 5).id];
+    payer.pay(pay(1, 2, 5).with_id(random)).await.unwrap();
+    let paid = payer.pay(pay(1, 2, 5).with_id(dated)).await.unwrap();
+    run_as(&cluster, "operator", "limits set --default --undated-ids 0").assert_ok();
+    let request = vec![
+        pay(1, 2, 5).with_id(random),
+        pay(3, 2, 7).with_id(random),
+        pay(1, 2, 5).with_id(dated).linked(),
+        pay(1, 2, 1).with_id(Uuid::new_v4()),
+        pay(3, 2, 7).with_id(dated),
+    ];
+    let operator = cluster.client();
+    let answer = operator.submit(request).await;
+    // The client replaces a duplicate's outcome with that of the first use, so read the log.
+    let mut log = operator.read_log(paid);
+    let mut outcomes = Vec::new();
+    while outcomes.len() < 5 {
+        let entries = log.next().await.unwrap().unwrap();
+        let transfers = entries.iter().filter(|it| it.transfer().is_some());
+        outcomes.extend(transfers.map(|it| it.outcome.unwrap()));
+    }
+    let (taken, unused) = (Outcome::DuplicateId, Outcome::TooManyUndatedIds);
+    assert_eq!(outcomes, [taken, taken, taken, unused, taken], "{answer:?}");
+    assert_eq!(balance(&cluster, 2).await, 10);
+}
+
+#[tokio::test]
 async fn an_id_that_the_operator_used_for_other_banks_gets_an_answer() {
     let mut cluster = at_level(4).await;
     let id = Uuid::new_v4();
