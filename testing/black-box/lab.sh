@@ -442,7 +442,7 @@ in_turn() {
 once_each() {
     for kind in "$@"; do
         if [[ $kind = *:* ]]; then fault "${kind%:*}" "${kind#*:}" 3; else fault "$kind" "$(target 0 0)" 3; fi
-        ((SECONDS < end + 10)) || { echo "error: DURATION is too short for them all" | tee -a "$home/errors" && return; }
+        ((SECONDS < end + 10)) || { echo "error: DURATION or LAST_SECONDS is too short for them all" | tee -a "$home/errors" && return; }
         sleep 2
     done
 }
@@ -544,7 +544,7 @@ for exporter in ${EXPORTS:+follow_exports export_cycles}; do
     $exporter &
     work+=($!)
 done
-random_end=$((end - 20 * $(wc -w <<<"${LAST:-}")))
+random_end=$((end - ${LAST_SECONDS:-20} * $(wc -w <<<"${LAST:-}")))
 [[ ${LAST:-} = *mend* ]] && others_end=$random_end || others_end=$end
 end=$others_end harm_stores $store_faults &
 work+=($!)
