@@ -52,3 +52,19 @@ The first version brought 133 down to 58, and had four mistakes:
 - A silent line counted even if the primary was dead. The peers must now have been fed meanwhile.
 - One large batch looked like a state machine that had stopped. The allowance now grows with the entries that wait.
 - It dropped the rule for a line that is steadily late, and an old test caught that. The rule is back, but needs seven rounds running in which the log did advance.
+
+## A primary with poor links
+
+The lab's `blur` delays a replica's packets and loses 3% of them. On a primary that kept the lead, each backup's line stalled in turn for one or two of TCP's timeouts, and the backup refused
+just before the packet came ([W271](bugs/W271.md)). A first run with `blur` alone showed nothing, probably because the primary handed over. Eight hand-overs first, which lengthen the least tenure, did show it.
+
+| Option | Verdict |
+|---|---|
+| Allow more than 250 ms of silence | No. A backup whose own line has stalled must refuse within 300 ms, and two losses running take about 800 |
+| Wait if the primary's gossip still arrives | No. It also does on a line that is clogged |
+| Read TCP's counts of lost packets | Not tried. It would find loss without delay too, but the core and the simulator do not have them |
+| Excuse `blur` in the checker | No. Callers that move get the same lines, so the refusal is useless |
+| **Wait if the primary is much farther than a majority** | Chosen. The round trips are measured already |
+
+With forty blurs of the primary in 260 s, *history* broke 63 times before, and never after. These are single runs, made side by side on six cores. The settings were `TLS=1 ARCHIVE=1 RATE=3000 SEED=1`,
+no random faults, and in `FIRST` eight of `yield` and forty of `blur`.

@@ -753,3 +753,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W264](W264.md) | The simulator excuses a restored cluster's halt too readily | fixed |
 | [W265](W265.md) | The simulated operator accepts the time on a baseless warning | fixed |
 | [W193](W193.md) | `open` misses a silent member's unidentified store | fixed |
+| [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
+| [W270](W270.md) | An ID that the operator lost at its limit stays free for the rest of the request | fixed |
+| [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |
+| [W272](W272.md) | A replica that is catching up refuses calls for longer than the lab allows | open |

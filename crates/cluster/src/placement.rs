@@ -98,6 +98,11 @@ impl Placement {
         };
     }
 
+    /// The last period's round trip to the nearest majority, if one was in reach.
+    pub fn latest_round_trip(&self) -> Option<Duration> {
+        self.distances.front().map(|&(round_trip, _)| round_trip)
+    }
+
     /// On the primary: the backup to hand over to now, if any, and why.
     pub fn due_successor(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
         let (successor, reason) = self.better_placed(cx, peers)?;

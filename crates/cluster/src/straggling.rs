@@ -9,16 +9,17 @@
 //! Every replica on a busy machine lags now and then, and its calls simply wait for that. They are
 //! refused only if the lag has lasted half a call's time, or if its cause shows: nothing arrives from
 //! the primary, everything arrives late, nothing is applied, or the replica has yet to draw level since
-//! it started.
+//! it started. Silence is no such cause if it is the primary whose links are poor: its lines to all
+//! replicas then stall in turn, each until a lost packet has been sent again.
 
 use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId};
 
-use crate::Role;
 use crate::context::Context;
 use crate::failure_detector::{is_recent, nth_longest};
 use crate::message::Gossip;
+use crate::{PeerClockStatus, Role};
 
 const PEERS: usize = ReplicaId::LIMIT as usize;
 
@@ -54,6 +55,10 @@ pub struct Straggling {
     observed_at: Instant,
     /// When a batch, an answer or the like last arrived.
     delivered_at: Instant,
+    /// The replica that it came from: the primary, or for a standby a backup.
+    feeder: Option<ReplicaId>,
+    /// When the round trip to that replica was last much longer than that to a majority.
+    poor_feeder_at: Option<Instant>,
     /// When the state machine last advanced, or had nothing to apply.
     applied_at: Instant,
     receiving: Race,
@@ -108,17 +113,31 @@ impl Straggling {
             .judge(cx, self.awake, better_readers(cx), is_stuck || !is_loaded);
     }
 
-    /// Whether the primary has gone on feeding the peers, but not this replica.
+    /// Whether the primary has gone on feeding the peers, but not this replica, and the fault does not
+    /// seem to be at the primary's end.
     fn has_line_stalled(&self, cx: &Context) -> bool {
+        let is_feeder_poor = self
+            .poor_feeder_at
+            .is_some_and(|at| self.awake - at < cx.tuning.lag_timeout());
         let peers = self.receiving.peers.iter();
         let fed = peers.filter(|it| it.latest.1 >= self.delivered_at + usual_lag(cx));
         self.awake - self.delivered_at >= cx.tuning.stalled_line_timeout()
             && fed.count() >= BETTER_PEERS
+            && !is_feeder_poor
     }
 
     /// Notes that the connection which brings this replica its batches and answers has brought something.
-    pub fn on_delivery(&mut self) {
+    pub fn on_delivery(&mut self, from: ReplicaId) {
         self.delivered_at = self.awake;
+        self.feeder = Some(from);
+    }
+
+    /// Takes the latest round trip to each reachable peer, and the round trip to the nearest majority.
+    pub fn on_round_trips(&mut self, cx: &Context, peers: &[PeerClockStatus], majority: Duration) {
+        let feeder = peers.iter().find(|it| Some(it.replica) == self.feeder);
+        if feeder.is_some_and(|it| it.round_trip > majority * 2 + cx.tuning.heartbeat) {
+            self.poor_feeder_at = Some(self.awake);
+        }
     }
 
     /// Forgets the lags of the last view. In a view change all stop, and not at the same position.
@@ -126,7 +145,7 @@ impl Straggling {
         self.receiving.peers = Default::default();
         self.applying.peers = Default::default();
         self.served = Default::default();
-        self.on_delivery();
+        self.delivered_at = self.awake;
     }
 
     /// Takes a peer's gossip.

@@ -137,7 +137,7 @@ impl Cluster {
         let primary = self.active.map(|view| cx.members.primary_of(view));
         // A standby gets its batches from a backup.
         if message.link() == LinkClass::Live && (primary == Some(from) || !cx.is_voter()) {
-            self.straggling.on_delivery();
+            self.straggling.on_delivery(from);
         }
     }
 
@@ -484,17 +484,19 @@ impl Cluster {
     /// Measures how well this replica is placed to lead. Call it once in each gossip period.
     pub fn measure_place(&mut self, cx: &mut Context) {
         let reachable = self.peers.detector.reachable(cx);
-        let mut round_trips = Vec::new();
-        for timed in self.clocks.peer_statuses() {
-            if reachable.contains(timed.replica) {
-                self.peers
-                    .sites
-                    .on_round_trip(cx, timed.replica, timed.round_trip);
-                round_trips.push(timed.round_trip);
-            }
+        let mut timed = self.clocks.peer_statuses();
+        timed.retain(|it| reachable.contains(it.replica));
+        for peer in &timed {
+            self.peers
+                .sites
+                .on_round_trip(cx, peer.replica, peer.round_trip);
         }
+        let round_trips = timed.iter().map(|it| it.round_trip).collect();
         self.placement
             .end_period(cx, &self.peers, self.active, round_trips);
+        if let Some(majority) = self.placement.latest_round_trip() {
+            self.straggling.on_round_trips(cx, &timed, majority);
+        }
     }
 
     /// Which replica is best placed to lead.

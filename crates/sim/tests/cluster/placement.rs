@@ -190,6 +190,37 @@ fn a_replica_whose_batches_are_held_up_refuses_calls_within_300_ms_and_pulls_not
     assert!(cluster.response(call).is_ok());
 }
 
+/// Holds up what the primary sends E for the payments of the next `span`, as a lost packet does.
+fn stall_line(cluster: &mut Cluster, span: Duration) -> CallToken {
+    for kind in ["prepare", "expect", "passed", "sent", "answer"] {
+        cluster.hold(Messages::of(kind).to([E]));
+    }
+    let call = cluster.submit(E, transfer(1, 2, 1));
+    pay_for(cluster, A, span);
+    call
+}
+
+#[test]
+fn a_replica_waits_out_a_stall_if_it_is_the_primary_that_has_the_poor_links() {
+    let mut cluster = three_sites();
+    move_away(&mut cluster, [A, B], millis(25));
+    pay_for(&mut cluster, A, millis(300));
+    let call = stall_line(&mut cluster, millis(700));
+    assert_eq!(cluster.leader(), Some(A));
+    cluster.heal().release(Messages::all());
+    cluster.response(call).unwrap();
+}
+
+#[test]
+fn a_replica_that_has_the_poor_links_itself_does_not_wait_out_a_stall() {
+    let mut cluster = three_sites();
+    move_away(&mut cluster, [E, F], millis(25));
+    pay_for(&mut cluster, A, millis(300));
+    let call = stall_line(&mut cluster, millis(400));
+    assert!(cluster.is_answered(call));
+    assert_eq!(cluster.response(call).unwrap_err(), LEFT_BEHIND);
+}
+
 /// Reads an account through `replica`, while payments go on for 300 ms.
 fn read_during_payments(cluster: &mut Cluster, replica: u8) -> CallToken {
     let query = Query::Accounts(vec![AccountId(1)]);
@@ -239,6 +270,24 @@ fn a_replica_whose_lag_lasts_refuses_calls_before_their_deadline() {
     pay_for(&mut cluster, A, seconds(2));
     assert!(cluster.is_answered(read));
     assert_eq!(cluster.response(read).unwrap_err(), LEFT_BEHIND);
+}
+
+#[test]
+#[should_panic(expected = "it refused a read, and had caught up before the read's deadline")]
+fn known_bug_w272_a_replica_that_is_catching_up_refuses_no_read_that_it_could_answer_in_time() {
+    let mut cluster = three_sites();
+    pay_for(cluster.crash([E]), A, seconds(1));
+    cluster.hold(Messages::of("pull").from([E]));
+    pay_for(cluster.start([E]), A, seconds(1));
+    let read = read_during_payments(&mut cluster, E);
+    pay_for(cluster.heal().release(Messages::all()), A, seconds(1));
+    let later = read_during_payments(&mut cluster, E);
+    assert!(cluster.is_answered(later));
+    cluster.response(later).unwrap();
+    assert!(
+        cluster.response(read).is_ok(),
+        "it refused a read, and had caught up before the read's deadline"
+    );
 }
 
 #[test]
