@@ -753,6 +753,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W264](W264.md) | The simulator excuses a restored cluster's halt too readily | fixed |
 | [W265](W265.md) | The simulated operator accepts the time on a baseless warning | fixed |
 | [W193](W193.md) | `open` misses a silent member's unidentified store | fixed |
+| [W243](W243.md) | An import's pending request pays again in a restored ledger | fixed |
+| [W244](W244.md) | An import exits with 0 if a restore falls on its last write | fixed |
+| [W245](W245.md) | An import's pending request runs before the lines that a restore undid | fixed |
+| [W246](W246.md) | The payee's own use of an old hold's ID hides its reference | fixed |
 | [open-misses-an-unidentified-store](open-misses-an-unidentified-store.md) | W193: `open` misses a silent member's unidentified store | open |
 | [W270](W270.md) | An ID that the operator lost at its limit stays free for the rest of the request | fixed |
 | [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |

@@ -8,8 +8,16 @@
 
 **Cause.** The command never looked at the incarnation, and a name with no marker is taken for new.
 
-**Fix.** It reads the incarnation before it starts and after each request, and stops with exit code 5 if that has changed. That alone leaves the request that was being retried, so each request repeats the markers. A watchdog was rejected, since it races with `open`, and so was a late marker, which a killed command would never log.
+**Fix.** The import's client is bound to the incarnation in which it began. A restore starts new processes, so it asks once on each new connection, before it sends anything there.
 
-**Test.** `an_import_that_outlasts_a_restore_stops_and_leaves_no_line_unmarked`
+| Option | Verdict |
+|---|---|
+| Watch for a restore beside the write | It races with `open` |
+| Log a late marker on noticing one | A killed command would never log it |
+| Check after each request, and repeat the markers in each | Built first, and wrong. The request that was being retried still ran: [W243](W243.md), [W244](W244.md), [W245](W245.md) |
+| An incarnation in each request | A new field, which a replica of 0.4.0 would drop |
+| **Ask on each connection** | Chosen. It assumes that no proxy moves a connection's calls to another replica |
 
-**Cost.** For each request of up to 2,000 lines, two more reads, and one or two more refused entries.
+**Test.** `an_import_sends_nothing_to_a_ledger_that_has_been_restored_since_it_began`, and `a_client_that_is_bound_to_an_incarnation_outlasts_a_restart_but_not_a_restore`
+
+**Cost.** An import makes one more connection, and one more read on each. Other clients pay nothing.

@@ -15,7 +15,6 @@ mod denials_file;
 mod error;
 mod founding_file;
 mod hints;
-mod incarnation;
 mod local;
 mod logging;
 mod once;

@@ -20,7 +20,7 @@ use self::find::{MAX_DATE_LEAD_NANOS, Scope};
 use crate::batcher::{Caller, Command, Lane, Payment, runtime_gone};
 use crate::error::require;
 use crate::idempotency::{Owners, duplicate_ids};
-use crate::link::{Address, Failure, Services};
+use crate::link::{Address, Failure, Incarnation, Services};
 use crate::pipeline::Pipeline;
 use crate::request::{Answered, Items, Numbering};
 use crate::route::{CallKind, Route};
@@ -137,18 +137,37 @@ impl Client {
             .into_iter()
             .map(|address| Address::parse(address.as_ref()));
         let deadline = options.deadline.min(MAX_DEADLINE);
-        let has_tls = options.tls.is_some();
         let route = Route::new(addresses.collect::<Result<_>>()?, options)?;
+        Ok(Self::over(route, deadline))
+    }
+
+    fn over(route: Arc<Route>, deadline: Duration) -> Self {
         let numbering = Arc::new(Numbering::new());
-        Ok(Self {
+        Self {
             pipelines: Arc::new(std::array::from_fn(|_| {
                 Pipeline::spawn(route.clone(), numbering.clone())
             })),
+            has_tls: route.options.tls.is_some(),
             route,
             numbering,
             deadline,
-            has_tls,
-        })
+        }
+    }
+
+    /// The log's present incarnation, and a new client that makes calls only in that one. After a
+    /// restore its calls get [`Error::Precondition`], or [`Error::Unknown`] if they may have run before it.
+    pub async fn until_restored(&self) -> Result<(u64, Self)> {
+        let is_bank = self.has_tls && self.is_bank().await?;
+        let read =
+            |services: Arc<Services>| async move { Incarnation::read(&services, is_bank).await };
+        let present = self.call(CallKind::Read, 0, read).await?;
+        let bound = Self::over(self.route.bound_to(present), self.deadline);
+        Ok((present.number, bound))
+    }
+
+    /// The log's present incarnation, which is 0 until the ledger is restored.
+    pub async fn incarnation(&self) -> Result<u64> {
+        Ok(self.until_restored().await?.0)
     }
 
     /// A clone whose calls have a different deadline.

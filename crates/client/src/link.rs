@@ -13,6 +13,8 @@
 //! replicas' time during an outage. Only one task dials a replica at a time, however many callers
 //! are waiting.
 
+mod incarnation;
+
 use std::error::Error as StdError;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -35,6 +37,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
+pub(crate) use self::incarnation::Incarnation;
 use crate::level::{FINALITY, FINALITY_WIRE_VERSION};
 use crate::transfer::id_to_wire;
 use crate::{Error, Result, Tls};
@@ -178,6 +181,8 @@ type Opened = (Result<Arc<Services>, Failure>, Instant);
 pub(crate) struct Link {
     pub address: Address,
     tls: Option<Tls>,
+    /// The only incarnation in which the link may open, if the client is bound to one.
+    incarnation: Option<Incarnation>,
     /// The previous link's connection, which is tried before dialing.
     kept: Option<Arc<Services>>,
     opening: OnceLock<Shared<BoxFuture<'static, Opened>>>,
@@ -185,10 +190,11 @@ pub(crate) struct Link {
 
 impl Link {
     /// A link that has not been opened.
-    pub fn new(address: Address, tls: Option<Tls>) -> Self {
+    pub fn new(address: Address, tls: Option<Tls>, incarnation: Option<Incarnation>) -> Self {
         Self {
             address,
             tls,
+            incarnation,
             kept: None,
             opening: OnceLock::new(),
         }
@@ -206,6 +212,7 @@ impl Link {
         Self {
             address: self.address.clone(),
             tls: self.tls.clone(),
+            incarnation: self.incarnation,
             kept,
             opening,
         }
@@ -218,6 +225,7 @@ impl Link {
             let task = tokio::spawn(open_connection(
                 self.address.clone(),
                 self.tls.clone(),
+                self.incarnation,
                 self.kept.clone(),
             ));
             let ended = |ended: Result<_, tokio::task::JoinError>| {
@@ -259,6 +267,7 @@ impl Link {
 async fn open_connection(
     address: Address,
     tls: Option<Tls>,
+    incarnation: Option<Incarnation>,
     kept: Option<Arc<Services>>,
 ) -> Opened {
     if let Some(services) = kept
@@ -266,10 +275,15 @@ async fn open_connection(
     {
         return (Ok(services), Instant::now());
     }
-    (
-        Services::dial(&address, tls.as_ref(), DIAL_TIMEOUT).await,
-        Instant::now(),
-    )
+    let dial = async {
+        let services = Services::dial(&address, tls.as_ref(), DIAL_TIMEOUT).await?;
+        if let Some(incarnation) = incarnation {
+            let checked = timeout(DIAL_TIMEOUT, incarnation.expect(&services)).await;
+            checked.map_err(|_| Failure::Silent(DIAL_TIMEOUT))??;
+        }
+        Ok(services)
+    };
+    (dial.await, Instant::now())
 }
 
 /// The API's services on one connection, on which the replica has answered at least once.

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::error::require;
 use crate::hedge::HedgeBudget;
-use crate::link::{Address, Failure, Link, Services};
+use crate::link::{Address, Failure, Incarnation, Link, Services};
 use crate::request::{Items, Request};
 use crate::{Error, Options, Receipts, Result};
 
@@ -84,6 +84,8 @@ pub(crate) struct Route {
     /// only streamed writes.
     write_permits: Semaphore,
     addresses: Vec<Address>,
+    /// The only incarnation in which calls may be made, if there is one.
+    incarnation: Option<Incarnation>,
     state: Mutex<RouteState>,
     /// How often the client has returned to its home replica.
     returns: AtomicU64,
@@ -147,9 +149,24 @@ impl Route {
         if !options.in_order {
             fastrand::shuffle(&mut addresses);
         }
+        Ok(Self::over(addresses, options, None))
+    }
+
+    /// A route over the same replicas, with links of its own that open only in `incarnation`.
+    pub fn bound_to(&self, incarnation: Incarnation) -> Arc<Self> {
+        let mut addresses = self.addresses.clone();
+        addresses.rotate_left(self.state.lock().current);
+        Self::over(addresses, self.options.clone(), Some(incarnation))
+    }
+
+    fn over(
+        addresses: Vec<Address>,
+        options: Options,
+        incarnation: Option<Incarnation>,
+    ) -> Arc<Self> {
         let links = addresses
             .iter()
-            .map(|address| Arc::new(Link::new(address.clone(), options.tls.clone())));
+            .map(|address| Arc::new(Link::new(address.clone(), options.tls.clone(), incarnation)));
         let state = RouteState {
             links: links.collect(),
             current: HOME,
@@ -157,15 +174,16 @@ impl Route {
             hedges: HedgeBudget::default(),
             stats: Stats::default(),
         };
-        Ok(Arc::new_cyclic(|weak_self| Self {
+        Arc::new_cyclic(|weak_self| Self {
             options,
             write_permits: Semaphore::new(WRITES_AT_ONCE),
             addresses,
+            incarnation,
             state: Mutex::new(state),
             returns: AtomicU64::new(0),
             latency: AnswerLatency::default(),
             weak_self: weak_self.clone(),
-        }))
+        })
     }
 
     /// The link to the replica that is in use.
@@ -370,7 +388,11 @@ impl Route {
     fn go_home(&self) {
         let state = &mut *self.state.lock();
         for (link, address) in state.links.iter_mut().zip(&self.addresses).skip(HOME + 1) {
-            *link = Arc::new(Link::new(address.clone(), self.options.tls.clone()));
+            *link = Arc::new(Link::new(
+                address.clone(),
+                self.options.tls.clone(),
+                self.incarnation,
+            ));
         }
         state.current = HOME;
         state.is_probing_home = false;

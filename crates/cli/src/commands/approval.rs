@@ -10,7 +10,6 @@ use mendlog_client::{
 use super::{controls, log, lookup};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::incarnation;
 use crate::output::{self, Format};
 use crate::payment::has_later_hold;
 use crate::proposing::propose;
@@ -92,10 +91,14 @@ pub async fn run(args: Args) -> Result {
         }
         Action::Grant(args) => grant(args).await,
         Action::Withdraw(seen) => {
-            let client = seen.one.common.cluster.client()?;
-            seen.check(incarnation::read(&client, false).await?)?;
-            let One { proposal, common } = seen.one;
-            common.apply(Control::WithdrawProposal { proposal }).await
+            let One {
+                proposal,
+                ref common,
+            } = seen.one;
+            let (present, client) = common.cluster.client()?.until_restored().await?;
+            seen.check(present)?;
+            let controls = vec![Control::WithdrawProposal { proposal }];
+            controls::apply(&client, controls, common.format).await
         }
     }
 }

@@ -171,20 +171,21 @@ async fn a_refused_line_is_not_paid_under_a_rewritten_reference_after_a_restore(
 }
 
 #[tokio::test]
-async fn an_import_that_outlasts_a_restore_stops_and_leaves_no_line_unmarked() {
+async fn an_import_sends_nothing_to_a_ledger_that_has_been_restored_since_it_began() {
     const LINES: i64 = 40_000;
     let mut cluster = archiving().await;
     let kept = cluster.client().pay(pay(1, 3, 1)).await.unwrap();
-    let file = cluster.root().join("pay.csv");
-    let save = |digits: usize| {
-        let lines = String::from_iter((0..LINES).map(|it| format!("1;2;1;{it:0digits$}\n")));
-        fs::write(&file, format!("from;to;amount;reference\n{lines}")).unwrap();
-    };
-    save(6);
+    let lines = String::from_iter((0..LINES).map(|it| format!("1;2;1;{it}\n")));
+    let text = format!("from;to;amount;reference\n{lines}");
+    fs::write(cluster.root().join("pay.csv"), text).unwrap();
     let line = "import pay.csv --name may --deadline 5m";
     let mut command = cluster.command();
-    command.args(line.split(' ')).stdout(Stdio::null());
-    let mut import = command.spawn().unwrap();
+    command.args(line.split(' '));
+    let mut import = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
     let client = cluster.client();
     while client.accounts(&[AccountId(2)]).await.unwrap()[0].balance == 0 {
         assert_eq!(import.try_wait().unwrap(), None);
@@ -193,31 +194,29 @@ async fn an_import_that_outlasts_a_restore_stops_and_leaves_no_line_unmarked() {
     restore(&mut cluster, &format!("--to-position {kept}")).await;
     signal(&import, Signal::CONT);
 
-    assert_eq!(import.wait().unwrap().code(), Some(5));
-    // The request that was on its way, if there was one, has run in the restored ledger.
-    let paid = balance(&cluster, 2);
-    save(1);
-    if paid > 0 {
-        cluster.run(line).assert_fails(2, "a spreadsheet may have");
-        save(6);
-    }
+    let ended = import.wait_with_output().unwrap();
+    let errors = String::from_utf8(ended.stderr).unwrap();
+    assert_eq!(ended.status.code(), Some(5), "{errors}");
+    assert!(errors.contains("has been restored"), "{errors}");
+    assert_eq!(balance(&cluster, 2), 0);
     cluster.run(line).assert_ok();
     assert_eq!(balance(&cluster, 2), LINES);
+}
 
-    // So whichever request a restored ledger gets first, it has the name's marker.
-    let mut feed = client.read_log(0);
-    let (mut marked, mut lines) = (None, 0);
-    while let Some(entries) = feed.next().await.unwrap() {
-        for entry in entries {
-            let request = Some((entry.client_id, entry.request_number));
-            match entry.transfer() {
-                Some(it) if it.reference == "marker of mendlog import" => marked = request,
-                Some(it) if it.credit == AccountId(2) => lines += i64::from(marked == request),
-                _ => {}
-            }
-        }
-    }
-    assert_eq!(lines, LINES);
+#[tokio::test]
+async fn a_client_that_is_bound_to_an_incarnation_outlasts_a_restart_but_not_a_restore() {
+    let mut cluster = archiving().await;
+    let (first, bound) = cluster.client().until_restored().await.unwrap();
+    let kept = bound.pay(pay(1, 2, 1)).await.unwrap();
+    cluster.kill([0]).start([0]);
+    bound.pay(pay(1, 2, 10)).await.unwrap();
+
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+
+    let refusal = bound.pay(pay(1, 2, 100)).await.unwrap_err().to_string();
+    assert!(refusal.contains("has been restored"), "{refusal}");
+    assert_eq!(balance(&cluster, 2), 1);
+    assert_ne!(cluster.client().incarnation().await.unwrap(), first);
 }
 
 #[tokio::test]

@@ -31,7 +31,6 @@ use self::followers::Followers;
 use self::report::Report;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::incarnation;
 use crate::output::Format;
 
 /// Measure a running cluster, and check every answer
@@ -212,7 +211,7 @@ pub async fn run(args: Args) -> Result {
     )
     .ok();
     let client = args.cluster.client()?;
-    let first_incarnation = incarnation::read(&client, false).await?;
+    let first_incarnation = client.incarnation().await?;
     let expected = Arc::new(ExpectedBalances::open(&client, &args).await?);
     let mut followers = None;
     if args.followers > 0 {
@@ -243,7 +242,8 @@ pub async fn run(args: Args) -> Result {
     };
     // A restore may give up acknowledged transfers and end the feeds, so nothing can be concluded.
     if tally.wrong > 0
-        && incarnation::read(&client, false)
+        && client
+            .incarnation()
             .await
             .is_ok_and(|it| it != first_incarnation)
     {

@@ -26,20 +26,14 @@ struct Part {
 }
 
 /// Logs what later runs need to find this one, unless no line is left to run. Fails if another
-/// sender has begun the file, or claimed one of its lines. Returns the markers by which a later run
-/// connects the lines with the name.
-pub async fn announce(
-    client: &Client,
-    file: &Comparison<'_>,
-    uses: &Uses,
-) -> Result<Vec<Transfer>> {
+/// sender has begun the file, or claimed one of its lines.
+pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Result {
     let lines = &file.lines.items;
     if lines.iter().all(|it| uses.of(it.id).is_some()) {
-        return Ok(Vec::new());
+        return Ok(());
     }
     let senders = uses.senders();
-    let mut marks = Vec::from_iter(file.name.map(markers::of_name));
-    let mut entries = marks.clone();
+    let mut entries = Vec::from_iter(file.name.map(markers::of_name));
     let mut parts = Vec::new();
     for (bank, indexes) in senders.by_bank(lines) {
         let mut unsent = indexes.clone();
@@ -74,9 +68,7 @@ pub async fn announce(
     if let Some(name) = file.name {
         let trial = try_clock(client, file).await?;
         if file.derived.iter().any(Option::is_none) {
-            let run = markers::of_run(name, trial.client_id);
-            entries.push(run.clone());
-            marks.push(run);
+            entries.push(markers::of_run(name, trial.client_id));
         }
     }
     log_markers(client, &entries).await?;
@@ -100,7 +92,7 @@ pub async fn announce(
     for part in &parts {
         claim_lines(client, file, uses, part).await?;
     }
-    Ok(marks)
+    Ok(())
 }
 
 /// Logs the sizes of the file's groups of identical lines. Call it once the run has its turn.

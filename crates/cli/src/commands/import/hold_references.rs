@@ -54,31 +54,45 @@ impl References {
         let found = client.search_transfers(Search::default(), &ids).await?;
         self.add_accepted(&found.entries);
 
-        // The caller's own use of an ID hides other senders', except from a search by time.
-        let used = BTreeSet::from_iter(
-            found
-                .entries
-                .iter()
-                .filter_map(|it| Some(it.transfer()?.id)),
-        );
-        let unfound = lines.iter().filter(|it| self.of(it).is_none());
-        let holds = unfound.filter_map(|it| it.kind.hold_id());
-        let hidden = Vec::from_iter(holds.filter(|it| used.contains(it)));
-        if !hidden.is_empty() {
-            let window = Search {
-                since: Some(time(found.window_start + 1)),
-                ..Search::default()
-            };
-            self.add_accepted(&client.search_transfers(window, &hidden).await?.entries);
-        }
+        self.look_behind(client, lines, &found.entries, found.window_start)
+            .await?;
 
         // Another sender's hold can stay open after it has left the window.
-        let unfound = lines.iter().filter(|it| self.of(it).is_none());
-        let old = Vec::from_iter(unfound.filter_map(|it| it.kind.hold_id()));
+        let old = self.unfound(lines);
         if !old.is_empty() {
-            self.add_accepted(&client.find_transfers(None, &old).await?.entries);
+            let found = client.find_transfers(None, &old).await?;
+            self.add_accepted(&found.entries);
+            self.look_behind(client, lines, &found.entries, 0).await?;
         }
         Ok(())
+    }
+
+    /// Looks `after` a time for the holds whose IDs are among `found`. The caller's own use of an ID
+    /// hides other senders', except from a search by time.
+    async fn look_behind(
+        &mut self,
+        client: &Client,
+        lines: &[&mut Transfer],
+        found: &[Entry],
+        after: u64,
+    ) -> Result<()> {
+        let used = BTreeSet::from_iter(found.iter().filter_map(|it| Some(it.transfer()?.id)));
+        let mut hidden = self.unfound(lines);
+        hidden.retain(|it| used.contains(it));
+        if !hidden.is_empty() {
+            let search = Search {
+                since: Some(time(after + 1)),
+                ..Search::default()
+            };
+            self.add_accepted(&client.search_transfers(search, &hidden).await?.entries);
+        }
+        Ok(())
+    }
+
+    /// The holds of those `lines` that have no reference yet.
+    fn unfound(&self, lines: &[&mut Transfer]) -> Vec<Uuid> {
+        let unfound = lines.iter().filter(|it| self.of(it).is_none());
+        Vec::from_iter(unfound.filter_map(|it| it.kind.hold_id()))
     }
 }
 

@@ -25,7 +25,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use mendlog_client::{Client, MAX_ITEMS, Outcome, Transfer};
+use mendlog_client::{Client, Outcome};
 use serde::Serialize;
 
 use self::earlier::Comparison;
@@ -36,7 +36,6 @@ use self::uses::Uses;
 use super::account::why_not_opened;
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
-use crate::incarnation::Watch;
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::times::parse_time;
@@ -128,10 +127,10 @@ pub async fn run(args: Args) -> Result {
         Sheet::Accounts(lines) if args.dry_run => report_form(&args, lines.items.len()),
         Sheet::Transfers(lines, _) if args.dry_run => report_form(&args, lines.items.len()),
         Sheet::Accounts(lines) => {
-            let (client, watch) = connect(&args).await?;
+            let (_, client) = connect(&args).await?;
             let write =
                 async |range: Range<usize>| Ok(Item::write(&client, &lines.items[range]).await?);
-            import(&args, &lines, &watch, write, async { Ok(()) }).await
+            import(&args, &lines, write, async { Ok(()) }).await
         }
         Sheet::Transfers(mut lines, derived) => {
             let has_own_date: Vec<bool> = lines
@@ -150,7 +149,7 @@ pub async fn run(args: Args) -> Result {
             }
             // A date in whole seconds takes less space in the log.
             let started = UNIX_EPOCH + Duration::from_secs(UNIX_EPOCH.elapsed()?.as_secs());
-            let (client, watch) = connect(&args).await?;
+            let (incarnation, client) = connect(&args).await?;
             let file = Comparison {
                 lines: &lines,
                 derived: &derived,
@@ -160,7 +159,7 @@ pub async fn run(args: Args) -> Result {
                 never_imported: args.never_imported.is_some(),
                 deadline: args.cluster.deadline,
                 started,
-                was_restored: watch.first != 0,
+                was_restored: incarnation != 0,
             };
             let senders = match args.cluster.has_tls() {
                 true => Senders::read(&client, &lines.items).await?,
@@ -172,22 +171,22 @@ pub async fn run(args: Args) -> Result {
             }
             let mut uses = Uses::new(&client, senders);
             let (repeats, refused) = file.check(&client, &mut uses).await?;
-            let marks = announce::announce(&client, &file, &uses).await?;
+            announce::announce(&client, &file, &uses).await?;
             turns.take(&uses).await?;
             announce::count_repeats(&client, &file, &repeats).await?;
             let refused = RefCell::new(refused);
-            let write =
-                async |range| write_transfers(&client, &file, &uses, &marks, &refused, range).await;
-            import(&args, &lines, &watch, write, turns.end()).await
+            let write = async |range| write_transfers(&client, &file, &uses, &refused, range).await;
+            import(&args, &lines, write, turns.end()).await
         }
     }
 }
 
 /// Connects, unless the two-person rule would refuse every line and so use up its ID.
-async fn connect(args: &Args) -> Result<(Client, Watch)> {
-    let client = args.cluster.client()?;
-    let is_bank = args.cluster.has_tls() && client.is_bank().await?;
-    let is_operator = args.cluster.has_tls() && !is_bank;
+///
+/// The client stops at a restore, which can undo earlier lines, and the markers that guard later ones.
+async fn connect(args: &Args) -> Result<(u64, Client)> {
+    let (incarnation, client) = args.cluster.client()?.until_restored().await?;
+    let is_operator = args.cluster.has_tls() && !client.is_bank().await?;
     if is_operator && client.proposals().await?.approval_required {
         return Err(
             Error::new("an operator cannot import while the two-person rule is in force")
@@ -195,8 +194,7 @@ async fn connect(args: &Args) -> Result<(Client, Watch)> {
                 .exit(Exit::Refused),
         );
     }
-    let watch = Watch::begin(&client, is_bank).await?;
-    Ok((client, watch))
+    Ok((incarnation, client))
 }
 
 fn report_form(args: &Args, lines: usize) -> Result {
@@ -212,12 +210,10 @@ fn report_form(args: &Args, lines: usize) -> Result {
 type Written = Result<Vec<WriteResult>>;
 
 /// Sends the chains in `range` that have not run, and returns a result for every line in it.
-/// The request repeats `marks`, since it may be retried into a restored ledger that has lost them.
 async fn write_transfers(
     client: &Client,
     file: &Comparison<'_>,
     uses: &Uses,
-    marks: &[Transfer],
     refused: &RefCell<refused::Refused>,
     range: Range<usize>,
 ) -> Written {
@@ -237,9 +233,7 @@ async fn write_transfers(
     let unsent: Vec<_> = unsent.map(|(line, _)| line).collect();
     let mut sent = Vec::new();
     if !unsent.is_empty() {
-        let marks = &marks[..marks.len().min(MAX_ITEMS - unsent.len())];
-        let receipts = client.submit([marks, &unsent].concat()).await?;
-        sent.extend(receipts.iter().skip(marks.len()));
+        sent.extend(client.submit(unsent).await?.iter());
     }
     let mut sent = sent.into_iter();
     let receipts = earlier.into_iter().map(|it| it.or_else(|| sent.next()));
@@ -274,7 +268,6 @@ async fn write_transfers(
 async fn import<T: Item>(
     args: &Args,
     lines: &Lines<T>,
-    watch: &Watch,
     write: impl AsyncFn(Range<usize>) -> Written,
     finish: impl Future<Output = Result>,
 ) -> Result {
@@ -283,7 +276,7 @@ async fn import<T: Item>(
         ..Summary::default()
     };
     let run = async {
-        send(write, lines, watch, &mut summary, args.format).await?;
+        send(write, lines, &mut summary, args.format).await?;
         finish.await
     };
     let ended = tokio::select! {
@@ -366,7 +359,6 @@ async fn import<T: Item>(
 async fn send<T: Item>(
     write: impl AsyncFn(Range<usize>) -> Written,
     lines: &Lines<T>,
-    watch: &Watch,
     summary: &mut Summary,
     format: Format,
 ) -> Result {
@@ -407,7 +399,6 @@ async fn send<T: Item>(
         }
         done += items.len();
         bar.set_position(done as u64);
-        watch.check().await?;
     }
     Ok(())
 }
@@ -426,7 +417,7 @@ fn next_request<T: Item>(rest: &[T]) -> &[T] {
 
 #[cfg(test)]
 mod tests {
-    use mendlog_client::AccountId;
+    use mendlog_client::{AccountId, Transfer};
 
     use super::*;
 

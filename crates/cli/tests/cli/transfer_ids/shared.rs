@@ -447,18 +447,28 @@ async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
 #[tokio::test]
 async fn an_imported_post_gets_the_reference_of_another_senders_old_hold() {
     let cluster = at_level(5).await;
-    let held = hold(1, 2, 5).with_reference("Invoice 88");
-    banks(&cluster)[0].pay(held.clone()).await.unwrap();
+    let [payer, payee, _] = banks(&cluster);
+    let plain = hold(1, 2, 5).with_reference("Invoice 88");
+    let passed_on = hold(1, 2, 6)
+        .with_reference("Invoice 89")
+        .with_id(Uuid::new_v4());
+    for held in [&plain, &passed_on] {
+        payer.pay(held.clone()).await.unwrap();
+    }
+    payee.pay(pay(2, 3, 6).with_id(passed_on.id)).await.unwrap();
     forget(&cluster).await;
-    let file = format!("from,to,amount,kind,hold_id\n1,2,5,post,{}\n", held.id);
-    std::fs::write(cluster.root().join("post.csv"), file).unwrap();
-    run_as(&cluster, "bank-2", "import post.csv --name posts").assert_ok();
 
-    let operator = cluster.client();
-    let statement = operator.statement(held.credit, None, 1).await.unwrap();
-    let post = statement.entries[0].transfer().unwrap();
-    assert_eq!(post.kind.hold_id(), Some(held.id));
-    assert_eq!(post.reference, held.reference);
+    for held in [plain, passed_on] {
+        let (id, amount) = (held.id, held.amount);
+        let file = format!("from,to,amount,kind,hold_id\n1,2,{amount},post,{id}\n");
+        std::fs::write(cluster.root().join("post.csv"), file).unwrap();
+        run_as(&cluster, "bank-2", &format!("import post.csv --name {id}")).assert_ok();
+
+        let statement = payee.statement(held.credit, None, 1).await.unwrap();
+        let post = statement.entries[0].transfer().unwrap();
+        assert_eq!(post.kind.hold_id(), Some(id));
+        assert_eq!(post.reference, held.reference);
+    }
 }
 
 #[tokio::test]
