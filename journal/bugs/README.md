@@ -741,7 +741,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W223](W223.md) | Two power cuts and a damaged slot make a disk count as empty | open |
 | [W224](W224.md) | The simulator confuses two superblocks with one sequence number | fixed |
 | [W230](W230.md) | A right disk takes a copy's commit point, and is then refused as a copy's | open |
-| [W231](W231.md) | A read is stale after the state is rebuilt twice | open |
 | [W240](W240.md) | An altered `pay --id` pays a forgotten leg again | fixed |
 | [W241](W241.md) | An empty machine enforces a denial that a restore has undone | open |
 | [W242](W242.md) | A withdrawal that is repeated after a restore closes another proposal | fixed |
