@@ -462,9 +462,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K51](K51.md) | Banks' caps are shown without a certificate | fixed |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
 | [K54](K54.md) | Replicas with no fault refuse calls | fixed |
-| [K55](K55.md) | A member that missed replacements cannot find the successors | fixed |
+| [K55](K55.md) | A member that missed replacements cannot find the successors | open |
 | [K56](K56.md) | An empty successor cannot be the fourth voter | fixed |
-| [K57](K57.md) | A copy's disk on a standby holds up a cold start | fixed |
+| [K57](K57.md) | A copy's disk on a standby holds up a cold start | open |
 | [K58](K58.md) | One replica with the wrong store halts a cold start | open |
 | [K59](K59.md) | `open` is refused until a restart if a peer with other stores has gone | fixed |
 | [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | fixed |
@@ -756,6 +756,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W244](W244.md) | An import exits with 0 if a restore falls on its last write | fixed |
 | [W245](W245.md) | An import's pending request runs before the lines that a restore undid | fixed |
 | [W246](W246.md) | The payee's own use of an old hold's ID hides its reference | fixed |
+| [W266](W266.md) | A recovery asks which log to keep, although one includes the other | open |
 | [W270](W270.md) | An ID that the operator lost at its limit stays free for the rest of the request | fixed |
 | [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |
 | [W272](W272.md) | A replica that is catching up refuses calls for longer than the lab allows | open |

@@ -9,7 +9,7 @@
 **Cause.** A gap in the simulator. One store had lost the object with blocks 57 to 63, and the other was full and ended at block 56. No hash leads across that hole, so the planner rightly listed two logs and asked for one to be named.
 The simulated operator had no case for that.
 
-**Fix.** The operator names the furthest log, but only if an object was lost or damaged, every listed log is a part of the committed one, and no store has the furthest whole. The plan is then checked as usual.
+**Fix.** The operator names the furthest log, but only if an object was lost or damaged, every listed log is a part of the committed one, and some block between them is in no store. An independent reader found a first form too wide: it asked only that no single store had the furthest whole. The plan is then checked as usual.
 
 **Test.** `the_operator_names_the_furthest_log_when_a_hole_has_cut_it_in_every_store` runs the seed.
 

@@ -219,15 +219,19 @@ fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
     has_cut_objects(world) && !is_given_up(own) && others.iter().all(is_given_up)
 }
 
-/// Whether every branch is a part of this cluster's log, which a damaged or missing object has cut in
-/// every bucket. No hash leads across such a hole, so the planner cannot compare the parts.
+/// Whether every branch is a part of this cluster's log, the first is the furthest, and a damaged or
+/// missing object has left no bucket with some block between them. No hash leads across such a hole,
+/// so the planner cannot compare the parts.
 fn are_parted_by_a_hole(world: &World, branches: &[Branch]) -> bool {
     let log = world.truth.committed();
     let end_of = |branch: &Branch| log.iter().position(|it| it.head().hash == branch.hash);
-    let has_all = |nth| Some(world.archived_blocks(nth)) > end_of(&branches[0]);
-    has_cut_objects(world)
-        && branches.iter().all(|it| end_of(it).is_some())
-        && !(0..world.buckets.len()).any(has_all)
+    let ends: Option<Vec<usize>> = branches.iter().map(end_of).collect();
+    let Some(ends) = ends.filter(|it| it.iter().max() == it.first()) else {
+        return false;
+    };
+    let held = Vec::from_iter((0..world.buckets.len()).map(|nth| world.is_archived(nth)));
+    let mut between = ends.iter().flat_map(|&end| end + 1..ends[0]);
+    has_cut_objects(world) && between.any(|block| held.iter().all(|it| !it[block]))
 }
 
 fn has_cut_objects(world: &World) -> bool {

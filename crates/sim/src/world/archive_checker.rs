@@ -141,8 +141,14 @@ impl World {
     /// How many committed blocks, counted from the start of the log, bucket `nth` holds without a
     /// gap.
     pub fn archived_blocks(&self, nth: usize) -> usize {
+        let present = self.is_archived(nth).into_iter();
+        present.take_while(|&is_present| is_present).count()
+    }
+
+    /// For each committed block, whether bucket `nth` holds it.
+    pub fn is_archived(&self, nth: usize) -> Vec<bool> {
         let Some(archive) = self.archive(nth) else {
-            return 0;
+            return vec![false; self.truth.committed().len()];
         };
         let parts = self
             .truth
@@ -156,7 +162,7 @@ impl World {
                 .iter()
                 .map(move |block| found.contains(&block.block().name()))
         });
-        present.take_while(|&is_present| is_present).count()
+        present.collect()
     }
 
     /// Checks that bucket `nth` alone has all that a restore needs. It must have an end-of-epoch

@@ -92,6 +92,7 @@ fn a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute() {
 /// Bug W231.
 #[test]
 fn a_lone_replica_that_recomputes_shows_every_payment_that_it_has_acknowledged() {
+    let mut answered = 0;
     // The replay goes in steps, and one of them must end just short of the last payment.
     for seed in 0..120 {
         let blocks = 26 + seed as usize % 12;
@@ -117,10 +118,12 @@ fn a_lone_replica_that_recomputes_shows_every_payment_that_it_has_acknowledged()
 
         if let Ok(Reply::Read(answer)) = cluster.response(read) {
             assert!(answer.position >= paid.position);
+            answered += 1;
         }
         assert!(cluster.has_event(|it| matches!(it, Event::Recomputing(_))));
         cluster.assert_holds(paid);
     }
+    assert!(answered >= 30, "only {answered} reads were answered");
 }
 
 #[test]

@@ -164,6 +164,12 @@ fn known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_r
 }
 
 #[test]
+#[should_panic(expected = "the operator had to choose, although there is one log")]
+fn known_bug_w266_a_recovery_from_saved_surveys_asks_nothing_about_one_log() {
+    mendlog_sim::simulate_disaster(1_000_000_005_000_895, 3, Trace::Off);
+}
+
+#[test]
 fn a_copy_is_made_only_after_the_batches_in_flight_have_committed() {
     simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
     simulate_wrong_disks(808_000_031_001_050, 6, Trace::Off);
