@@ -760,3 +760,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W270](W270.md) | An ID that the operator lost at its limit stays free for the rest of the request | fixed |
 | [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |
 | [W272](W272.md) | A replica that is catching up refuses calls for longer than the lab allows | open |
+| [V27](V27.md) | Old backups cannot restore a ledger that was restored onto them | open |
+| [V28](V28.md) | A warning stays for good after a restore onto old backups | open |
+| [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
+| [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |

@@ -4,6 +4,8 @@
 //! incarnation, with the disks' best tail. If any source has committed entries on another branch,
 //! and no earlier plan gave those up, it lists the branches, and the operator names one.
 
+use std::cell::Cell;
+
 use mendlog_base::{Head, Position, ReplicaSet, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, LossList};
 use mendlog_datadir::Founding;
@@ -12,10 +14,11 @@ use mendlog_state::Checkpoint;
 use mendlog_store::{Address, LogBlock};
 
 use super::chain::Chain;
-use super::extent::newest_usable;
+use super::extent::{epochs_marked_in, newest_usable, usable_without_epochs};
 use super::history::archived_blocks;
 use super::lineage::Lineage;
 use super::pool::{Claim, Pool, PooledDisk};
+use super::source::Source;
 use super::tail::Tail;
 use super::walk::{Prefixes, Walk, Walked};
 use super::{Branch, Plan, RestoreError, Settings};
@@ -368,6 +371,9 @@ impl Chooser<'_> {
                     if let Some(walked) = self.walk_to_pruned_disks(end, hole, controls)? {
                         return Ok((tip.map_or(end, |it| it.0), walked));
                     }
+                    if let Some(walked) = self.walk_to_unindexed_base(&shared, end, controls)? {
+                        return Ok((tip.map_or(end, |it| it.0), walked));
+                    }
                     let indexed = tip.map(|it| self.walk.indexed_before(it.1, hole));
                     let indexed = indexed.transpose()?.flatten();
                     // Without the index, nothing shows that what precedes the hole leads to the tip.
@@ -403,6 +409,36 @@ impl Chooser<'_> {
         }
         *controls = passed;
         Ok(Some(walked))
+    }
+
+    /// Walks back to a checkpoint in `stores` that lacks only indexes of epochs that have ended. The
+    /// disks will count those epochs as pruned, so the log that is kept must mark them as archived.
+    fn walk_to_unindexed_base(
+        &self,
+        stores: &Source,
+        end: Head,
+        controls: &mut Controls,
+    ) -> Result<Option<Walked>, RestoreError> {
+        if self.pool.sources.buckets.is_empty() {
+            return Ok(None);
+        }
+        let target = self.settings.target;
+        let marked = Cell::new(0);
+        let is_base = |it: Checkpoint| {
+            Ok(target.keeps(it.head)
+                && usable_without_epochs(stores, self.walk.host, it)?
+                    .is_some_and(|it| it <= marked.get()))
+        };
+        let found = self.walk.back_from(end, 0, is_base, |block| {
+            if target.keeps(block.head()) {
+                marked.set(marked.get().max(epochs_marked_in(block)));
+            }
+        })?;
+        let Some(base) = found.base else {
+            return Ok(None);
+        };
+        controls.clear();
+        walk_noting_controls(self.walk, end, controls, |it| Ok(it == base)).map(Some)
     }
 
     /// The best log of `lineage` that ends before a hole. No hash leads there, so a block counts only if

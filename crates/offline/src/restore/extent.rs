@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mendlog_base::Head;
+use mendlog_ledger::{Control, Operation};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
-use mendlog_store::{Address, Block, BlockRef, Damage, FileName, Table};
+use mendlog_store::{Address, Block, BlockRef, Damage, FileName, LogBlock, Table};
 
 use super::source::Source;
 use super::{History, Host, RestoreError, Stage, map_in_waves};
@@ -196,6 +197,55 @@ pub(super) fn pruned_epochs(source: &Source, manifest: &Manifest) -> Result<usiz
     Ok(0)
 }
 
+/// How many epochs a restore with an archive leaves out: those that `manifest` counts as archived, and
+/// any later ones up to the last that has lost an index. No balance depends on those indexes.
+pub(super) fn epochs_left_to_archive(
+    source: &Source,
+    host: &dyn Host,
+    manifest: &Manifest,
+) -> Result<usize, RestoreError> {
+    let archived = History::Recent.first_epoch(manifest);
+    for (nth, epoch) in manifest.epochs.iter().enumerate().skip(archived).rev() {
+        let segments = epoch.segments(source.store());
+        let read = segments.map_err(|it| source.explain(it)).and_then(|it| {
+            let indexes = it.iter().map(|it| it.table);
+            read_tables(source, host, indexes.chain([epoch.table]).chain(epoch.run))
+        });
+        if super::unless_missing(read)?.is_none() {
+            return Ok(nth + 1);
+        }
+    }
+    Ok(archived)
+}
+
+/// How many epochs this block marks as archived, which is 0 if it has no such entry.
+pub(super) fn epochs_marked_in(block: &LogBlock) -> usize {
+    let marks = mendlog_state::operations(block).filter_map(|it| match it {
+        Operation::Control(Control::Archived { epochs }) => Some(epochs as usize),
+        _ => None,
+    });
+    marks.max().unwrap_or(0)
+}
+
+/// If a checkpoint is usable but for the indexes of epochs that have ended, how many epochs a restore
+/// from it must leave to the archive.
+pub(super) fn usable_without_epochs(
+    source: &Source,
+    host: &dyn Host,
+    checkpoint: Checkpoint,
+) -> Result<Option<usize>, RestoreError> {
+    let check = || {
+        let manifest =
+            Manifest::read_listing(source.store(), checkpoint).map_err(|it| source.explain(it))?;
+        let first_epoch = epochs_left_to_archive(source, host, &manifest)?;
+        check_tables_from(source, host, &manifest, first_epoch).map(|()| first_epoch)
+    };
+    match check() {
+        Err(RestoreError::Missing(_) | RestoreError::Unparsable(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 fn check_tables(
     source: &Source,
     host: &dyn Host,
@@ -207,16 +257,34 @@ fn check_tables(
         true => pruned_epochs(source, &manifest)?,
         false => History::Recent.first_epoch(&manifest),
     };
-    let needed = Needed::of(source, &manifest, first_epoch)?;
-    let extents = Extent::of_tables(source, needed.tables);
+    check_tables_from(source, host, &manifest, first_epoch)
+}
+
+fn check_tables_from(
+    source: &Source,
+    host: &dyn Host,
+    manifest: &Manifest,
+    first_epoch: usize,
+) -> Result<(), RestoreError> {
+    let needed = Needed::of(source, manifest, first_epoch)?;
+    read_tables(source, host, needed.tables)?;
+    manifest
+        .parse_state(source.store())
+        .map_err(|it| source.explain(it))
+}
+
+fn read_tables(
+    source: &Source,
+    host: &dyn Host,
+    tables: impl IntoIterator<Item = Table>,
+) -> Result<(), RestoreError> {
+    let extents = Extent::of_tables(source, tables);
     map_in_waves(
         host,
         Stage::CheckingCheckpoint,
         &extents,
         Extent::blocks,
         |extent| extent.read(source).map(drop),
-    )?;
-    manifest
-        .parse_state(source.store())
-        .map_err(|it| source.explain(it))
+    )
+    .map(drop)
 }

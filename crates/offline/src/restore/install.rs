@@ -18,11 +18,11 @@ use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
 use mendlog_datadir::{Membership, RecordedLevels};
 use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Writer};
-use mendlog_store::{Address, Block, BlockRef, Disk, PruneFloor, Store, Table};
+use mendlog_store::{Address, Block, BlockRef, Disk, LogBlock, PruneFloor, Store, Table};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::chain::Run;
-use super::extent::{Extent, Needed, pruned_epochs};
+use super::extent::{Extent, Needed, epochs_left_to_archive, epochs_marked_in, pruned_epochs};
 use super::marker::{FLAG_BLOCK, Marker, write_padded};
 use super::source::{Source, Sources};
 use super::walk::follow_back;
@@ -62,6 +62,9 @@ pub struct Installed {
     /// The restore continues without them, since the checkpoint already has the balances. The new
     /// cluster treats their entries as lost.
     pub lost_blocks: Vec<u64>,
+    /// How many epochs were left to the archive, whatever history was asked for, because the last of
+    /// them has lost an index.
+    pub unindexed_epochs: Option<usize>,
 }
 
 /// How far a restore has got on one disk.
@@ -169,15 +172,26 @@ impl Plan {
         if let Some(base) = self.base {
             let manifest =
                 Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
+            let archived = History::Recent.first_epoch(&manifest);
+            let mut first_whole = archived;
+            if self.has_archive {
+                let left_out = epochs_left_to_archive(&source, host, &manifest)?;
+                if left_out > archived && left_out <= self.marked_epochs(&source)? {
+                    first_whole = left_out;
+                }
+            }
+            // A replica cannot load a checkpoint without the indexes of the epochs that it holds.
             let first_epoch = match self.has_archive {
+                true if first_whole > archived => first_whole,
                 true => history.first_epoch(&manifest),
                 false => pruned_epochs(&source, &manifest)?,
             };
+            installed.unindexed_epochs = (first_whole > archived).then_some(first_whole);
             floor = manifest.epochs[..first_epoch]
                 .last()
                 .map_or(floor, |epoch| epoch.floor_after());
             let needed = Needed::of(&source, &manifest, first_epoch)?;
-            let recent = Needed::of(&source, &manifest, History::Recent.first_epoch(&manifest))?;
+            let recent = Needed::of(&source, &manifest, first_whole)?;
             installed.lost_blocks =
                 copy_checkpoint(&source, host, &stores, needed, &recent.tables)?;
         }
@@ -197,6 +211,18 @@ impl Plan {
             write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, FINISHED)?;
         }
         Ok(installed)
+    }
+
+    /// How many epochs the log after the base marks as archived. No disk may lack any other epoch.
+    fn marked_epochs(&self, source: &Source) -> Result<usize, RestoreError> {
+        let mut marked = 0;
+        for run in self.runs(0) {
+            let blocks = run.read(source)?.into_iter().filter_map(LogBlock::parse);
+            marked = blocks
+                .map(|it| epochs_marked_in(&it))
+                .fold(marked, usize::max);
+        }
+        Ok(marked)
     }
 
     fn is_pruned(&self, destination: &Destination) -> io::Result<bool> {

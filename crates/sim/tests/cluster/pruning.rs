@@ -20,7 +20,7 @@ use crate::fixtures::*;
 use crate::rules::divergence::forget;
 
 /// The number of log blocks in an epoch, with the sizes of `Setup::tiny`.
-const EPOCH_BLOCKS: usize = 16;
+pub const EPOCH_BLOCKS: usize = 16;
 const FIRST_LOG_FILE: FileName = FileName::LogFile(0);
 
 /// The configuration of `count` replicas with two buckets and epochs of a few payments. They keep

@@ -3,12 +3,13 @@
 
 use mendlog_archive::{Bucket, PutMode};
 use mendlog_base::{Position, ReplicaId};
+use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{ArchiveCheck, History, Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
 use mendlog_store::{Address, BLOCK_SIZE, LogBlock, TableKind};
 
 use crate::fixtures::*;
-use crate::pruning::{archived, pass_epochs, prune};
+use crate::pruning::{EPOCH_BLOCKS, archived, pass_epochs, prune};
 
 fn with_bucket() -> Cluster {
     let setup = Setup {
@@ -307,4 +308,145 @@ fn a_recovery_copies_a_salvaged_disks_history_although_every_manifest_is_lost() 
     let (file, index) = cluster.world.setup.geometry.place(block.block().address());
     let on_disk = cluster.survey(A).unwrap().disk().read(file, index, 1);
     assert!(on_disk.unwrap() == block.block().bytes());
+}
+
+fn accept_loss(cluster: &mut Cluster, epochs: u32) -> &mut Cluster {
+    cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs })]);
+    cluster.run_for(seconds(20))
+}
+
+#[test]
+fn a_checkpoint_is_restored_although_its_own_epoch_has_lost_an_index_and_some_log() {
+    for tables in ["/tables/segment", "/tables/epoch"] {
+        for history in [History::Recent, History::All] {
+            let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+            let first = cluster.commit(transfer(1, 2, 1));
+            prune(&mut cluster, ALL, first.position).run_for(seconds(20));
+            let last = cluster.commit(transfer(1, 2, 1));
+            let balance = cluster.balance(2);
+            let epochs = cluster.status(A).pruned_epochs;
+            cluster.assert_archived().destroy_all_disks();
+            let base = plan(&cluster, &Settings::default()).base.unwrap();
+            // With the other store gone too, the log has a hole just before the checkpoint.
+            lose_blocks(&cluster, 0, 0..base.head.blocks - 16);
+            assert!(!cluster.bucket(0).remove(tables).is_empty());
+            for pattern in ["/log/", tables] {
+                cluster.bucket(1).remove(pattern);
+            }
+
+            let plan = plan(&cluster, &Settings::default());
+
+            assert!(plan.kept.position >= last.position, "{:?}", plan.kept);
+            let sources = cluster.restore_sources([]);
+            (cluster.carry_out_restore(&plan, &sources, ALL, history)).unwrap();
+            cluster.accept_restore(&plan, cluster.world.setup.everyone(), &[]);
+            assert_eq!(cluster.start(ALL).balance(2), balance);
+            cluster.open(&plan);
+            accept_loss(cluster.run_for(seconds(30)), epochs).assert_serves();
+            pass_epochs(&mut cluster, 2).reboot(ALL).assert_serves();
+        }
+    }
+}
+
+/// An open cluster that was restored from its pruned disks, onto backups of its stores that were
+/// epochs behind. The loss of the history between has been accepted.
+fn restored_onto_old_backups() -> Cluster {
+    let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+    let put_back = |cluster: &Cluster, backups: &[Vec<(String, _)>; 2]| {
+        for (nth, backup) in backups.iter().enumerate() {
+            cluster.bucket(nth).remove("");
+            for (key, bytes) in backup {
+                _ = (cluster.bucket(nth).objects).put(key, Clone::clone(bytes), PutMode::Create);
+            }
+        }
+    };
+    let first = cluster.commit(transfer(1, 2, 1));
+    prune(&mut cluster, ALL, first.position).commit_blocks(5);
+    cluster.assert_archived();
+    let backups = [0, 1].map(|nth| Vec::from_iter(cluster.bucket(nth).remove("")));
+    put_back(&cluster, &backups);
+    let later = pass_epochs(&mut cluster, 2).commit(transfer(1, 2, 1));
+    prune(&mut cluster, ALL, later.position);
+    // The disks must have checkpoints beyond an epoch's, and the next epoch must not end soon.
+    let blocks = |cluster: &Cluster| cluster.world.truth.committed().len();
+    while blocks(&cluster) % EPOCH_BLOCKS != 4 {
+        cluster.commit(transfer(1, 2, 1));
+        cluster.run_for(seconds(5));
+    }
+    let epochs = cluster.run_for(seconds(20)).status(A).pruned_epochs;
+    let end = cluster
+        .assert_converges()
+        .world
+        .truth
+        .committed()
+        .last()
+        .unwrap()
+        .head();
+    let disks = cluster.destroy_all_disks();
+    put_back(&cluster, &backups);
+    let settings = Settings {
+        branch: Some(end.hash),
+        ..Settings::default()
+    };
+    let plan = cluster.restore(&settings, &disks);
+    cluster.start(ALL).open(&plan);
+    accept_loss(cluster.run_for(seconds(20)), epochs);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the stores cannot restore the payment")]
+fn known_bug_v27_old_backups_can_restore_a_ledger_that_was_restored_onto_them() {
+    let mut cluster = restored_onto_old_backups();
+    let paid = cluster.commit(transfer(1, 2, 1));
+
+    cluster.run_for(seconds(60)).destroy_all_disks();
+
+    let kept = plan(&cluster, &Settings::default()).kept;
+    assert!(
+        kept.position >= paid.position,
+        "the stores cannot restore the payment"
+    );
+}
+
+#[test]
+#[should_panic(expected = "cannot be compared")]
+fn known_bug_v28_entries_that_a_plan_gave_up_leave_no_warning() {
+    let mut cluster = restored_onto_old_backups();
+
+    pass_epochs(&mut cluster, 2)
+        .reboot(ALL)
+        .run_for(seconds(60));
+
+    assert_eq!(cluster.status(A).warnings, [""; 0]);
+}
+
+/// Restores from one store whose first epoch has lost an index and a log block, and pays.
+fn restore_without_an_early_index(history: History) {
+    let mut cluster = with_bucket();
+    pass_epochs(&mut cluster, 4)
+        .assert_archived()
+        .destroy_all_disks();
+    lose_blocks(&cluster, 0, 0..1);
+    let indexes = cluster.bucket(0).keys("/tables/segment");
+    cluster.bucket(0).remove(&indexes[0]);
+    let plan = plan(&cluster, &Settings::default());
+    let sources = cluster.restore_sources([]);
+
+    (cluster.carry_out_restore(&plan, &sources, ALL, history)).unwrap();
+
+    cluster.accept_restore(&plan, cluster.world.setup.everyone(), &[]);
+    cluster.start(ALL).open(&plan);
+    accept_loss(cluster.run_for(seconds(30)), 1).assert_serves();
+}
+
+#[test]
+fn recent_history_is_restored_although_an_early_epoch_has_lost_an_index_and_some_log() {
+    restore_without_an_early_index(History::Recent);
+}
+
+#[test]
+#[should_panic(expected = "no replica in reach has an intact copy of block")]
+fn known_bug_w250_all_history_is_restored_although_an_early_epoch_has_lost_an_index_and_some_log() {
+    restore_without_an_early_index(History::All);
 }

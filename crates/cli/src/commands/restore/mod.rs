@@ -410,6 +410,12 @@ fn describe_installed(
             false => format!("Restored {} as replica {replica}.", path.display()),
         });
     }
+    if let Some(epochs) = installed.unindexed_epochs {
+        lines.push(format!(
+            "warning: the history of the first {epochs} epochs was left to the archive, since the last of them has \
+             lost an index. The balances are right; `mendlog archive verify` lists what is lost"
+        ));
+    }
     if let Some(first) = installed.lost_blocks.first() {
         lines.push(format!(
             "warning: {} blocks of history, from block {first} of the log, have no intact copy. The balances are \
