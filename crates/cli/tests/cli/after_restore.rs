@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{AccountId, Outcome, Transfer, Uuid};
+use mendlog_client::{AccountId, Entry, Outcome, Transfer, Uuid};
 use rustix::process::Signal;
 
 use crate::bench;
@@ -168,6 +168,33 @@ async fn a_refused_line_is_not_paid_under_a_rewritten_reference_after_a_restore(
     import(&cluster, "2,3,5,4178").assert_fails(2, "only its reference differs");
     import(&cluster, "1,2,10,Top-up").assert_ok();
     import(&cluster, "2,3,5,4178").assert_fails(2, "only its reference differs");
+}
+
+#[tokio::test]
+async fn a_restore_to_a_refused_line_keeps_its_record_and_an_old_take_over_ends_no_turn() {
+    let mut cluster = archiving().await;
+    let import = |cluster: &Cluster, reference: &str| {
+        let text = format!("from,to,amount,reference\n2,3,5,{reference}\n");
+        fs::write(cluster.root().join("pay.csv"), text).unwrap();
+        cluster.run("import pay.csv --name may")
+    };
+    import(&cluster, "0004178").assert_fails(3, "1 of 1 lines were refused");
+    let client = cluster.client();
+    let entries = client.read_log(0).next().await.unwrap().unwrap();
+    let is_refused = |it: &&Entry| it.outcome == Some(Outcome::InsufficientFunds);
+    let line = entries.iter().find(is_refused).unwrap().position;
+    restore(&mut cluster, &format!("--to-position {line}")).await;
+    client.pay(pay(1, 2, 10)).await.unwrap();
+
+    import(&cluster, "4178").assert_fails(2, "only its reference differs");
+
+    // The restore has cut off the end of the first run's turn.
+    let text = "from,to,amount\n2,3,6\n";
+    fs::write(cluster.root().join("pay.csv"), text).unwrap();
+    let other = |flag: &str| cluster.run(&format!("import pay.csv --name may {flag}"));
+    let refused = other("--take-over 999").assert_fails(2, "and give --take-over");
+    other(refused.stderr.split("and give ").nth(1).unwrap().trim()).assert_ok();
+    assert_eq!(balance(&cluster, 2), 4);
 }
 
 #[tokio::test]

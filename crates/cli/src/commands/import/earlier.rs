@@ -39,8 +39,8 @@ pub struct Comparison<'a> {
     pub deadline: Duration,
     /// A time from before the comparison.
     pub started: SystemTime,
-    /// Whether the ledger has been restored, which keeps records of refusals without their name's marker.
-    pub was_restored: bool,
+    /// The log's incarnation, which is 0 unless the ledger has been restored.
+    pub incarnation: u64,
 }
 
 fn unchecked(cause: mendlog_client::Error) -> Error {
@@ -139,7 +139,8 @@ impl Comparison<'_> {
             }
         }
         let has_run = period.is_some() || lines.iter().any(|it| uses.of(it.id).is_some());
-        let may_have_run = has_run || self.was_restored;
+        // A restore keeps the records of refusals without their name's marker.
+        let may_have_run = has_run || self.incarnation != 0;
         let refused = Refused::read(uses, lines, self.name.filter(|_| may_have_run), period)
             .await
             .map_err(unchecked)?;

@@ -31,7 +31,7 @@ use serde::Serialize;
 use self::earlier::Comparison;
 use self::senders::Senders;
 use self::sheet::{Lines, Sheet};
-use self::turns::Turns;
+use self::turns::{TakeOver, Turns};
 use self::uses::Uses;
 use super::account::why_not_opened;
 use crate::connect::Cluster;
@@ -75,9 +75,9 @@ pub struct Args {
     #[arg(long)]
     new: bool,
     /// Go on although another version of this file has not finished. First make sure that its run
-    /// has stopped for good, and then give the position that the refusal names
+    /// has stopped for good, and then give what the refusal names: a position, or POSITION@INCARNATION after a restore
     #[arg(long, value_name = "POSITION", requires = "name")]
-    take_over: Option<u64>,
+    take_over: Option<TakeOver>,
     /// On an upgraded ledger, your word that no earlier release imported a file under this name. It
     /// counts if the statements from below level 4 cannot be read in time. Give the same name as for --name
     #[arg(long, value_name = "NAME", requires = "name")]
@@ -159,15 +159,15 @@ pub async fn run(args: Args) -> Result {
                 never_imported: args.never_imported.is_some(),
                 deadline: args.cluster.deadline,
                 started,
-                was_restored: incarnation != 0,
+                incarnation,
             };
             let senders = match args.cluster.has_tls() {
                 true => Senders::read(&client, &lines.items).await?,
                 false => Senders::default(),
             };
             let mut turns = Turns::read(&client, &file, &senders).await?;
-            if let Some(position) = args.take_over {
-                turns.take_over(position).await?;
+            if let Some(word) = args.take_over.filter(|it| it.incarnation == incarnation) {
+                turns.take_over(word.position).await?;
             }
             let mut uses = Uses::new(&client, senders);
             let (repeats, refused) = file.check(&client, &mut uses).await?;

@@ -6,6 +6,9 @@
 //! had ended before that search began.
 
 use std::collections::{BTreeMap, HashSet};
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
 use mendlog_client::{AccountId, Client, Sender, Transfer, TransferKind, Uuid};
 
@@ -20,6 +23,37 @@ use crate::error::{Context, Error, Exit, Result};
 /// How many turns a sender can take under one name within the ID window. They are all looked up,
 /// because the ledger forgets old ones, which leaves gaps.
 const SLOTS: u64 = 500;
+
+/// The last turn that the user says has stopped. A restore uses positions again, so that word counts
+/// only in its own incarnation.
+#[derive(Clone, Copy)]
+pub struct TakeOver {
+    /// Where the turn was logged.
+    pub position: u64,
+    /// The log's incarnation when the user was told so.
+    pub incarnation: u64,
+}
+
+impl FromStr for TakeOver {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let (position, incarnation) = text.split_once('@').unwrap_or((text, "0"));
+        Ok(Self {
+            position: position.parse()?,
+            incarnation: incarnation.parse()?,
+        })
+    }
+}
+
+impl fmt::Display for TakeOver {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.incarnation {
+            0 => write!(f, "{}", self.position),
+            incarnation => write!(f, "{}@{incarnation}", self.position),
+        }
+    }
+}
 
 /// A run's place in each queue that it must pass.
 pub struct Turns<'a>(Vec<Queue<'a>>);
@@ -125,7 +159,10 @@ impl<'a> Turns<'a> {
 
     fn another_is_ahead(&self) -> Error {
         let open = self.0.iter().flat_map(|queue| &queue.open);
-        let last = open.map(|it| it.position).max().unwrap_or_default();
+        let last = TakeOver {
+            position: open.map(|it| it.position).max().unwrap_or_default(),
+            incarnation: self.0[0].file.incarnation,
+        };
         Error::new("nothing was imported, because another version of this file has begun under this --name, and has not finished")
             .help("wait for it to finish, or run that version again, and then run this one")
             .help(format!("or make sure that it has stopped for good, and give --take-over {last}"))
