@@ -9,6 +9,7 @@ use mendlog_state::Query;
 use mendlog_store::{FileName, NoteKind};
 
 use super::members::{lead_from, with_standbys};
+use super::{A, ALL, B, D, E, F};
 
 fn mount(cluster: &mut Cluster, copy: &Cluster, whom: impl IntoIterator<Item = u8>) {
     for member in whom {
@@ -734,4 +735,41 @@ fn assert_old_disks_wait_for_unreached_successors(are_known: bool) {
     assert_eq!(cluster.run_for(seconds(20)).leader(), None);
     let trouble = cluster.status(2).trouble;
     assert!(trouble.contains("members have changed"), "{trouble}");
+}
+
+/// Starts without a voter, adds `standbys`, rolls three other machines back whole, and starts all.
+fn assert_accept_log_ends_the_wait(standbys: &[u8]) {
+    let mut cluster = Cluster::with(Setup {
+        spares: 1,
+        ..Setup::of(6)
+    });
+    cluster.assert_serves().assert_converges();
+    let old = [D, E, F].map(|it| (it, cluster.disk_image(it)));
+    cluster.crash(ALL).start([A, B, D, E, F]);
+    let paid = cluster.assert_serves().commit(transfer(1, 2, 100));
+    cluster.add_standbys(standbys.iter().copied());
+    cluster
+        .run_for(seconds(2))
+        .crash(ALL)
+        .crash(standbys.iter().copied());
+    for (replica, image) in &old {
+        cluster.roll_back(*replica, image);
+    }
+
+    cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+    cluster.start(ALL).run_for(seconds(30));
+
+    assert!(cluster.leader().is_some(), "no way on is offered");
+    cluster.assert_serves().assert_holds(paid);
+}
+
+#[test]
+fn accept_log_ends_the_wait_of_three_old_machines() {
+    assert_accept_log_ends_the_wait(&[]);
+}
+
+#[test]
+#[should_panic(expected = "no way on is offered")]
+fn known_bug_w282_accept_log_ends_that_wait_although_a_standby_was_added() {
+    assert_accept_log_ends_the_wait(&[6]);
 }
