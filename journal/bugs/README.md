@@ -767,3 +767,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | open |
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |
+| [W280](W280.md) | Naming a silent member's store for a while makes `open` forget it | fixed |
+| [W281](W281.md) | A pause of the callers ends the wait of old machines | open |

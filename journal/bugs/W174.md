@@ -8,7 +8,7 @@
 
 **Cause.** The check went only by the gossip that its own process had heard.
 
-**Fix.** While the ledger is closed, a replica keeps the members that have a store which it lacks in the `peer_stores` note, and sends that list just before its gossip. The note outlasts a restart of every replica. The message reaches one that started late, or lost its disk. An item goes when its member is back and gives the IDs of all its stores, when the replica has those stores too, or when the ledger opens.
+**Fix.** While the ledger is closed, a replica keeps the members that have a store which it lacks in the `peer_stores` note, and sends that list just before its gossip. The note outlasts a restart of every replica. The message reaches one that started late, or lost its disk. An item goes when its member is back and gives the IDs of all its stores, or when the ledger opens.
 
 Asking for a token whenever a member has not been heard was rejected, since opening with a replica down is plain use. Having `mendlog open` ask every replica would cover neither other clients nor a restart of them all.
 

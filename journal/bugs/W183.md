@@ -8,7 +8,7 @@
 
 **Cause.** Only a process that has echoed our boot ID is believed, so a voter that cannot be called back is no witness, and its watermark is dropped. That leaves three old disks among four witnesses, which is [K110](K110.md). [W170](W170.md) heeds such a caller only if it claims a new seat.
 
-**Fix.** A candidate keeps the commit point and the watermark of such a caller, and starts cold only from a log that includes them. The caller counts only while it calls, and only if no other process answers for its seat. One that hears no peer only announces itself for its first 2 s, so the start waits that long for its commit point. Otherwise six machines that boot together would still lose the payments.
+**Fix.** A candidate keeps the commit point and the watermark of such a caller, and starts cold only from a log that includes them. The caller counts only if it has called lately ([W281](W281.md)), and only if no other process answers for its seat. One that hears no peer only announces itself for its first 2 s, so the start waits that long for its commit point. Otherwise six machines that boot together would still lose the payments.
 
 The first idea was to wait if the caller's disk names a cold start that all the witnesses lack. It was dropped by reading, for three reasons. A deaf voter with an unfinished cold start would stop four right disks. A one-way cut needs no cold start in between. And a cluster whose members have never changed sends no claims. A commit point has none of these faults, since every right log includes it.
 

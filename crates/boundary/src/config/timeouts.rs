@@ -100,6 +100,12 @@ impl Tuning {
         self.grace * 4
     }
 
+    /// How long the commit point of a voter that cannot be called back holds up a cold start, once
+    /// that voter is silent. It outlasts a pause or a restart, and a stopped copy still frees the start.
+    pub fn caller_memory(&self) -> Duration {
+        self.grace * 60
+    }
+
     /// How long a majority of replicas must appear to hold another ledger before this replica
     /// stops. That majority could be a second cluster that was given this replica's address, so the
     /// delay gives this replica's real peers time to connect.

@@ -610,3 +610,25 @@ async fn a_member_that_has_another_url_for_the_same_store_needs_no_token() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn naming_a_silent_members_store_for_a_while_does_not_forget_it() {
+    const WHY: &str = "another store that member 2 had";
+    let mut cluster = with_member_2_given(&["down"]).await;
+    stays_closed_at(&cluster, 0, WHY).await;
+    give_stores(cluster.kill([2]), &[], &["archive", "down"]);
+    cluster.stop(REST).start(REST);
+    // Each replica has then brought its note up to date.
+    for replica in REST {
+        eventually(async || match cluster.replica(replica).status().await {
+            Ok(status) if !status.wait.kind.is_empty() => Ok(()),
+            other => Err(format!("{other:?}")),
+        })
+        .await;
+    }
+
+    give_stores(&mut cluster, &[], &["archive"]);
+    cluster.stop(REST).start(REST);
+
+    stays_closed_at(&cluster, 0, WHY).await;
+}

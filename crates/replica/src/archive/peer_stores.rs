@@ -74,7 +74,8 @@ impl PeerStores {
         gossiped: &StoreIds,
     ) {
         let mut wanted = self.noted.by_member.clone();
-        wanted.retain(|&member, stores| is_in_doubt(cx, peers, own, member, stores));
+        // An item stays even while `own` has its stores, since they may be taken out again unread.
+        wanted.retain(|&member, _| !names_all(cx, peers, member));
         let heard = peers.last_gossip(cx).filter_map(|(place, gossip)| {
             let mut stores = gossip.archive.store_ids();
             let member = cx.roster.holder(place)?;

@@ -286,3 +286,25 @@ fn a_voter_that_keeps_restarting_and_cannot_be_called_back_holds_up_no_start() {
 
     assert!(cluster.leader().is_some());
 }
+
+/// Old machines that have waited for two callers, which have then been paused for this many seconds.
+fn with_callers_paused_for(pause: u64) -> Cluster {
+    let mut cluster = running();
+    roll_back_all_but_the_deaf(&mut cluster, true);
+    assert_objects(cluster.start(ALL), D, "cannot be called back");
+    cluster.pause([A, B]).run_for(seconds(pause));
+    cluster
+}
+
+#[test]
+fn a_short_pause_of_the_callers_does_not_end_the_wait_for_them() {
+    let mut cluster = with_callers_paused_for(20);
+
+    assert_objects(cluster.resume([A, B]), D, "cannot be called back");
+}
+
+#[test]
+#[should_panic(expected = "but an earlier one committed")]
+fn known_bug_w281_a_long_pause_of_the_callers_does_not_end_the_wait_for_them() {
+    assert_eq!(with_callers_paused_for(60).leader(), None);
+}

@@ -2,9 +2,9 @@
 //! replica but cannot be called back, as after a change of its address.
 //!
 //! Such a *caller* has not echoed this replica's boot ID, so it may belong to a copy of the cluster,
-//! and nothing else that it says is believed. It counts only while it calls, and only for a seat that
-//! no other process answers for. Every right log includes every real commit point, so a real caller
-//! stops no start on right disks. See `docs/design/cold-start.md`.
+//! and nothing else that it says is believed. It counts only if it has called lately, and only for a
+//! seat that no other process answers for. Every right log includes every real commit point, so a real
+//! caller stops no start on right disks. See `docs/design/cold-start.md`.
 
 use mendlog_base::{Head, Instant, ReplicaId};
 
@@ -45,7 +45,7 @@ impl Callers {
             Body::Watermark(claim) => claim.head,
             _ => None,
         };
-        let known = seat.commit.filter(|it| is_recent(cx, it.1));
+        let known = seat.commit.filter(|it| is_remembered(cx, it.1));
         if let Some(commit) = commit.filter(|it| known.is_none_or(|old| old.0.blocks <= it.blocks))
         {
             seat.commit = Some((commit, cx.now));
@@ -66,7 +66,7 @@ impl Callers {
     pub fn commit_beyond(&self, cx: &Context, committed: u64) -> Option<(ReplicaId, Head)> {
         let commits = self.unanswered(cx).filter_map(|(peer, seat)| {
             let (commit, at) = seat.commit?;
-            (commit.blocks > committed && is_recent(cx, at)).then_some((peer, commit))
+            (commit.blocks > committed && is_remembered(cx, at)).then_some((peer, commit))
         });
         commits.max_by_key(|it| it.1.blocks)
     }
@@ -75,4 +75,8 @@ impl Callers {
         let seats = cx.peers().iter().map(|it| (it, self.0[it.index()]));
         seats.filter(|it| !it.1.answered_at.is_some_and(|at| is_recent(cx, at)))
     }
+}
+
+fn is_remembered(cx: &Context, heard_at: Instant) -> bool {
+    cx.now - heard_at < cx.tuning.caller_memory()
 }
