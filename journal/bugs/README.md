@@ -769,3 +769,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |
 | [W280](W280.md) | Naming a silent member's store for a while makes `open` forget it | fixed |
 | [W281](W281.md) | A pause of the callers ends the wait of old machines | open |
+| [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | open |
+| [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |

@@ -11,6 +11,8 @@ The simulated operator had no case for that.
 
 **Fix.** The operator names the furthest log, but only if an object was lost or damaged, every listed log is a part of the committed one, and some block between them is in no store. An independent reader found a first form too wide: it asked only that no single store had the furthest whole. The plan is then checked as usual.
 
+A second reader found it still wider than it need be. It does not demand that the index is lost too, it lets one hole excuse every branch, and it ignores salvaged disks.
+
 **Test.** `the_operator_names_the_furthest_log_when_a_hole_has_cut_it_in_every_store` runs the seed.
 
 **Cost.** None. Only the simulator changed.

@@ -198,6 +198,25 @@ async fn a_restore_to_a_refused_line_keeps_its_record_and_an_old_take_over_ends_
 }
 
 #[tokio::test]
+#[should_panic(expected = "a line that was paid is reported as refused")]
+async fn known_bug_w301_a_restore_keeps_the_count_of_lines_like_an_earlier_refused_one() {
+    let mut cluster = archiving().await;
+    let import = |cluster: &Cluster, lines: usize| {
+        let text = format!("from,to,amount\n{}", "2,3,5\n".repeat(lines));
+        fs::write(cluster.root().join("pay.csv"), text).unwrap();
+        cluster.run("import pay.csv --name may")
+    };
+    import(&cluster, 1).assert_fails(3, "1 of 1 lines were refused");
+    let kept = cluster.client().pay(pay(1, 2, 100)).await.unwrap();
+    import(&cluster, 3).assert_fails(7, "1 of 3 lines were refused");
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+
+    let code = import(&cluster, 2).code;
+
+    assert_eq!(code, Some(2), "a line that was paid is reported as refused");
+}
+
+#[tokio::test]
 async fn an_import_sends_nothing_to_a_ledger_that_has_been_restored_since_it_began() {
     const LINES: i64 = 40_000;
     let mut cluster = archiving().await;

@@ -632,3 +632,28 @@ async fn naming_a_silent_members_store_for_a_while_does_not_forget_it() {
 
     stays_closed_at(&cluster, 0, WHY).await;
 }
+
+#[tokio::test]
+async fn what_a_member_had_earlier_does_not_hide_a_store_that_it_named_later() {
+    const WHY: &str = "another store that member 2 had";
+    let mut cluster = with_member_2_given(&["archive", "down"]).await;
+    stays_closed_at(&cluster, 0, "member 2").await;
+    cluster.kill([2]);
+    let [down, later] = ["down", "later"].map(|it| cluster.root().join(it));
+    fs::rename(&down, later).unwrap();
+    fs::create_dir(down).unwrap();
+    give_stores(&mut cluster, &["archive", "later"], &["archive", "down"]);
+    let read_at = async |cluster: &Cluster, replica| {
+        let read = format!("account show 1 --addresses {}", cluster.address(replica));
+        succeeds(cluster, &read).await;
+    };
+    for replica in REST {
+        read_at(cluster.stop([replica]).start([replica]), replica).await;
+    }
+
+    read_at(cluster.stop([0]).start([2]), 2).await;
+    stays_closed_at(&cluster, 1, "member 2").await;
+    cluster.kill([2]).start([0]);
+
+    stays_closed_at(&cluster, 0, WHY).await;
+}

@@ -113,7 +113,7 @@ impl PeerStores {
         }
     }
 
-    /// Takes a peer's word for its own stores, and for the members that the note does not have.
+    /// Takes a peer's word for its own stores, and for the members of which the note has no doubt.
     pub fn on_report(
         &mut self,
         cx: &Context,
@@ -129,7 +129,8 @@ impl PeerStores {
                     && own.may_lack_one_of(&stores)
                     && noted.is_none_or(|it| it.urls != stores.urls)
             } else {
-                noted.is_none() && !names_all(cx, peers, member)
+                let adds_doubt = |it| !own.may_lack_one_of(it) && own.may_lack_one_of(&stores);
+                noted.is_none_or(adds_doubt) && !names_all(cx, peers, member)
             };
             if is_news {
                 if noted.is_none() && own.lacks_a_url_of(&stores) {

@@ -1,0 +1,15 @@
+# W302: an outdated note of a member's stores hides a later one
+
+**Status:** fixed
+
+**Found by** an independent test of the fixes, by a model.
+
+**How it showed.** A replica was down while a member of a closed ledger named another store. When it came back, `open` there needed no token, and left out that store's 20 payments. [W280](W280.md)'s fix caused this.
+
+**Cause.** A replica took its peers' word only for a member that its note lacked. Since that fix, an item stays even when the replica has all its stores.
+
+**Fix.** A peer's word also replaces an item that raises no doubt, if that word does.
+
+**Test.** `what_a_member_had_earlier_does_not_hide_a_store_that_it_named_later`. No independent test has tried to break this fix.
+
+**Cost.** None.
