@@ -129,7 +129,12 @@ impl PeerStores {
                     && own.may_lack_one_of(&stores)
                     && noted.is_none_or(|it| it.urls != stores.urls)
             } else {
-                let adds_doubt = |it| !own.may_lack_one_of(it) && own.may_lack_one_of(&stores);
+                // Until this replica's stores have shown their IDs, only URLs tell two items apart.
+                let has_other_url = |it: &StoreIds| it.unidentified() > 0 && own.lacks_a_url_of(it);
+                let adds_doubt = |it: &StoreIds| {
+                    !own.may_lack_one_of(it) && own.may_lack_one_of(&stores)
+                        || !it.urls.is_empty() && !own.lacks_a_url_of(it) && has_other_url(&stores)
+                };
                 noted.is_none_or(adds_doubt) && !names_all(cx, peers, member)
             };
             if is_news {
