@@ -764,6 +764,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V28](V28.md) | A warning stays for good after a restore onto old backups | open |
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
+| [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | open |
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |
