@@ -764,6 +764,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V28](V28.md) | A warning stays for good after a restore onto old backups | open |
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
+| [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | open |
+| [W268](W268.md) | A restore in the simulator makes no plan | open |
+| [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | open |
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |
@@ -772,3 +775,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W281](W281.md) | A pause of the callers ends the wait of old machines | open |
 | [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | open |
 | [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |
+| [W310](W310.md) | An older note of a member's stores replaces a newer one | open |

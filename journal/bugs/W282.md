@@ -6,6 +6,8 @@
 
 **How it showed.** A cluster started cold without one voter, and a standby was added. Three other machines were then rolled back whole, and all started. The start waited, which is right. But the status spoke of retired members, though there were none, and offered no `accept-log`. Nothing was lost. 0.4.0 waits too.
 
+Seed 1000000006001420 of three replicas ends with the same status, with only one old disk. It was not traced.
+
 **Cause.** By reading, a doubted list of members keeps them out of view changes even if it changes no seat, so the doubt that offers `accept-log` is never reached.
 
 **Fix.** None was tried. Nor was `mendlog recover`.

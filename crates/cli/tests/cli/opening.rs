@@ -657,3 +657,34 @@ async fn what_a_member_had_earlier_does_not_hide_a_store_that_it_named_later() {
 
     stays_closed_at(&cluster, 0, WHY).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "Opened the ledger")]
+async fn known_bug_w310_an_older_note_of_a_members_stores_does_not_replace_a_newer_one() {
+    let mut cluster = with_member_2_given(&["archive", "down"]).await;
+    let read_at = async |cluster: &Cluster, replica| {
+        let read = format!("account show 1 --addresses {}", cluster.address(replica));
+        succeeds(cluster, &read).await;
+    };
+    // Nothing shows when a note has been passed on and written.
+    let spread = || tokio::time::sleep(std::time::Duration::from_secs(3));
+    stays_closed_at(&cluster, 0, "member 2").await;
+    spread().await;
+    fs::write(cluster.root().join("later"), "").unwrap();
+    give_stores(cluster.stop([0, 2]), &["archive", "later"], &["archive"]);
+    read_at(cluster.start([2]), 2).await;
+    spread().await;
+    cluster.kill([2]);
+    fs::remove_file(cluster.root().join("down")).unwrap();
+    fs::create_dir(cluster.root().join("down")).unwrap();
+
+    for store in ["later", "down"] {
+        give_stores(&mut cluster, &[], &["archive", store]);
+        for replica in REST {
+            read_at(cluster.kill([replica]).start([replica]), replica).await;
+        }
+        spread().await;
+    }
+
+    stays_closed_at(&cluster, 1, "another store that member 2 had").await;
+}
