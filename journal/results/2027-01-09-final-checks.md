@@ -1,6 +1,6 @@
-# Final checks of the round of fixes
+# The first final checks of the round of fixes
 
-**These checks did not all pass, and none ran on the last commit.** They shared one 32-core machine with builds and other tests, at a load of up to 500.
+**These checks did not all pass.** They shared one 32-core machine with builds and other tests, at a load of up to 500. [The last checks](2027-01-09-last-checks.md) say what became of their failures.
 
 | Check | Commit | Result |
 |---|---|---|

@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-09 | [The last checks](2027-01-09-last-checks.md) | The lab, the audit, old formats and seeds, after the last fixes |
 | 2027-01-09 | [The cost of the fixes](2027-01-09-cost.md) | The audit's loads on 0.4.0 and on 804a1340, in turns |
 | 2027-01-09 | [Final checks](2027-01-09-final-checks.md) | What was run at the end of the round of fixes, and what failed |
 | 2027-01-09 | [Serving on busy cores](2027-01-09-serving.md) | Black-box runs before and after the fixes of needless refusals and view changes |
