@@ -769,6 +769,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |
+| [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | open |
+| [W276](W276.md) | Some clients are never served by a cluster that looks healthy | open |
+| [W277](W277.md) | A lagging replica turns a payment away during a cold start | open |
 | [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | open |
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |

@@ -11,9 +11,13 @@
 | The audit's eleven scenarios, once, and its `faults` and `payments` loads | 4d36786d | Passed |
 | Directories, archives and receipts of 2245b39e, bd276b04 and b6526551 | 4d36786d | All opened whole |
 | An independent record of requests under faults, in 45 runs | b4e38df5 | No loss, second run of a request, or stale read. It found [W270](../bugs/W270.md) and [T20](../bugs/T20.md) |
+| The same check, in 16 runs | 4d36786d | Passed |
 | Timing against b6526551 | 804a1340 | See [the cost](2027-01-09-cost.md) |
 | 4,650 fresh seeds, from 1000000005000000 | 31753f7f | **One failed:** [W266](../bugs/W266.md) |
-| 7,300 fresh seeds, from 1000000006000000 and 1000000007000000 | fd67e6ea, 4d36786d | **Four failed:** [W267](../bugs/W267.md), [W268](../bugs/W268.md), [W269](../bugs/W269.md), and one like [W282](../bugs/W282.md). All four fail on b4e38df5 too |
+| 16,180 fresh seeds, from 1000000006000000 and 1000000007000000 | fd67e6ea, 4d36786d | **Seven failed:** [W267](../bugs/W267.md), [W268](../bugs/W268.md), [W269](../bugs/W269.md), [W275](../bugs/W275.md), [W276](../bugs/W276.md), and one like [W282](../bugs/W282.md), all of which fail on b4e38df5 too; and a second like W268, which was not tried there |
+| `make evaluation` | 4d36786d | **Failed** in 37 of 33,384 cases: [W277](../bugs/W277.md) |
+| Planted bugs | 4d36786d | All 625 caught |
+| The README's demo, in a fresh clone | 4d36786d | Passed |
 
 The lab had `TLS=1 ARCHIVE=1 RATE=3000`, and seven or eight cores for each run. The seeds were of every size, and a fifth of them disasters.
 The 262 earlier reproductions were not run again, and the flood of holds was not measured again.

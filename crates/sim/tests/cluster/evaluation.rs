@@ -76,3 +76,9 @@ fn repairing_one_entry_among_thirty_thousand_takes_one_block_and_one_round_trip(
         "{cost:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "LeftBehind")]
+fn known_bug_w277_a_lagging_replica_holds_a_payment_through_a_cold_start() {
+    assert_eq!(Experiment::CrashedAndLagging.run(111), Verdict::Recovered);
+}

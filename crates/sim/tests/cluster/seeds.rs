@@ -188,6 +188,18 @@ fn known_bug_w269_a_new_cluster_serves_although_two_disks_have_unreadable_sector
 }
 
 #[test]
+#[should_panic(expected = "an old plan drops block 3 of replica 0")]
+fn known_bug_w275_a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
+    mendlog_sim::simulate_disaster(1_000_000_007_012_989, 1, Trace::Off);
+}
+
+#[test]
+#[should_panic(expected = "some clients were never served")]
+fn known_bug_w276_a_healthy_cluster_serves_every_client() {
+    simulate(1_000_000_007_009_640, 5, Trace::Off);
+}
+
+#[test]
 fn a_copy_is_made_only_after_the_batches_in_flight_have_committed() {
     simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
     simulate_wrong_disks(808_000_031_001_050, 6, Trace::Off);
