@@ -28,8 +28,11 @@ impl Level {
     /// The level at which the ledger keeps the evidence that its answers rest on. `CHANGELOG.md`
     /// lists its rules.
     pub const EVIDENCE: Self = Self(5);
+    /// The level at which a member is one machine, anchors record who may serve, and a sender can
+    /// name a payment by its ID and date. `CHANGELOG.md` lists its rules.
+    pub const V6: Self = Self(6);
     /// The highest level that this build implements.
-    pub const NEWEST: Self = Self::EVIDENCE;
+    pub const NEWEST: Self = Self::V6;
 }
 
 impl Default for Level {

@@ -13,8 +13,10 @@ impl WireVersion {
     pub const FINALITY: Self = Self(12);
     /// The version of the release that adds level 5.
     pub const EVIDENCE: Self = Self(13);
+    /// The version of the release that adds level 6.
+    pub const V14: Self = Self(14);
     /// The newest version that this build speaks.
-    pub const NEWEST: Self = Self::EVIDENCE;
+    pub const NEWEST: Self = Self::V14;
     /// The oldest version that this build speaks.
     pub const OLDEST: Self = Self::NEWEST.oldest_compatible();
 
