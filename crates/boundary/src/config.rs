@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Addresses, Bucket};
-use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_base::{Level, MachineId, Position, ReplicaId};
 use mendlog_datadir::Cluster;
 use mendlog_datadir::superblock::Startup;
 use mendlog_ledger::KeySeed;
@@ -40,6 +40,8 @@ pub struct Config {
     pub expected_founding: Option<crate::Founding>,
     /// The watermark that the host keeps in the same place.
     pub watermark: WatermarkFile,
+    /// The machine that this process runs on, if the host has a state directory.
+    pub machine: Option<Machine>,
     /// A digest of the settings that a copy of the cluster would not share, such as the replicas'
     /// addresses. It may change at any start.
     pub environment: u64,
@@ -71,6 +73,15 @@ impl Config {
             window_blocks: self.tuning.window_blocks,
         }
     }
+}
+
+/// What a host's state directory says of its machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Machine {
+    /// Its identity.
+    pub id: MachineId,
+    /// The founding in which it last served, if its peers then knew it by another name.
+    pub renamed_since: Option<crate::Founding>,
 }
 
 /// What a host keeps of a replica's [`Watermark`](crate::Watermark).

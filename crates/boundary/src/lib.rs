@@ -35,7 +35,7 @@ pub use api::{
 };
 pub use blocked::Blocked;
 pub use config::{
-    ArchiveConfig, Config, HashSeed, InvalidTuning, ROLL_CALL_WAIT, Tuning, WatermarkFile,
+    ArchiveConfig, Config, HashSeed, InvalidTuning, Machine, ROLL_CALL_WAIT, Tuning, WatermarkFile,
 };
 pub use effect::Effect;
 pub use histogram::DurationHistogram;

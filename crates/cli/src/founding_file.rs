@@ -98,15 +98,15 @@ impl FoundingFile {
         }
     }
 
-    /// The path of this file, with one more extension.
-    pub fn sibling(&self, extension: &str) -> PathBuf {
-        self.path.with_added_extension(extension)
+    /// The path of this file.
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// This machine's ID, which is drawn once and kept beside this file. Without one, the replica is
     /// known by its addresses alone.
     pub fn machine_id(&self) -> Option<u64> {
-        let path = self.sibling("machine");
+        let path = self.path.with_added_extension("machine");
         self.read_or_draw_id(&path)
             .inspect_err(|error| tracing::warn!(%error, "cannot use {}", path.display()))
             .ok()

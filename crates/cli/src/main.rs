@@ -26,6 +26,7 @@ mod reference;
 mod settings;
 mod signals;
 mod spreadsheet;
+mod state_directory;
 mod times;
 mod tuning;
 mod watermark_file;

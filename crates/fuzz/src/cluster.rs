@@ -183,6 +183,7 @@ impl World {
             offered: mendlog_base::Level::NEWEST,
             expected_founding: None,
             watermark: Default::default(),
+            machine: None,
             environment: 0,
             cluster: self.setup.cluster(),
             me,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use mendlog_archive::Bucket;
 use mendlog_base::Level;
-use mendlog_replica::{ArchiveConfig, Cluster, Config, StopReason, WatermarkFile};
+use mendlog_replica::{ArchiveConfig, Cluster, Config, Machine, StopReason, WatermarkFile};
 use mendlog_server::{
     ARCHIVE_URLS_FILE, IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security,
     Server, StartError, TlsFiles, WATERMARK_PATH_FILE,
@@ -25,6 +25,7 @@ use crate::error::{Error, Exit, Result};
 use crate::founding_file::FoundingFile;
 use crate::logging::Logging;
 use crate::signals;
+use crate::state_directory::StateDirectory;
 use crate::tuning::TuningFlags;
 use crate::watermark_file::WatermarkWriter;
 use peers::{PeerFlags, address};
@@ -129,10 +130,14 @@ pub async fn run(args: Args) -> Result {
     args.require_archive()?;
     let founding_file = args.founding_file()?;
     options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
+    let open_state = |it: &FoundingFile| StateDirectory::open(it.path(), args.member.id());
+    let state = founding_file.as_ref().map(open_state).transpose()?;
+    options.config.machine = state.as_ref().map(|it| Machine {
+        id: it.machine_id(),
+        renamed_since: None,
+    });
     options.config.archive.machine = founding_file.as_ref().and_then(FoundingFile::machine_id);
-    let watermark_name = format!("watermark-{}", args.member.replica);
-    let watermark_path = founding_file.as_ref().map(|it| it.sibling(&watermark_name));
-    let watermark_path = watermark_path.map(std::path::absolute).transpose()?;
+    let watermark_path = state.as_ref().map(|it| it.member_file("watermark"));
     let watermark_file = watermark_path
         .clone()
         .map(WatermarkWriter::open)
@@ -140,14 +145,12 @@ pub async fn run(args: Args) -> Result {
     if let Some(file) = &watermark_file {
         options.config.watermark = WatermarkFile::Kept(file.get());
     }
-    let address_file = founding_file.as_ref().map(|it| it.sibling("peers"));
+    let address_file = state.as_ref().map(|it| it.sibling("peers"));
     let book = options.peers.clone();
     if let Some(path) = &address_file {
         book.learn(&address_file::read(path));
     }
-    let denials_file = founding_file
-        .as_ref()
-        .map(|it| it.sibling(&format!("denials-{}", args.member.replica)));
+    let denials_file = state.as_ref().map(|it| it.member_file("denials"));
     let denied = denials_file
         .as_deref()
         .map(denials_file::read)
@@ -318,6 +321,7 @@ impl Args {
                 me,
                 expected_founding: None,
                 watermark: Default::default(),
+                machine: None,
                 environment: self.environment(),
                 tuning: mendlog_replica::Tuning {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,

@@ -13,6 +13,7 @@ fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
     let config = Config {
         expected_founding: None,
         watermark: Default::default(),
+        machine: None,
         environment: 0,
         cluster: Cluster {
             name: "test".into(),

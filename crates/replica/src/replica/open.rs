@@ -86,6 +86,7 @@ impl Replica {
             me: member,
             expected_founding,
             watermark,
+            machine: _,
             environment,
             uptime,
             tuning,

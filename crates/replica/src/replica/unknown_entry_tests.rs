@@ -72,6 +72,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
             cluster,
             expected_founding: None,
             watermark: Default::default(),
+            machine: None,
             environment: 0,
             me: ReplicaId(0),
             tuning: Tuning::default(),

@@ -73,6 +73,7 @@ impl Host {
             cluster,
             expected_founding: None,
             watermark: Default::default(),
+            machine: None,
             environment: 0,
             me,
             tuning: Tuning::default(),

@@ -376,6 +376,7 @@ impl World {
                 WatermarkFile::NotKept if self.setup.keeps_watermarks => WatermarkFile::Kept(None),
                 file => file,
             },
+            machine: None,
             environment: self.machine(me).environment,
             tuning: self.setup.tuning.clone(),
             archive,

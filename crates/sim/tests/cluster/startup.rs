@@ -718,6 +718,7 @@ fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
         offered: mendlog_base::Level::NEWEST,
         expected_founding: None,
         watermark: Default::default(),
+        machine: None,
         environment: 0,
         cluster: setup.cluster(),
         me: ReplicaId(F),

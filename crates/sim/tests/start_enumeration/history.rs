@@ -153,6 +153,7 @@ impl History {
             cluster: setup.cluster(),
             expected_founding: None,
             watermark: Default::default(),
+            machine: None,
             environment: 0,
             me: ReplicaId(replica),
             tuning: setup.tuning.clone(),
