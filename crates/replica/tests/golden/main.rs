@@ -24,6 +24,9 @@ use mendlog_store::{Disk, FileName, MemoryDisk};
 use host::{FOUNDED_AT, Host};
 use script::{OPEN_HOLD, finality, first_payment, from_bank, request, transfer};
 
+/// The highest level that has golden files.
+const RELEASED: Level = Level::EVIDENCE;
+
 /// A golden ledger: the data directory and archive that were written by the release that introduced
 /// compatibility level `level`.
 struct Golden {
@@ -48,13 +51,11 @@ impl Golden {
 
     /// Loads the golden ledger of each released level.
     fn all() -> impl Iterator<Item = Self> {
-        (Level::FIRST.0..=Level::NEWEST.0)
-            .map(Level)
-            .map(|level| Self {
-                level,
-                disk: dump::to_disk(&Self::text(level, "directory.txt")),
-                bucket: dump::to_bucket(&Self::text(level, "archive.txt")),
-            })
+        (Level::FIRST.0..=RELEASED.0).map(Level).map(|level| Self {
+            level,
+            disk: dump::to_disk(&Self::text(level, "directory.txt")),
+            bucket: dump::to_bucket(&Self::text(level, "archive.txt")),
+        })
     }
 
     /// Starts this build on the ledger, with its wall clock an hour after the ledger's founding.

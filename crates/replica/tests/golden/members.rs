@@ -12,7 +12,7 @@ use mendlog_store::MemoryDisk;
 
 use crate::host::{self, FOUNDED_AT, Host, TICK};
 use crate::script::from_operator;
-use crate::{Golden, dump, replay};
+use crate::{Golden, RELEASED, dump, replay};
 
 const SEATS: u8 = 4;
 const SUCCESSOR: ReplicaId = ReplicaId(SEATS);
@@ -150,7 +150,7 @@ pub fn record(write: impl Fn(&str, String)) {
 
 #[test]
 fn a_golden_cluster_starts_with_the_members_that_it_changed_to() {
-    for level in (Level::FINALITY.0..=Level::NEWEST.0).map(Level) {
+    for level in (Level::FINALITY.0..=RELEASED.0).map(Level) {
         let text = |file: &str| Golden::text(level, &format!("members-{file}.txt"));
         let facts = text("facts");
         let (state, described) = facts.trim().split_once('\n').unwrap();

@@ -42,8 +42,10 @@ impl Upgrades {
         }
         let previous = if seed < FIRST_SEED_FROM_LEVEL_4 || rng.one_in(4) {
             Level::SAFEGUARDS
-        } else {
+        } else if rng.one_in(3) {
             Level::FINALITY
+        } else {
+            Level::EVIDENCE
         };
         world.levels.rolls_forward = true;
         let share_of_old = rng.of(&[0.0, 0.2, 0.2, 0.5, 1.0]);

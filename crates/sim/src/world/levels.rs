@@ -62,12 +62,13 @@ impl World {
 
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
     /// message that the receiver's wire version lacks. A process that offers an earlier level
-    /// speaks the oldest version that this release can run beside.
+    /// speaks the version of the release that added that level.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
         let spoken = match receiver.map_or(Level::NEWEST, |process| process.offered) {
             Level::NEWEST => WireVersion::NEWEST,
-            _ => WireVersion::OLDEST,
+            Level::EVIDENCE => WireVersion::EVIDENCE,
+            _ => WireVersion::FINALITY,
         };
         message.since() <= spoken
     }
