@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! mendlog-identity                             whose bucket this is
+//! mendlog-anchor/N                             the Nth state of the anchor that this bucket is
 //! incarnations/L-I                             where incarnation I of ledger L came from
 //! incarnations/L-I-forked                      two clusters have written different logs under it
 //! incarnations/L-I-superseded                  a restore has replaced it
@@ -35,6 +36,8 @@ use mendlog_store::{Address, Block, FileName, Geometry, LedgerId};
 pub(crate) const IDENTITY: &str = "mendlog-identity";
 /// The key prefix of the objects that describe incarnations.
 pub(crate) const INCARNATIONS: &str = "incarnations/";
+/// The key prefix of an anchor's numbered objects.
+pub(crate) const ANCHOR: &str = "mendlog-anchor/";
 const SUPERSEDED: &str = "-superseded";
 const PACKED: &str = ".packed";
 const READ_BY: &str = "-read-by-";
@@ -56,6 +59,7 @@ pub fn part_blocks(geometry: Geometry) -> u64 {
 pub fn is_archive_key(key: &str) -> bool {
     key == IDENTITY
         || key.starts_with(INCARNATIONS)
+        || key.starts_with(ANCHOR)
         || Prefix::of_object(key).is_some_and(|it| key.starts_with(&it.name()))
 }
 

@@ -10,12 +10,14 @@
 //! | `unreadable` | Tells one unreadable object from an outage |
 //! | `metadata` | The small objects: [`Identity`], [`Origin`] and [`EpochMarker`] |
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
+//! | `anchor` | [`Register`], which says which incarnation may start |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
 //!
 //! Nothing that a bucket returns is trusted. As with a disk or a peer, a block is accepted only if
 //! it has the hash that the caller expects. `docs/design/archive.md` describes the design, and
 //! `docs/design/format.md` the byte formats.
 
+mod anchor;
 mod archive;
 mod bucket;
 mod generation;
@@ -28,6 +30,7 @@ mod reader;
 mod roster;
 mod unreadable;
 
+pub use anchor::{Anchor, AnchorId, Reading, Record, Register, RegisterError};
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use generation::{PLAN_BITS, generation};

@@ -318,6 +318,16 @@ pub(crate) fn is_found(bucket: &dyn Bucket, key: &str) -> Result<bool, Outage> {
     }
 }
 
+/// Whether one read finds an object, even one that cannot be read.
+pub(crate) fn is_taken(bucket: &dyn Bucket, key: &str) -> Result<bool, Outage> {
+    match unreadable::get(bucket, key, None) {
+        Ok(_) => Ok(true),
+        Err(BucketError::NotFound) => Ok(false),
+        Err(BucketError::Unavailable(it)) if it.cause == OutageCause::Unreadable => Ok(true),
+        Err(other) => Err(other.into_outage()),
+    }
+}
+
 /// Writes a metadata object unless an intact one is there, and returns the value that the bucket
 /// then holds.
 pub(crate) fn write<T>(bucket: &dyn Bucket, key: &str, value: &T) -> Result<T, Outage>
@@ -351,7 +361,7 @@ where
     }
 }
 
-fn encode(value: &impl BorshSerialize) -> Bytes {
+pub(crate) fn encode(value: &impl BorshSerialize) -> Bytes {
     let mut body = [MAGIC, &[FORMAT_VERSION]].concat();
     value.serialize(&mut body).expect("a Vec takes any write");
     [&Hash::of(&body).0[..], &body].concat().into()

@@ -1,6 +1,8 @@
 //! Tests of the archive's objects, using a bucket in memory. The simulator tests the archive under
 //! faults.
 
+mod anchors;
+
 use std::sync::Arc;
 
 use mendlog_archive::{
