@@ -438,6 +438,7 @@ fn transfer(kind: TransferKind) -> Transfer {
         linked: false,
         reference: Reference::new("rent").unwrap(),
         created_at: None,
+        named_by_date: false,
     }
 }
 

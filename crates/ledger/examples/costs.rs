@@ -274,6 +274,7 @@ impl Bench {
                 amount,
                 linked: false,
                 created_at: None,
+                named_by_date: false,
                 reference: Reference::EMPTY,
             })
         };

@@ -32,6 +32,9 @@ const LINKED: u8 = 8;
 /// bytes of nanoseconds.
 const DATED_IN_SECONDS: u8 = 16;
 const DATED_IN_NANOS: u8 = 32;
+/// From level 6, both flags together say that the transfer is [named by its date](Transfer::named_by_date).
+/// The date then always takes eight bytes.
+const NAMED_BY_DATE: u8 = DATED_IN_SECONDS | DATED_IN_NANOS;
 /// The flag that says that a four-byte reason code comes before the transfer's reference.
 const HAS_REASON: u8 = 64;
 const TRANSFER_FLAGS: u8 = LINKED | DATED_IN_SECONDS | DATED_IN_NANOS | HAS_REASON;
@@ -541,6 +544,7 @@ impl Transfer {
         };
         let dated = match self.created_at.map(whole_seconds) {
             None => 0,
+            Some(_) if self.named_by_date => NAMED_BY_DATE,
             Some(Some(_)) => DATED_IN_SECONDS,
             Some(None) => DATED_IN_NANOS,
         };
@@ -552,7 +556,7 @@ impl Transfer {
         out.extend_from_slice(&self.credit.0.to_le_bytes());
         varint::put(out, self.amount);
         if let Some(date) = self.created_at {
-            match whole_seconds(date) {
+            match whole_seconds(date).filter(|_| dated == DATED_IN_SECONDS) {
                 Some(seconds) => out.extend_from_slice(&seconds.to_le_bytes()),
                 None => out.extend_from_slice(&date.0.to_le_bytes()),
             }
@@ -587,12 +591,13 @@ impl Transfer {
             debit: take_account_id(bytes)?,
             credit: take_account_id(bytes)?,
             amount: varint::take(bytes)?,
-            created_at: match flags & (DATED_IN_SECONDS | DATED_IN_NANOS) {
+            created_at: match flags & NAMED_BY_DATE {
                 0 => None,
                 DATED_IN_SECONDS => Some(take_date_in_seconds(bytes)?),
                 DATED_IN_NANOS => Some(take_date_in_nanos(bytes)?),
-                _ => return None,
+                _ => Some(Timestamp(u64::from_le_bytes(take_array(bytes)?))),
             },
+            named_by_date: flags & NAMED_BY_DATE == NAMED_BY_DATE,
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
                 FUNDING => TransferKind::Funding,

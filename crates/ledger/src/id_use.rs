@@ -2,7 +2,7 @@
 //!
 //! The ID index holds the IDs themselves. The ledger only counts the undated ones, which are kept
 //! for good, so that it can bound them. It also notes when each sender used *random* IDs with a
-//! date. Below level 5, or by the operator's choice, those are forgotten, and nothing in such an ID
+//! date. If those are named by their dates, or from below level 5, they are forgotten, and nothing in such an ID
 //! says where the archive has it.
 
 use std::collections::{BTreeMap, BTreeSet};

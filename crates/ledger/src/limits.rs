@@ -9,6 +9,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use mendlog_base::Level;
+
 use crate::BankId;
 
 /// A change to one limit, either for one bank or for the cluster-wide default.
@@ -52,8 +54,8 @@ pub enum Limit {
     ReturnDays = 9,
     /// How many bytes of attachments and notes a bank may send in a second.
     AttachmentBytesPerSecond = 10,
-    /// 1 if a bank's random ID and its date together name a payment, so that the ID is forgotten
-    /// after the ID window. The default is the operator's own choice, and no bank inherits it.
+    /// Only at level 5: 1 if all of a bank's dated transfers count as
+    /// [named by their dates](crate::Transfer::named_by_date). No bank inherits the default.
     IdWithDate = 11,
 }
 
@@ -76,6 +78,11 @@ impl Limit {
     /// Returns the limit with this number, or `None` if this version has no such limit.
     pub fn from_number(number: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|&limit| limit as u8 == number)
+    }
+
+    /// Whether the limit has no effect at `level`, and can no longer be set.
+    pub fn is_retired_at(self, level: Level) -> bool {
+        self == Self::IdWithDate && level >= Level::V6
     }
 
     /// The limit's value until the operator sets another.
@@ -152,6 +159,11 @@ impl Limits {
             limit,
             value: Some(value),
         })
+    }
+
+    /// Removes the settings of the limits that `level` has retired.
+    pub(crate) fn retire(&mut self, level: Level) {
+        self.0.retain(|&(_, limit), _| !limit.is_retired_at(level));
     }
 
     /// Applies one change.

@@ -294,6 +294,9 @@ pub struct Transfer {
     /// whether the transfer is a duplicate. It is also refused if its date is more than
     /// [`MAX_DATE_LEAD`](crate::MAX_DATE_LEAD) in the future.
     pub created_at: Option<Timestamp>,
+    /// From level 6, whether the sender names the payment by its ID and `created_at` together. The
+    /// date then refuses a late repeat, so the ID need not be kept after the ID window.
+    pub named_by_date: bool,
 }
 
 impl Transfer {

@@ -58,8 +58,10 @@ pub struct PreparedTransfer {
     pub(crate) detail: u32,
     pub(crate) kind: Kind,
     pub(crate) linked: bool,
+    /// See [`Transfer::named_by_date`].
+    pub(crate) named_by_date: bool,
     /// Whether an operator sent it over TLS.
-    has_author: bool,
+    pub(crate) has_author: bool,
 }
 
 /// A [`TransferKind`] without its fields.
@@ -214,6 +216,7 @@ impl PreparedBatch {
             detail,
             kind,
             linked: transfer.linked,
+            named_by_date: transfer.named_by_date,
             has_author: false,
         }));
     }
@@ -246,6 +249,7 @@ mod tests {
                 linked: false,
                 reference: Reference::EMPTY,
                 created_at: None,
+                named_by_date: false,
             })
         };
         for hints in [[0, 1], [1, 0], [2, 2], [3, Slot::MAX]] {

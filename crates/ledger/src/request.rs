@@ -72,6 +72,8 @@ struct Bulk {
     message_bytes: u32,
     /// Whether a transfer has an annex, or is of a kind from level 4.
     needs_level_4: bool,
+    /// Whether a transfer is named by its date.
+    needs_level_6: bool,
     has_returns: bool,
 }
 
@@ -104,6 +106,7 @@ impl Sizes {
             return Err(Invalid(format!("transfers[{index}].{flaw}")));
         }
         self.bulk.needs_level_4 |= annex.size() > 0 || crate::codec::is_level_4_transfer(item);
+        self.bulk.needs_level_6 |= transfer.named_by_date;
         self.bulk.has_returns |= matches!(transfer.kind, TransferKind::Return { .. });
         let is_note = matches!(transfer.kind, TransferKind::Note);
         self.bulk.annex_bytes += annex.size() as u32;
@@ -233,14 +236,18 @@ impl Request {
 
     /// The lowest level at which the request may be logged.
     pub fn level(&self) -> Level {
-        if self.author().is_some_and(|it| it.name.is_some()) {
-            return Level::FINALITY;
+        if self.bulk.needs_level_6 {
+            return Level::V6;
         }
         if self.bulk.needs_level_4 {
             return Level::FINALITY;
         }
+        let least = match self.author().and_then(|it| it.name) {
+            Some(_) => Level::FINALITY,
+            None => Level::FIRST,
+        };
         let levels = self.controls().map(|control| control.level());
-        levels.fold(Level::FIRST, Level::max)
+        levels.fold(least, Level::max)
     }
 
     /// Whether any of the request's transfers is a hold.

@@ -151,6 +151,9 @@ impl Transfer {
             TransferKind::FirmHold { .. } if self.created_at.is_none() => {
                 "created_at must be set on a firm hold, whose deadline runs from it"
             }
+            _ if self.named_by_date && self.created_at.is_none() => {
+                "created_at must be set with named_by_date, to the original date of the message"
+            }
             TransferKind::Hold { timeout_seconds } | TransferKind::FirmHold { timeout_seconds }
                 if !(1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds) =>
             {

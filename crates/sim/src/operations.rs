@@ -24,6 +24,7 @@ pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
         amount,
         linked: false,
         created_at: None,
+        named_by_date: false,
         reference: Reference::EMPTY,
     }
 }

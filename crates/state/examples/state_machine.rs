@@ -262,6 +262,7 @@ impl Traffic {
             amount: rng.u64(100..1_000_000),
             linked: false,
             created_at: None,
+            named_by_date: false,
             reference: Reference::EMPTY,
         };
         let holds = &mut self.holds[bank as usize];

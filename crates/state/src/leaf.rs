@@ -271,6 +271,7 @@ impl Message<'_> {
         {
             self.text(12, reason.as_str().as_bytes());
         }
+        self.number(13, transfer.named_by_date);
         self.number(14, transfer.kind.is_firm());
         // The payee may have this leaf, and a refused transfer delivers no attachment.
         if matches!(entry.result, Some((_, Outcome::Accepted))) {

@@ -404,6 +404,7 @@ impl Ledger {
             linked: false,
             reference: Reference::EMPTY,
             created_at: None,
+            named_by_date: false,
         }
     }
 

@@ -57,6 +57,9 @@ impl Ledger {
             return Outcome::NotPermitted;
         }
         match control {
+            Control::SetLimit(change) if change.limit.is_retired_at(self.level) => {
+                return Outcome::NotPermitted;
+            }
             Control::SetLimit(change) => {
                 if change.limit == Limit::ReturnDays {
                     self.returns.close_old(context.time, &self.limits);

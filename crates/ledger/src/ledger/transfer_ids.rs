@@ -1,11 +1,12 @@
 //! The rules by which a transfer ID is never paid twice, although the ID window forgets IDs.
 //!
 //! From level 5, an ID is forgotten only if a date in the ID itself will refuse it when it comes
-//! again. Any other ID is *undated*, and is kept for good. At level 4, and for a sender with
-//! [`Limit::IdWithDate`], `created_at` counts as such a date too. `docs/design/id-window.md` has the
-//! whole design.
+//! again. From level 6, `created_at` counts as such a date too if the transfer is
+//! [named by it](Transfer::named_by_date). Any other ID is *undated*, and is kept for good.
+//! `docs/design/id-window.md` has the whole design.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use mendlog_base::{Level, Position, Timestamp};
 
@@ -89,22 +90,16 @@ impl Ledger {
 
     #[inline(always)]
     fn dating_of(&self, sender: Caller, transfer: &PreparedTransfer, time: Timestamp) -> Dating {
-        self.dating(
-            sender,
-            transfer.shared_with(),
-            transfer.id,
-            transfer.created_at(),
-            time,
-        )
+        let is_named = || self.is_named_by_date(sender, transfer);
+        self.dating(transfer.id, transfer.created_at(), is_named, time)
     }
 
     #[inline(always)]
     fn dating(
         &self,
-        sender: Caller,
-        shared_with: Option<AccountId>,
         id: TransferId,
         created_at: Option<Timestamp>,
+        is_named_by_date: impl FnOnce() -> bool,
         time: Timestamp,
     ) -> Dating {
         let window = &self.window;
@@ -120,20 +115,25 @@ impl Ledger {
         match id.date() {
             Some(date) if window.has_forgotten(date) => Dating::TooOld,
             Some(date) if date <= time || date <= window.latest_date(time) => Dating::InId(date),
-            None if created_at.is_some()
-                && !is_far_ahead
-                && self.names_by_date(sender, shared_with) =>
-            {
+            None if created_at.is_some() && !is_far_ahead && is_named_by_date() => {
                 Dating::CreatedAt
             }
             Some(_) | None => Dating::Undated,
         }
     }
 
-    /// Whether a sender's random ID names a payment only together with its `created_at`. An ID that
-    /// is shared with an account's bank needs that bank's choice too, or the bank could pay it again.
+    /// Whether a random ID names a payment only together with its `created_at`.
     #[inline]
-    fn names_by_date(&self, sender: Caller, shared_with: Option<AccountId>) -> bool {
+    fn is_named_by_date(&self, sender: Caller, transfer: &PreparedTransfer) -> bool {
+        if self.level >= Level::V6 {
+            return transfer.named_by_date;
+        }
+        self.was_chosen_for(sender, transfer.shared_with())
+    }
+
+    /// [`Self::is_named_by_date`] below level 6, where the sender had no say. An ID that is shared
+    /// with an account's bank needs the operator's choice for that bank too.
+    fn was_chosen_for(&self, sender: Caller, shared_with: Option<AccountId>) -> bool {
         let has_choice = |sender| self.limit_of(sender, Limit::IdWithDate) != 0;
         let bank_has_choice = |debit| {
             self.bank_of(debit)
@@ -161,6 +161,7 @@ impl Ledger {
                 .filter(|&((_, id), _)| !id.date().is_some_and(|it| window.has_forgotten(it)))
                 .collect();
         }
+        Arc::make_mut(&mut self.limits).retire(to);
     }
 
     /// The positions that were in the ID window at the raise to level 5, if there has been one.
@@ -255,9 +256,9 @@ impl Ledger {
         if dating == Dating::TooOld && self.level >= Level::EVIDENCE {
             // The ID could come again with another date, so judge it by itself. If it cannot be
             // kept, look-ups must at least be told to search the archive for it.
-            dating = self.dating(caller, None, transfer.id, None, time);
+            dating = self.dating(transfer.id, None, || false, time);
             if dating == Dating::Undated
-                && (self.names_by_date(caller, transfer.shared_with())
+                && (self.is_named_by_date(caller, transfer)
                     || self.room_for_undated_ids(caller) == 0)
             {
                 dating = Dating::CreatedAt;
@@ -279,7 +280,11 @@ impl Ledger {
 
     /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.
     pub fn is_undated(&self, sender: Caller, transfer: &Transfer, time: Timestamp) -> bool {
-        self.dating(sender, None, transfer.id, transfer.created_at, time) == Dating::Undated
+        let is_named = || match self.level >= Level::V6 {
+            true => transfer.named_by_date,
+            false => self.was_chosen_for(sender, None),
+        };
+        self.dating(transfer.id, transfer.created_at, is_named, time) == Dating::Undated
     }
 
     /// Like [`Self::is_undated`], for a prepared transfer.

@@ -39,6 +39,11 @@ fn one_of_each() -> Vec<Operation> {
         pay(1, 2, 1),
         linked(held),
         longest,
+        Transfer {
+            named_by_date: true,
+            created_at: Some(mendlog_base::Timestamp(1_000_000_000)),
+            ..longest
+        },
         void(held),
         expire(held),
         post(held, MAX_AMOUNT),

@@ -198,6 +198,7 @@ pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
         linked: false,
         reference: Reference::EMPTY,
         created_at: None,
+        named_by_date: false,
     }
 }
 

@@ -16,8 +16,7 @@ pub(crate) fn undated_ids_notice(senders: &[UndatedIds]) -> Option<String> {
     (!named.is_empty()).then(|| {
         format!(
             "transfers with random IDs are refused at the limit of undated IDs, of which {}; have them sent with \
-             version 7 IDs, or use `mendlog limits set --undated-ids`; one with created_at is not counted below \
-             level 5, or after `mendlog limits set --id-with-date 1`",
+             version 7 IDs, or from level 6 named by their dates, or use `mendlog limits set --undated-ids`",
             named.join(", ")
         )
     })
@@ -34,7 +33,7 @@ pub(crate) fn raise_notice(senders: &[UndatedIds], is_window_held: bool) -> Opti
     let choice = (!named.is_empty()).then(|| {
         format!(
             "from level 5, random IDs with dates count toward the limit of undated IDs, and they have been sent by {}; \
-             give each enough room with `mendlog limits set --undated-ids`, or after the raise, `--id-with-date 1`",
+             give each enough room with `mendlog limits set --undated-ids`",
             named.join(", ")
         )
     });

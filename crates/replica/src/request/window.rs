@@ -383,6 +383,7 @@ mod tests {
             amount: 1,
             linked: false,
             created_at: None,
+            named_by_date: false,
             reference: Reference::EMPTY,
         };
         Request::new(id, &vec![Operation::Transfer(transfer); transfers]).unwrap()

@@ -33,6 +33,7 @@ pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
         linked: false,
         reference: Reference::new("golden").unwrap(),
         created_at: None,
+        named_by_date: false,
     }
 }
 

@@ -255,6 +255,7 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
         amount: transfer.amount,
         linked: transfer.linked,
         created_at: (transfer.created_at != 0).then_some(Timestamp(transfer.created_at)),
+        named_by_date: transfer.named_by_date,
         // A longer reference is in the annex.
         reference: Reference::new(transfer.reference).unwrap_or(Reference::EMPTY),
     }))

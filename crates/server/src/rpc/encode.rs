@@ -226,6 +226,7 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
         firm: transfer.kind.is_firm(),
         funding: matches!(transfer.kind, TransferKind::Funding),
         created_at: transfer.created_at.map_or(0, |date| date.0),
+        named_by_date: transfer.named_by_date,
         original,
         reason: transfer.kind.reason().as_str().to_owned(),
         reference: entry.reference().to_owned(),

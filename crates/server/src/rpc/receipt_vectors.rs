@@ -61,6 +61,7 @@ fn entries() -> Vec<Entry> {
         linked: false,
         reference: Reference::new("Café 88").unwrap(),
         created_at: Some(Timestamp(1_798_000_000_000_000_000)),
+        named_by_date: false,
     };
     let of_kind = |kind| Transfer {
         kind,

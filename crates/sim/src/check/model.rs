@@ -667,8 +667,12 @@ impl Model {
         owners.filter(move |&(_, at)| at > self.window.horizon.position || self.keeps(id, at))
     }
 
-    /// Whether, at level 5, everyone who could repeat a transfer names payments by ID and date.
+    /// Whether a transfer is named by its date. At level 5 the operator had to choose that for
+    /// everyone who could repeat it.
     fn names_by_date(&self, (caller, has_author): (Caller, bool), transfer: Transfer) -> bool {
+        if self.level() >= Level::V6 {
+            return transfer.named_by_date;
+        }
         let has_choice = |bank| self.money.setting(bank, Limit::IdWithDate) == Some(1);
         let debited = self.account(transfer.debit).map(|it| it.account.bank);
         let is_shared = has_author && transfer.kind.closes().is_none();
@@ -818,6 +822,9 @@ impl Money {
             return Outcome::NotPermitted;
         }
         match control {
+            Control::SetLimit(it) if it.limit == Limit::IdWithDate && self.level >= Level::V6 => {
+                return Outcome::NotPermitted;
+            }
             Control::SetLimit(change) => {
                 self.limit_changes.push(change);
                 if change.limit == Limit::ReturnDays {
@@ -909,6 +916,7 @@ impl Money {
     fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
         self.limit_changes
             .iter()
+            .filter(|_| limit != Limit::IdWithDate || self.level < Level::V6)
             .rfind(|change| change.bank == bank && change.limit == limit)?
             .value
     }

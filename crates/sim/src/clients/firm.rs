@@ -185,6 +185,7 @@ impl FirmTraffic {
                 _ => TransferKind::FirmHold { timeout_seconds },
             },
             created_at: Some(Timestamp(now.0 - age)),
+            named_by_date: self.rng.one_in(4),
             ..crate::transfer(FIRST_ACCOUNT + debit, FIRST_ACCOUNT + credit, 30)
         }
     }

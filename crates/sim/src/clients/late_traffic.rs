@@ -1,4 +1,4 @@
-//! Traffic that tests the ID window: dated transfers, version 7 IDs, payments that are sent again
+//! Traffic that tests the ID window: transfers that have dates or are named by them, version 7 IDs, payments that are sent again
 //! much later in new requests and with other dates, low limits on undated IDs, request numbers that
 //! are skipped and then used late, and new clients that send only a few requests.
 
@@ -80,13 +80,27 @@ impl LateTraffic {
                     Caller::Bank(bank) => bank,
                     Caller::Operator => BankId(1),
                 };
+                let (limit, value) = match self.rng.below(4) {
+                    0 => (Limit::IdWithDate, self.rng.of(&[0, 1, 1])),
+                    _ => (Limit::UndatedIds, self.rng.scale(0..=200)),
+                };
                 let change = Control::SetLimit(SetLimit {
                     bank: Some(bank),
-                    limit: Limit::UndatedIds,
-                    value: Some(self.rng.scale(0..=200)),
+                    limit,
+                    value: Some(value),
                 });
                 return Request::new(id, &[Operation::Control(change)]).expect("it is well-formed");
             }
+            _ => {}
+        }
+        // A repeat may keep, add or drop this. Below level 6 it gets the whole request rejected.
+        match self.rng.below(4) {
+            0 => operations
+                .iter_mut()
+                .for_each(|it| self.name_by_date(it, 3)),
+            1 => operations
+                .iter_mut()
+                .for_each(|it| self.name_by_date(it, 0)),
             _ => {}
         }
         let request = Request::new(id, &operations).expect("it is well-formed");
@@ -146,7 +160,15 @@ impl LateTraffic {
         };
         Operation::Transfer(Transfer {
             created_at,
+            named_by_date: transfer.named_by_date && created_at.is_some(),
             ..transfer
         })
+    }
+
+    /// Names a dated transfer by its date in `quarters` of four cases, and otherwise not.
+    fn name_by_date(&mut self, operation: &mut Operation, quarters: usize) {
+        if let Operation::Transfer(transfer) = operation {
+            transfer.named_by_date = transfer.created_at.is_some() && self.rng.below(4) < quarters;
+        }
     }
 }

@@ -377,7 +377,8 @@ impl Clients {
             (ClientTask::Write(request), Err(Rejection::LevelTooLow(_))) => assert!(
                 request.operations().any(|it| it.as_transfer().is_none())
                     || request.has_annexes()
-                    || request.message_bytes() > 0,
+                    || request.message_bytes() > 0
+                    || request.level() == mendlog_base::Level::V6,
                 "a payment was refused for the ledger's level"
             ),
             (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {

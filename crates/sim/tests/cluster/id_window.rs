@@ -26,18 +26,6 @@ pub fn with_window() -> Setup {
     }
 }
 
-/// Chooses that the operator's random IDs name payments only together with their dates.
-pub fn forget_dated_ids(cluster: &mut Cluster) {
-    use mendlog_ledger::{Control, Limit, Operation, SetLimit};
-    let choice = SetLimit {
-        bank: None,
-        limit: Limit::IdWithDate,
-        value: Some(1),
-    };
-    let request = cluster.request_all([Operation::Control(Control::SetLimit(choice))]);
-    assert_eq!(cluster.write(&request).outcomes[0], Outcome::Accepted);
-}
-
 fn pay_for(cluster: &mut Cluster, span: Duration) {
     let end = cluster.world.now() + span;
     while cluster.world.now() < end {
@@ -76,15 +64,22 @@ pub fn dated_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
     }
 }
 
+/// Names a transfer by its ID and the present time, so that the ID is forgotten after the window.
+pub fn named_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
+    Transfer {
+        named_by_date: true,
+        ..dated_now(cluster, transfer)
+    }
+}
+
 #[test]
 fn after_the_window_no_payment_in_a_new_request_is_paid_again() {
     let mut cluster = Cluster::led_by(A, with_window());
-    forget_dated_ids(&mut cluster);
     let request = cluster.request(transfer(1, 2, 1));
     let receipt = cluster.write(&request);
     let skipped = cluster.request(transfer(1, 2, 1000));
     let undated = cluster.commit(transfer(1, 2, 10)).transfer;
-    let dated = dated_now(&cluster, transfer(1, 2, 100));
+    let dated = named_now(&cluster, transfer(1, 2, 100));
     let dated = cluster.commit(dated).transfer;
     forget(&mut cluster);
     // Wipe C, so that it rebuilds from a checkpoint that was taken after those requests left the ID
@@ -221,9 +216,8 @@ fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_a
 #[test]
 fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     let mut cluster = Cluster::led_by(A, with_window());
-    forget_dated_ids(&mut cluster);
     let old = cluster.request(transfer(1, 2, 1));
-    let forgotten = dated_now(&cluster, transfer(1, 2, 10));
+    let forgotten = named_now(&cluster, transfer(1, 2, 10));
     let forgotten = cluster.commit(forgotten).transfer;
     let kept = cluster.commit(transfer(1, 3, 1)).transfer;
     cluster.write(&old);
@@ -234,7 +228,7 @@ fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     cluster.reboot([A, B, C]).waive_stores().assert_converges();
 
     let began = cluster.world.now();
-    let with_new_date = dated_now(&cluster, forgotten);
+    let with_new_date = named_now(&cluster, forgotten);
     assert_eq!(outcome(&mut cluster, with_new_date), Outcome::Accepted);
     assert_eq!(outcome(&mut cluster, kept), Outcome::DuplicateId);
     assert_eq!(outcome(&mut cluster, recent), Outcome::DuplicateId);
@@ -661,10 +655,9 @@ fn a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the
         ..archived(6, Duration::ZERO)
     };
     let mut cluster = Cluster::led_by(A, setup);
-    forget_dated_ids(&mut cluster);
     cluster.stop(ALL).jump_clock([A, B], 3 * HOUR);
     cluster.start([A, B, C, D]);
-    let mut payment = dated_now(&cluster, transfer(1, 2, 100));
+    let mut payment = named_now(&cluster, transfer(1, 2, 100));
     payment.created_at = payment.created_at.map(|date| date + seconds(3 * 3600));
     let paid = cluster.commit(payment);
     let (payment, position) = (paid.transfer, paid.position);
@@ -776,8 +769,7 @@ fn kept_ids_that_are_lost_from_every_disk_and_the_archive_are_recomputed() {
 #[should_panic(expected = "the window is still longer")]
 fn known_bug_k49_the_window_has_its_usual_length_again_once_a_future_date_has_passed() {
     let mut cluster = Cluster::led_by(A, with_window());
-    forget_dated_ids(&mut cluster);
-    let mut early = dated_now(&cluster, transfer(1, 2, 1));
+    let mut early = named_now(&cluster, transfer(1, 2, 1));
     early.created_at = early.created_at.map(|date| date + seconds(29));
     cluster.commit(early);
     pay_for(&mut cluster, seconds(45));
@@ -794,13 +786,12 @@ fn pays_after_many_ids_on_a_small_disk(are_dated: bool) -> bool {
         id_window: Some(WINDOW),
         ..archived(1, Duration::ZERO)
     });
-    forget_dated_ids(&mut cluster);
     let reserve = cluster.world.setup.tuning.reserve_bytes;
     cluster.leave_room([A], reserve + (3 << 20));
     for _ in 0..300 {
         let mut payment = transfer(3, 4, 1);
         if are_dated {
-            payment = dated_now(&cluster, payment);
+            payment = named_now(&cluster, payment);
         }
         let request = cluster.request_all([Operation::Transfer(payment); 500]);
         if cluster.ask(A, Call::Write(request)).is_err() {
@@ -810,7 +801,7 @@ fn pays_after_many_ids_on_a_small_disk(are_dated: bool) -> bool {
     }
 
     cluster.run_for(seconds(60));
-    let request = cluster.request(dated_now(&cluster, transfer(1, 2, 1)));
+    let request = cluster.request(named_now(&cluster, transfer(1, 2, 1)));
     let answer = cluster.ask(A, Call::Write(request));
     assert!(matches!(answer, Ok(_) | Err(Rejection::DisksFull)));
     answer.is_ok()

@@ -34,6 +34,7 @@ mod late_posts;
 mod leadership;
 mod limits;
 mod lost_entries;
+mod named_by_date;
 mod offline_tools;
 mod old_reads;
 mod operator_steps;

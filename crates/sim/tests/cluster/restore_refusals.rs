@@ -6,7 +6,7 @@ use mendlog_offline::restore::{Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
 use crate::fixtures::*;
-use crate::id_window::{dated_now, forget, forget_dated_ids, outcome, with_window};
+use crate::id_window::{dated_now, forget, named_now, outcome, with_window};
 use crate::pruning::{archived, pass_epochs};
 
 fn with_archive() -> Cluster {
@@ -82,9 +82,8 @@ fn a_refusal_is_kept_although_its_sender_is_back_at_its_limit_of_undated_ids() {
 #[test]
 fn the_late_retry_of_a_payment_that_is_given_up_does_not_take_its_id() {
     let mut cluster = Cluster::led_by(A, with_window());
-    forget_dated_ids(&mut cluster);
     let kept = cluster.commit(transfer(1, 2, 1)).position;
-    let paid = dated_now(&cluster, transfer(1, 2, 100));
+    let paid = named_now(&cluster, transfer(1, 2, 100));
     let paid = cluster.commit(paid).transfer;
     forget(&mut cluster);
     assert_eq!(outcome(&mut cluster, paid), Outcome::TooOld);
@@ -196,8 +195,7 @@ fn the_members_of_a_refused_chain_that_were_too_old_stay_too_old() {
 #[test]
 fn the_late_retry_of_a_payment_that_is_kept_is_logged_again_as_its_duplicate() {
     let mut cluster = Cluster::led_by(A, with_window());
-    forget_dated_ids(&mut cluster);
-    let paid = dated_now(&cluster, transfer(1, 2, 100));
+    let paid = named_now(&cluster, transfer(1, 2, 100));
     let paid = cluster.commit(paid);
     forget(&mut cluster);
     assert_eq!(outcome(&mut cluster, paid.transfer), Outcome::TooOld);

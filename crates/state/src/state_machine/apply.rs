@@ -486,6 +486,7 @@ mod tests {
             amount: 3,
             linked: false,
             created_at: None,
+            named_by_date: false,
             reference: Reference::EMPTY,
         };
         let id = RequestId {

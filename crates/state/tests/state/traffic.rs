@@ -45,6 +45,7 @@ pub fn transfer(id: u128, debit: u64, credit: u64) -> Transfer {
         amount: 1,
         linked: false,
         created_at: None,
+        named_by_date: false,
         reference: Reference::EMPTY,
     }
 }

@@ -77,8 +77,12 @@ impl StateMachine {
             .iter()
             .filter(|it| is_decided(it))
             .filter_map(transfer_of);
-        let created_at = transfer.created_at;
-        Ok(decided.any(|it| Transfer { created_at, ..it } == transfer))
+        let with_its_date = |it| Transfer {
+            created_at: transfer.created_at,
+            named_by_date: transfer.named_by_date,
+            ..it
+        };
+        Ok(decided.any(|it| with_its_date(it) == transfer))
     }
 
     /// The entries among `owners` that lost their IDs to the other sender.
