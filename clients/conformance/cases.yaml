@@ -419,8 +419,7 @@ cases:
   - name: a late repeat is not given the outcome of a later use of its ID
     short_window: true
     steps:
-      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
-      - {as: bank-1, pay: &first_use {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}, save: paid}
+      - {as: bank-1, pay: &first_use {id: $id-a, created_at: $now, named_by_date: true, debit: 1, credit: 2, amount: 5}, save: paid}
       - {as: bank-1, forget: $id-a}
       - pay: {id: $id-a, debit: 1, credit: 2, amount: 6}
       - {as: bank-1, submit: [*first_use], expect: [{outcome: accepted, earlier: true, position: $paid.position}]}
@@ -428,16 +427,15 @@ cases:
   - name: a late repeat is no conflict because another transfer under its ID was too old
     short_window: true
     steps:
-      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
       - {as: bank-1, pay: *first_use, save: paid}
       - {as: bank-1, forget: $id-a}
-      - {as: bank-1, submit: [{id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 6}], expect: [too_old]}
+      - {as: bank-1, submit: [{id: $id-a, created_at: $now, named_by_date: true, debit: 1, credit: 2, amount: 6}], expect: [too_old]}
       - {as: bank-1, submit: [*first_use], expect: [{outcome: accepted, earlier: true, position: $paid.position}]}
 
-  - name: at its limit of undated IDs a bank can send the same ID with a date, if the operator has so chosen
+  - name: at its limit of undated IDs a bank can send the same ID if it names the payment by its date
     short_window: true
     steps:
-      - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}
+      - {as: bank-1, pay: *first_use}
       - {as: bank-1, forget: $id-a}
       - apply_controls: [{kind: set_limit, bank: 1, limit: undated_ids, value: 0}]
       - as: bank-1
@@ -445,8 +443,9 @@ cases:
         expect: [too_many_undated_ids]
       - {as: bank-1, pay: *unkept, expect: {error: precondition}}
       - {as: bank-1, pay: &with_date {id: $id-b, created_at: $soon, debit: 1, credit: 3, amount: 7}, expect: {error: precondition}}
-      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
-      - {as: bank-1, pay: *with_date}
+      - {as: bank-1, pay: {id: $id-b, created_at: $soon, named_by_date: true, debit: 1, credit: 3, amount: 7}, save: named}
+      - {as: bank-1, submit: [*with_date, *unkept], expect: [&first {outcome: accepted, earlier: true, position: $named.position}, *first]}
+      - {as: bank-1, transfers: {ids: [$id-b]}, expect: {entries: [{transfer: {named_by_date: true}}]}}
       - {accounts: [3], expect: [{balance: 7}]}
 
   - name: a TLS session that breaks after a control is sent leaves its outcome unknown
@@ -931,6 +930,7 @@ cases:
 
   - name: an approval does not pay under an ID that the ledger has forgotten
     short_window: true
+    level: 5
     steps:
       - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
       - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}

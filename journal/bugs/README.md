@@ -700,6 +700,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | open |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
 | [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | open |
+| [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |
 | [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |
 | [W212](W212.md) | A copy of a data directory has a receipt key that is in use, if 0.4.0 made the raise to level 4 | open |
 | [W132](W132.md) | Three old machines start without the successors that are calling them | fixed |

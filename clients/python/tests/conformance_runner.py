@@ -74,6 +74,9 @@ def describe(error: mendlog.Error) -> Json:
 
 def transfer(client: Client, given: Json) -> api.Transfer:
     options = dict(given)
+    if options.pop("named_by_date", False):
+        name = options.pop("id"), options.pop("created_at")
+        return mendlog.named_by_date(transfer(client, options), *name)
     if "attachment" in options:
         options["attachment"] = base64.b64decode(options["attachment"])
     if options.pop("note", False):

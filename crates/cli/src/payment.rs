@@ -178,6 +178,10 @@ pub struct Sending {
     /// When the transfer with this --id was first made, in UTC. Give the same time on every run
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "id")]
     created_at: Option<SystemTime>,
+    /// The date of the message that asked for the transfer, in UTC. With --id it names the payment, and
+    /// counts toward no limit. After the ID window, the ID with another date is a new payment
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "id", conflicts_with = "created_at")]
+    original_date: Option<SystemTime>,
     /// A text for statements, of at most 35 characters
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -287,7 +291,10 @@ impl Sending {
 
     /// Applies the flags to `transfer`, sends it idempotently, and prints the result.
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
-        transfer = match (self.id, self.created_at) {
+        transfer = match (self.id, self.original_date.or(self.created_at)) {
+            (Some(id), Some(date)) if self.original_date.is_some() => {
+                transfer.named_by_date(id, date)
+            }
             (Some(id), Some(date)) => transfer.with_id_and_date(id, date),
             // Leave the transfer undated, so that every level from 4 keeps a random ID for good.
             (Some(id), None) => transfer.with_id(id),
@@ -308,9 +315,13 @@ impl Sending {
             return propose(client, Change::Transfers(vec![transfer]), self.format).await;
         }
 
-        let date_flag = self
-            .created_at
-            .map(|date| format!("--created-at {} ", humantime::format_rfc3339(date)));
+        let dates = [
+            ("created-at", self.created_at),
+            ("original-date", self.original_date),
+        ];
+        let date_flag = dates.into_iter().find_map(|(flag, date)| {
+            Some(format!("--{flag} {} ", humantime::format_rfc3339(date?)))
+        });
         let find_out = format!(
             "to find out, run the same command with {}--id {}: it finishes the transfer or reports it, and \
              cannot pay twice",
@@ -319,9 +330,9 @@ impl Sending {
         );
         let write = async {
             match self.id {
-                Some(_) => client.resubmit_by_id(transfers).await,
-                // This command made the ID, so its date is right, and the archive cannot have it.
-                None => client.resubmit(transfers).await,
+                Some(_) if !transfer.named_by_date => client.resubmit_by_id(transfers).await,
+                // The date names the payment, or this command made the ID, so the date is right.
+                _ => client.resubmit(transfers).await,
             }
         };
         let result = tokio::select! {
@@ -557,10 +568,9 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             .exit(Exit::Usage);
     }
     if result.outcome == Outcome::TooManyUndatedIds {
-        let now = humantime::format_rfc3339_seconds(SystemTime::now());
         return Error::new(result.outcome)
             .help("nothing has moved, and the ID is still unused: ask the operator for a higher limit, and run this again")
-            .help(format!("at level 4, or if the operator has set --id-with-date for you, add --created-at {now} instead"))
+            .help("or add --original-date, with the date of the message that asked for this payment")
             .help("for new payments, use version 7 IDs from a correct clock, such as `mendlog new-id` prints")
             .exit(Exit::Usage);
     }
@@ -569,7 +579,7 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             "refused at position {position}: {}",
             result.outcome
         ))
-        .help("check this machine's clock, but never give a transfer that was sent before a later --created-at")
+        .help("check this machine's clock, but never give a transfer that was sent before a later date")
         .help(format!(
             "before you pay under a new ID, see `mendlog lookup {id}`"
         ))

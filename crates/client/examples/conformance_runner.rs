@@ -262,6 +262,9 @@ fn local_transfer(with: &Value) -> Transfer {
 
 fn with_options(mut made: Transfer, with: &Value) -> Transfer {
     made = match (with.get("id"), time(&with["created_at"])) {
+        (Some(id), Some(date)) if with["named_by_date"] == true => {
+            made.named_by_date(uuid(id), date)
+        }
         (Some(id), Some(date)) => made.with_id_and_date(uuid(id), date),
         (Some(id), None) => made.with_id(uuid(id)),
         (None, _) => made,

@@ -53,8 +53,8 @@ pub enum Outcome {
     AccountNotEmpty,
     ReleaseInProgress,
     /// The transfer has no date, and the sender has reached its limit of undated IDs. This is not
-    /// final: the ID is still unused, so send the transfer again once there is room. At level 4, or with
-    /// [`Limit::IdWithDate`](crate::Limit::IdWithDate), one with a date needs none.
+    /// final: the ID is still unused, so send the transfer again once there is room. One that is
+    /// [named by its date](Transfer::named_by_date) needs none.
     TooManyUndatedIds,
     /// The item is part of a proposal. It has not run, and has not used its transfer ID.
     Proposed,

@@ -147,8 +147,11 @@ pub struct Transfer {
     /// When the sender first created the transfer, in nanoseconds since 1970. If this is older than
     /// the ID window (the recent history in which IDs are remembered), the transfer is refused with
     /// [`Outcome::TooOld`](crate::Outcome::TooOld). A version 7 ID has such a date in it. Any other ID
-    /// with no date is kept for good, within [`Limit::UndatedIds`](crate::Limit::UndatedIds).
+    /// that is not named by its date is kept for good, within [`Limit::UndatedIds`](crate::Limit::UndatedIds).
     pub created_at: Option<u64>,
+    /// Whether the ID and `created_at` together name the payment. See [`Transfer::named_by_date`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub named_by_date: bool,
 }
 
 impl Transfer {
@@ -169,6 +172,7 @@ impl Transfer {
             attachment: Vec::new(),
             reason: String::new(),
             created_at: Some(date_now()),
+            named_by_date: false,
         }
     }
 
@@ -240,6 +244,7 @@ impl Transfer {
         Self {
             id,
             created_at: date_in(id).filter(|_| self.firm),
+            named_by_date: false,
             ..self
         }
     }
@@ -251,7 +256,18 @@ impl Transfer {
         Self {
             id,
             created_at: Some(nanos_since_1970(created_at)),
+            named_by_date: false,
             ..self
+        }
+    }
+
+    /// Names the payment by an ID, such as its UETR, and the original date of its message. That pair
+    /// is paid at most once, however late, and counts toward no limit of undated IDs. The ID alone is
+    /// a duplicate only within the ID window, so never take the date from a clock. It needs level 6.
+    pub fn named_by_date(self, id: Uuid, original_date: SystemTime) -> Self {
+        Self {
+            named_by_date: true,
+            ..self.with_id_and_date(id, original_date)
         }
     }
 
@@ -299,6 +315,7 @@ impl Transfer {
         *other
             == Self {
                 created_at: other.created_at,
+                named_by_date: other.named_by_date,
                 ..self.clone()
             }
     }
@@ -338,6 +355,7 @@ impl Transfer {
             reason: self.reason.clone(),
             attachment: self.attachment.clone(),
             created_at: self.created_at.unwrap_or(0),
+            named_by_date: self.named_by_date,
             ..Default::default()
         }
     }
@@ -370,6 +388,7 @@ impl Transfer {
             reason: wire.reason.to_owned(),
             attachment: wire.attachment.to_vec(),
             created_at: Some(wire.created_at).filter(|&date| date != 0),
+            named_by_date: wire.named_by_date,
         })
     }
 }

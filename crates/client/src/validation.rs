@@ -140,6 +140,10 @@ impl Transfer {
             "a firm hold needs a date, from which its deadline runs",
         )?;
         require(
+            !self.named_by_date || self.created_at.is_some(),
+            "a transfer that is named by its date needs that date",
+        )?;
+        require(
             !self.funding || self.kind == TransferKind::Immediate,
             "only an immediate transfer can be funding",
         )?;

@@ -122,4 +122,5 @@ def _is_repeat(transfer: api.Transfer, owner: api.Transfer) -> bool:
     copy.id = transfer.id.lower()
     copy.hold_id = transfer.hold_id.lower()
     copy.created_at = owner.created_at
+    copy.named_by_date = owner.named_by_date
     return copy == owner

@@ -77,6 +77,22 @@ def transfer(
     )
 
 
+def named_by_date(unnamed: api.Transfer, id: Id, original_date: Time) -> api.Transfer:
+    """A copy of a transfer that is named by an ID, such as its UETR, and the original date of its message.
+
+    That pair is paid at most once, however late, and counts toward no limit of undated IDs. The ID alone is a
+    duplicate only within the ID window, so never take the date from a clock. It needs level 6.
+    """
+    if original_date is None or nanoseconds(original_date) < EARLIEST_DATE:
+        raise Invalid("original_date must be a datetime, or nanoseconds since 1970")
+    named = api.Transfer()
+    named.CopyFrom(unnamed)
+    named.id = str(id)
+    named.created_at = nanoseconds(original_date)
+    named.named_by_date = True
+    return named
+
+
 def funding(
     debit: int,
     credit: int,

@@ -111,10 +111,6 @@ struct Values {
     /// How many bytes of attachments and notes a bank may send in a second
     #[arg(long, value_name = "N", value_parser = parse_value)]
     attachment_bytes_per_second: Option<Value>,
-    /// 1 if a bank's random ID and its date together name a payment: the ID is then forgotten after
-    /// the ID window, and is paid again if it comes with a new date. With --default, this is only for the operator's own IDs
-    #[arg(long, value_name = "0|1", value_parser = parse_value)]
-    id_with_date: Option<Value>,
 }
 
 /// A limit's new value, or `None` to reset it to the default.
@@ -167,7 +163,6 @@ async fn set(
         (Limit::OwnAccounts, values.own_accounts),
         (Limit::ReturnedPayments, values.returned_payments),
         (Limit::UndatedIds, values.undated_ids),
-        (Limit::IdWithDate, values.id_with_date),
         (Limit::ReturnDays, values.return_days),
         (
             Limit::AttachmentBytesPerSecond,
@@ -262,7 +257,9 @@ fn table(banks: &[BankLimits]) -> String {
         let name = bank
             .bank
             .map_or("the operator".to_owned(), |it| format!("bank {it}"));
-        text += &format!("\nfor {name}, a random ID and its date together name a payment");
+        text += &format!(
+            "\nfor {name}, a random ID and its date together name a payment, until the raise to level 6"
+        );
     }
     if let Some(days) = banks.first().and_then(|it| it.get(Limit::ReturnDays)) {
         text += &format!("\ndays for which a payment can be returned: {days}");

@@ -166,6 +166,24 @@ fn pay_dated_now(cluster: &Cluster, id: impl std::fmt::Display, flags: &str) -> 
     ))
 }
 
+fn pay_named_now(cluster: &Cluster, id: Uuid) -> Ran {
+    let now = humantime::format_rfc3339(SystemTime::now());
+    cluster.run(&format!(
+        "pay --from 1 --to 2 --amount 1 --id {id} --original-date {now}"
+    ))
+}
+
+/// Sets level 5's `id-with-date` for a bank, or for the operator.
+pub async fn choose_id_with_date(cluster: &Cluster, bank: Option<u32>) {
+    let choice = mendlog_client::Control::SetLimit {
+        bank,
+        limit: mendlog_client::Limit::IdWithDate,
+        value: Some(1),
+    };
+    let receipts = cluster.client().apply_controls(vec![choice]).await;
+    receipts.unwrap().all_accepted().unwrap();
+}
+
 #[tokio::test]
 async fn no_kind_of_id_is_paid_again_under_a_new_date() {
     pay_each_kind_of_id_under_a_new_date(with_short_window().await).await;
@@ -216,9 +234,6 @@ async fn pay_each_kind_of_id_under_a_new_date(cluster: Cluster) {
 #[tokio::test]
 async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refused_at_once() {
     let cluster = with_short_window().await;
-    cluster
-        .run("limits set --default --id-with-date 1")
-        .assert_ok();
     let client = cluster.client().with_deadline(Duration::from_secs(10));
     let new = |_| Transfer::new(AccountId(1), AccountId(2), 1).with_id(Uuid::new_v4());
     forget(&cluster).await;
@@ -226,7 +241,7 @@ async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refu
         .resubmit_by_id(&Vec::from_iter((0..500).map(new)))
         .await
         .unwrap();
-    pay_dated_now(&cluster, Uuid::new_v4(), "").assert_ok();
+    pay_named_now(&cluster, Uuid::new_v4()).assert_ok();
     forget(&cluster).await;
 
     let transfers = Vec::from_iter((0..500).map(new));
@@ -251,9 +266,6 @@ async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refu
 async fn the_limit_of_undated_ids_is_announced_early_and_its_advice_works() {
     let cluster = with_short_window().await;
     cluster
-        .run("limits set --default --id-with-date 1")
-        .assert_ok();
-    cluster
         .run("limits set --default --undated-ids 2")
         .assert_ok();
     forget(&cluster).await;
@@ -268,8 +280,8 @@ async fn the_limit_of_undated_ids_is_announced_early_and_its_advice_works() {
     pay(Uuid::new_v4()).assert_ok();
 
     let id = Uuid::new_v4();
-    pay(id).assert_fails(2, "add --created-at");
-    pay_dated_now(&cluster, id, "").assert_ok();
+    pay(id).assert_fails(2, "add --original-date");
+    pay_named_now(&cluster, id).assert_ok();
     pay(mendlog_client::new_transfer_id()).assert_ok();
     assert_eq!(balance(&cluster, 2), 4);
 }
@@ -470,15 +482,12 @@ async fn import_one_old_line_with_no_marker(cluster: Cluster) {
 #[tokio::test]
 async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
     let cluster = with_short_window().await;
-    cluster
-        .run("limits set --default --id-with-date 1")
-        .assert_ok();
     let client = cluster.client();
     let undated =
         |amount| Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::new_v4());
     let [paid, other, old, recent] = [60_000_000, 30_000_000, 7, 9].map(undated);
-    // Only a random ID that was first sent with a date is forgotten.
-    let dated = |it: &Transfer| it.clone().with_id_and_date(it.id, SystemTime::now());
+    // Only a random ID that was named by its date is forgotten.
+    let dated = |it: &Transfer| it.clone().named_by_date(it.id, SystemTime::now());
     pay_all(&client, [&paid, &other, &old].map(dated).into()).await;
     let imported =
         dated(&Transfer::new(AccountId(3), AccountId(2), 60_000_000).with_id(Uuid::new_v4()));
@@ -487,7 +496,7 @@ async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
 
     // An earlier release has sent this line again under a later date.
     let date = SystemTime::now();
-    let redated = imported.clone().with_id_and_date(imported.id, date);
+    let redated = imported.clone().named_by_date(imported.id, date);
     assert!(matches!(client.pay(redated).await, Err(Error::Refused(_))));
     let file = format!("id,from,to,amount\n{},3,2,60000000\n", imported.id);
     fs::write(cluster.root().join("pay.csv"), file).unwrap();
@@ -627,13 +636,10 @@ async fn an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draw
 #[tokio::test]
 async fn a_refused_repeat_does_not_hide_the_payment_from_a_lookup() {
     let cluster = with_short_window().await;
-    cluster
-        .run("limits set --default --id-with-date 1")
-        .assert_ok();
     let client = cluster.client();
     let id = Uuid::new_v4();
     let payment = Transfer::new(AccountId(1), AccountId(2), 99_999_999);
-    let dated_now = || payment.clone().with_id_and_date(id, SystemTime::now());
+    let dated_now = || payment.clone().named_by_date(id, SystemTime::now());
     client.pay(dated_now()).await.unwrap();
     forget(&cluster).await;
     let repeat = client.pay(dated_now()).await;

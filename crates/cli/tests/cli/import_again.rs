@@ -9,7 +9,9 @@ use std::time::{Duration, SystemTime};
 use mendlog_client::{AccountId, Sender, Transfer, Uuid};
 
 use crate::cluster::{Cluster, Ran, eventually};
-use crate::id_window::{forget, with_short_window_and_banks, with_short_window_banks_and};
+use crate::id_window::{
+    choose_id_with_date, forget, with_short_window_and_banks, with_short_window_banks_and,
+};
 use crate::load::pay_all;
 use crate::scheme::run_as;
 
@@ -216,8 +218,8 @@ async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
 
 #[tokio::test]
 async fn a_long_search_is_refused_at_once_and_a_new_name_needs_none() {
-    let cluster = with_short_window_and_banks().await;
-    run_as(&cluster, "operator", "limits set --bank 1 --id-with-date 1").assert_ok();
+    let cluster = with_short_window_banks_and(["--max-level=5".into()]).await;
+    choose_id_with_date(&cluster, Some(1)).await;
     let text = format!("{HEADER}{}", "1,2,1,Fee\n".repeat(500));
     let run = |flags: &str| import(&cluster, "bank-1", flags, &text);
     run("--name may").assert_ok();
@@ -237,8 +239,8 @@ async fn a_long_search_is_refused_at_once_and_a_new_name_needs_none() {
 
 #[tokio::test]
 async fn without_the_archive_an_old_name_stops_and_a_new_name_is_paid() {
-    let mut cluster = with_short_window_and_banks().await;
-    run_as(&cluster, "operator", "limits set --bank 1 --id-with-date 1").assert_ok();
+    let mut cluster = with_short_window_banks_and(["--max-level=5".into()]).await;
+    choose_id_with_date(&cluster, Some(1)).await;
     cluster.stop([0]);
     cluster.add_flags(["--keep=0s".into(), "--prune-with-one-store".into()]);
     cluster.start([0]).settle().await;

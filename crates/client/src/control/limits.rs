@@ -34,8 +34,8 @@ pub enum Limit {
     ReturnDays,
     /// How many bytes of attachments and notes a bank may send in a second.
     AttachmentBytesPerSecond,
-    /// From level 5: 1 if a bank's random ID and its date together name a payment, so that the ID
-    /// is not kept for good. The default is for the operator's own IDs, and no bank inherits it.
+    /// Only at level 5: 1 if all of a bank's dated transfers count as
+    /// [named by their dates](crate::Transfer::named_by_date).
     IdWithDate,
 }
 

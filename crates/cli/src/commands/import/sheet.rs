@@ -403,6 +403,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         reason: String::new(),
         attachment: Vec::new(),
         created_at: None,
+        named_by_date: false,
     };
     let mut derived = None;
     transfer.id = match (row.optional("id", UUID)?, ids) {

@@ -8,7 +8,7 @@ use mendlog_client::{Change, Uuid};
 use super::once::{at_level, raise};
 use super::{banks, hold, pay};
 use crate::cluster::{Cluster, eventually};
-use crate::id_window::forget;
+use crate::id_window::{choose_id_with_date, forget};
 use crate::load::pay_all;
 use crate::roles::run_as;
 
@@ -88,7 +88,7 @@ async fn known_bug_v4_a_pruned_proposal_is_approved_while_the_archive_is_down() 
 #[should_panic(expected = "the look-up needs the archive")]
 async fn known_bug_w1_a_payee_looks_up_new_random_ids_without_searching_the_archive() {
     let cluster = at_level(5).await;
-    run_as(&cluster, "operator", "limits set --bank 1 --id-with-date 1").assert_ok();
+    choose_id_with_date(&cluster, Some(1)).await;
     let dated = || pay(1, 2, 5).with_id_and_date(Uuid::new_v4(), SystemTime::now());
     banks(&cluster)[0].pay(dated()).await.unwrap();
     forget(&cluster).await;

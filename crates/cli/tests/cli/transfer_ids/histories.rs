@@ -322,8 +322,8 @@ async fn look_up(
     }
 }
 
-/// Runs every history. `with_date` has the flags that name the senders with `id-with-date`.
-async fn check(dating: Dating, with_date: &[&str]) {
+/// Runs every history. `with_date` has the senders with `id-with-date`.
+async fn check(dating: Dating, with_date: &[Option<u32>]) {
     let mut cluster = at_level(4).await;
     let mut histories = histories(dating);
     let mut faults = Faults::new();
@@ -333,9 +333,8 @@ async fn check(dating: Dating, with_date: &[&str]) {
             Stage::BeforeRaise | Stage::AfterWindow => forget(&cluster).await,
             Stage::AfterRaise => {
                 raise(&mut cluster, 5).await;
-                for sender in with_date {
-                    let line = format!("limits set {sender} --id-with-date 1");
-                    run_as(&cluster, "operator", &line).assert_ok();
+                for &sender in with_date {
+                    crate::id_window::choose_id_with_date(&cluster, sender).await;
                 }
             }
             Stage::Pruned => prune(&mut cluster).await,
@@ -362,8 +361,8 @@ async fn check(dating: Dating, with_date: &[&str]) {
     assert!(faults.is_empty(), "{}", String::from_iter(report));
 }
 
-const BANKS: [&str; 2] = ["--bank 1", "--bank 2"];
-const EVERYBODY: [&str; 3] = ["--bank 1", "--bank 2", "--default"];
+const BANKS: [Option<u32>; 2] = [Some(1), Some(2)];
+const EVERYBODY: [Option<u32>; 3] = [Some(1), Some(2), None];
 
 #[tokio::test]
 async fn every_history_of_a_version_7_id_is_told_truly() {

@@ -7,7 +7,7 @@ use mendlog_client::{Account, AccountId, Change, Error, Outcome, Transfer, Uuid}
 
 use super::{banks, hold, outcome, pay};
 use crate::cluster::{Cluster, Ran, eventually};
-use crate::id_window::forget;
+use crate::id_window::{choose_id_with_date, forget};
 use crate::load::pay_all;
 use crate::roles::run_as;
 
@@ -153,13 +153,8 @@ pub fn dated_now(transfer: &Transfer) -> Transfer {
 async fn a_random_id_is_kept_whatever_its_date_unless_the_operator_has_chosen_otherwise() {
     let cluster = at_level(5).await;
     let [payer, _, chosen] = banks(&cluster);
-    run_as(
-        &cluster,
-        "operator",
-        "limits set --default --id-with-date 1",
-    )
-    .assert_ok();
-    run_as(&cluster, "operator", "limits set --bank 3 --id-with-date 1").assert_ok();
+    choose_id_with_date(&cluster, None).await;
+    choose_id_with_date(&cluster, Some(3)).await;
     let [kept, forgotten] = [pay(1, 2, 5), pay(3, 2, 70)].map(|it| it.with_id(Uuid::new_v4()));
     payer.pay(dated_now(&kept)).await.unwrap();
     chosen.pay(dated_now(&forgotten)).await.unwrap();
@@ -204,14 +199,13 @@ async fn a_bank_and_the_operator_make_one_payment_under_one_id() {
 #[tokio::test]
 async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
     for (level, choice, first, second) in [
-        (5, Some("--bank 1"), "bank-1", "operator"),
-        (5, Some("--default"), "operator", "bank-1"),
+        (5, Some(Some(1)), "bank-1", "operator"),
+        (5, Some(None), "operator", "bank-1"),
         (4, None, "bank-1", "operator"),
     ] {
         let mut cluster = at_level(level).await;
         if let Some(whose) = choice {
-            let line = format!("limits set {whose} --id-with-date 1");
-            run_as(&cluster, "operator", &line).assert_ok();
+            choose_id_with_date(&cluster, whose).await;
         }
         let id = Uuid::new_v4();
         let payer = cluster.client_as(&format!("certs/{first}"));
@@ -411,12 +405,7 @@ async fn a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
 #[tokio::test]
 async fn the_operators_choice_of_id_with_date_lets_no_bank_pay_twice() {
     let cluster = at_level(5).await;
-    run_as(
-        &cluster,
-        "operator",
-        "limits set --default --id-with-date 1",
-    )
-    .assert_ok();
+    choose_id_with_date(&cluster, None).await;
     let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
     let first = cluster.client().pay(dated_now(&payment)).await.unwrap();
     forget(&cluster).await;

@@ -7,7 +7,7 @@ use mendlog_client::{Client, Error, HoldState, Outcome, Search, Sender, Uuid};
 use super::once::{at_level, balance, dated_now, raise};
 use super::{banks, hold, outcome, pay};
 use crate::cluster::Cluster;
-use crate::id_window::forget;
+use crate::id_window::{choose_id_with_date, forget};
 use crate::roles::run_as;
 
 /// The positions that a look-up of one's own ID finds, at any age.
@@ -28,7 +28,7 @@ fn id_dated(date: SystemTime) -> Uuid {
 #[tokio::test]
 async fn the_operator_finds_a_banks_payment_long_after_it_has_repeated_it() {
     let mut cluster = at_level(5).await;
-    operate(&cluster, "limits set --bank 2 --id-with-date 1");
+    choose_id_with_date(&cluster, Some(2)).await;
     let payments = [
         (0, pay(1, 2, 5)),
         (0, dated_now(&pay(1, 2, 5).with_id(Uuid::new_v4()))),
@@ -68,7 +68,7 @@ async fn the_operator_finds_a_banks_payment_long_after_it_has_repeated_it() {
 async fn the_operators_repeat_gets_the_banks_present_use_of_an_id() {
     let cluster = at_level(5).await;
     let [payer, ..] = banks(&cluster);
-    operate(&cluster, "limits set --bank 1 --id-with-date 1");
+    choose_id_with_date(&cluster, Some(1)).await;
     let payment = pay(1, 9, 5).with_id(Uuid::new_v4());
     for sender in [&payer, &cluster.client()] {
         assert_eq!(
@@ -205,7 +205,7 @@ async fn a_bank_finds_the_dated_random_id_that_the_operator_paid_before_the_rais
 #[tokio::test]
 async fn the_operators_refusal_for_an_account_that_was_not_open_is_the_banks_too() {
     let mut cluster = at_level(5).await;
-    operate(&cluster, "limits set --default --id-with-date 1");
+    choose_id_with_date(&cluster, None).await;
     let [recent, old] = [pay(9, 2, 5), pay(9, 2, 5).with_id(Uuid::new_v4())];
     for payment in [&recent, &old] {
         outcome(&cluster.client(), dated_now(payment)).await;
@@ -285,7 +285,7 @@ async fn the_receipt_of_a_shared_id_is_accepted_whichever_sender_is_named() {
 #[tokio::test]
 async fn the_operators_undated_repeat_is_not_paid_when_the_bank_forgets_the_id() {
     let mut cluster = at_level(5).await;
-    operate(&cluster, "limits set --bank 1 --id-with-date 1");
+    choose_id_with_date(&cluster, Some(1)).await;
     let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
     let first = banks(&cluster)[0].pay(dated_now(&payment)).await.unwrap();
     assert_eq!(cluster.client().pay(payment.clone()).await.unwrap(), first);
@@ -365,7 +365,7 @@ async fn a_bank_finds_an_old_refusal_for_an_account_that_was_not_open() {
 #[should_panic(expected = "the look-up misses a payment")]
 async fn known_bug_w149_a_look_up_finds_both_payments_under_a_reused_id() {
     let cluster = at_level(5).await;
-    operate(&cluster, "limits set --bank 1 --id-with-date 1");
+    choose_id_with_date(&cluster, Some(1)).await;
     let [payer, ..] = banks(&cluster);
     let id = Uuid::new_v4();
     let first = payer
@@ -417,8 +417,8 @@ async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
         banks(&cluster)[1].pay(leg(2, id)).await.unwrap();
     }
     raise(&mut cluster, 5).await;
-    for sender in ["--default", "--bank 2"] {
-        operate(&cluster, &format!("limits set {sender} --id-with-date 1"));
+    for sender in [None, Some(2)] {
+        choose_id_with_date(&cluster, sender).await;
     }
     for id in ids {
         cluster.client().pay(leg(2, id)).await.unwrap();

@@ -22,7 +22,7 @@ public enum Limit {
   RETURN_DAYS,
   /** Bytes of attachments and notes that a bank may send in a second. */
   ATTACHMENT_BYTES_PER_SECOND,
-  /** 1 if a bank's random ID and its date together name a payment. No bank inherits the default. */
+  /** Only at level 5: 1 if all of a bank's dated transfers count as named by their dates. */
   ID_WITH_DATE,
   /** A limit that is newer than this client. */
   UNRECOGNIZED

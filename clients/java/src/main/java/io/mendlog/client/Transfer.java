@@ -31,6 +31,8 @@ import java.util.UUID;
  * @param reference the sender's own text, at most 35 characters
  * @param reason why a hold is voided or a payment returned, or empty
  * @param createdAt when the sender first made it
+ * @param namedByDate whether the ID and that date {@linkplain #withIdAndOriginalDate together name
+ *     the payment}
  * @param attachment the sender's opaque message, at most 4,096 bytes
  */
 public record Transfer(
@@ -48,6 +50,7 @@ public record Transfer(
     String reference,
     String reason,
     Optional<Instant> createdAt,
+    boolean namedByDate,
     ByteString attachment) {
 
   /** What a transfer does. */
@@ -149,7 +152,16 @@ public record Transfer(
    * Give the same two whenever you send it, and it is never paid twice.
    */
   public Transfer withId(UUID id, Instant createdAt) {
-    return copy(id, Optional.of(createdAt), linked, reference, reason);
+    return copy(id, Optional.of(createdAt), false, linked, reference, reason, attachment);
+  }
+
+  /**
+   * Names the payment by an ID, such as its UETR, and the original date of its message. That pair
+   * is paid at most once, however late, and counts toward no limit of undated IDs. The ID alone is
+   * a duplicate only within the ID window, so never take the date from a clock. It needs level 6.
+   */
+  public Transfer withIdAndOriginalDate(UUID id, Instant originalDate) {
+    return copy(id, Optional.of(originalDate), true, linked, reference, reason, attachment);
   }
 
   /**
@@ -158,7 +170,7 @@ public record Transfer(
    * sent after the ID window, so prefer {@link #withId(UUID, Instant)}.
    */
   public Transfer withUndatedId(UUID id) {
-    return copy(id, Optional.empty(), linked, reference, reason);
+    return copy(id, Optional.empty(), false, linked, reference, reason, attachment);
   }
 
   /** Sets the text that appears in statements. */
@@ -170,7 +182,8 @@ public record Transfer(
    * Sets the attachment: up to 4,096 bytes, which reach the other bank if the transfer is accepted.
    */
   public Transfer withAttachment(byte[] attachment) {
-    return copy(id, createdAt, linked, reference, reason, ByteString.copyFrom(attachment));
+    return copy(
+        id, createdAt, namedByDate, linked, reference, reason, ByteString.copyFrom(attachment));
   }
 
   /**
@@ -194,7 +207,8 @@ public record Transfer(
    * know the first one.
    */
   boolean isRepeatOf(Transfer first) {
-    return copy(id, first.createdAt, linked, reference, reason).equals(first);
+    return copy(id, first.createdAt, first.namedByDate, linked, reference, reason, attachment)
+        .equals(first);
   }
 
   /**
@@ -236,17 +250,19 @@ public record Transfer(
         "",
         "",
         Optional.of(Instant.now().truncatedTo(firm ? ChronoUnit.NANOS : ChronoUnit.SECONDS)),
+        false,
         ByteString.EMPTY);
   }
 
   private Transfer copy(
       UUID id, Optional<Instant> createdAt, boolean linked, String reference, String reason) {
-    return copy(id, createdAt, linked, reference, reason, attachment);
+    return copy(id, createdAt, namedByDate, linked, reference, reason, attachment);
   }
 
   private Transfer copy(
       UUID id,
       Optional<Instant> createdAt,
+      boolean namedByDate,
       boolean linked,
       String reference,
       String reason,
@@ -266,6 +282,7 @@ public record Transfer(
         Objects.requireNonNull(reference, "reference"),
         Objects.requireNonNull(reason, "reason"),
         createdAt,
+        namedByDate,
         attachment);
   }
 }

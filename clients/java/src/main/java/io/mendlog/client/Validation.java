@@ -106,6 +106,9 @@ final class Validation {
         !transfer.firm() || transfer.createdAt().isPresent(),
         "a firm hold needs a date, from which its deadline runs");
     require(
+        !transfer.namedByDate() || transfer.createdAt().isPresent(),
+        "a transfer that is named by its date needs that date");
+    require(
         transfer.original().isPresent() == (kind == Transfer.Kind.RETURN),
         "a return, and nothing else, must name an original");
     if (!transfer.reason().isEmpty()) {

@@ -139,6 +139,7 @@ final class Wire {
             .setLinked(transfer.linked())
             .setFirm(transfer.firm())
             .setFunding(transfer.funding())
+            .setNamedByDate(transfer.namedByDate())
             .setAttachment(transfer.attachment())
             .setReference(transfer.reference())
             .setReason(transfer.reason());
@@ -249,6 +250,7 @@ final class Wire {
         wire.getReference(),
         wire.getReason(),
         optionalTime(wire.getCreatedAt()),
+        wire.getNamedByDate(),
         wire.getAttachment());
   }
 

@@ -292,6 +292,11 @@ public final class ConformanceRunner {
                 with.find("created_at")
                     .map(date -> it.withId(id.id(), date.time()))
                     .orElse(it.withUndatedId(id.id())));
+    made =
+        with.apply(
+            made,
+            "named_by_date",
+            (it, unused) -> it.withIdAndOriginalDate(it.id(), it.createdAt().orElseThrow()));
     made = with.apply(made, "reference", (it, reference) -> it.withReference(reference.text()));
     made = with.apply(made, "reason", (it, reason) -> it.withReason(reason.text()));
     made =

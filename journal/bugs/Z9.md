@@ -1,0 +1,13 @@
+# Z9: the manual's UETR is not a valid one
+
+**Status:** fixed
+
+**Found by** a review of the manual, by a model.
+
+**How it showed.** `docs/instant-payments.md` made a UETR with `mendlog new-id`, which prints a version 7 UUID. ISO 20022 allows only version 4.
+
+**Cause.** A firm hold needs a date, and the example took it from the ID.
+
+**Fix.** The example takes a version 4 UUID from the kernel, and [names the hold by its date](../named-by-date.md).
+
+**Test.** None. The page's commands were run against a cluster.
