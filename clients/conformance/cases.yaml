@@ -444,7 +444,7 @@ cases:
       - {as: bank-1, pay: *unkept, expect: {error: precondition}}
       - {as: bank-1, pay: &with_date {id: $id-b, created_at: $soon, debit: 1, credit: 3, amount: 7}, expect: {error: precondition}}
       - {as: bank-1, pay: {id: $id-b, created_at: $soon, named_by_date: true, debit: 1, credit: 3, amount: 7}, save: named}
-      - {as: bank-1, submit: [*with_date, *unkept], expect: [&first {outcome: accepted, earlier: true, position: $named.position}, *first]}
+      - {as: bank-1, submit: [*with_date, *unkept], expect: [&as_named {outcome: accepted, earlier: true, position: $named.position}, *as_named]}
       - {as: bank-1, transfers: {ids: [$id-b]}, expect: {entries: [{transfer: {named_by_date: true}}]}}
       - {accounts: [3], expect: [{balance: 7}]}
 

@@ -588,13 +588,17 @@ impl Replay<'_> {
         for (entry, asked) in entries.iter().zip(asked) {
             // The restored ID window is older, so it may have an owner of the ID that the given-up
             // log had forgotten. The model checks that it has.
-            let refusal = match entry.result?.1 {
-                Outcome::DuplicateId if asked == Outcome::TooOld => asked,
-                logged => logged,
+            let refusals = match entry.result?.1 {
+                Outcome::DuplicateId if asked == Outcome::TooOld => [asked; 2],
+                // With another date, a forgotten ID was a new transfer there.
+                Outcome::DuplicateId => [Outcome::DuplicateId, asked],
+                logged => [logged; 2],
             };
+            let was_given =
+                |write: &Write| refusals.iter().any(|&it| write.may_have_given(entry, it));
             let mut writes = self.history.writes.iter();
             ensure!(
-                writes.any(|it| it.0.caller == id.caller && it.1.may_have_given(entry, refusal)),
+                writes.any(|it| it.0.caller == id.caller && was_given(it.1)),
                 Guarantee::Verified,
                 "a plan keeps a refusal that no given-up log had: {entry:?}"
             );
