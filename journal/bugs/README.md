@@ -761,7 +761,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W270](W270.md) | An ID that the operator lost at its limit stays free for the rest of the request | fixed |
 | [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |
 | [W272](W272.md) | A replica that is catching up refuses calls for longer than the lab allows | open |
-| [V27](V27.md) | Old backups cannot restore a ledger that was restored onto them | open |
+| [V27](V27.md) | Old backups cannot restore a ledger that was restored onto them | fixed |
 | [V28](V28.md) | A warning stays for good after a restore onto old backups | open |
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
@@ -770,7 +770,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |
-| [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | open |
+| [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | fixed |
 | [W276](W276.md) | Some clients are never served by a cluster that looks healthy | open |
 | [W277](W277.md) | A lagging replica turns a payment away during a cold start | open |
 | [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | open |

@@ -1,6 +1,6 @@
 # V27: old backups cannot restore a ledger that was restored onto them
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the operator's tools, by a model.
 
@@ -8,6 +8,7 @@
 
 **Cause.** The first restore uploads its base checkpoint's tables, but only an epoch's marker makes a checkpoint a base. The replicas no longer have an epoch's checkpoint to mark.
 
-**Fix.** None was built, for lack of time. [V29](V29.md)'s fix does not reach it. The restore would have to record its base in the stores, which takes a new kind of object.
+**Fix.** The first restore's stored plan already names its base, so no new object is needed. When the walk back from the log's end meets a hole, the planner
+tries the bases of the stored plans too (`walk_to_restored_base`). It tries them only then: a review found that always using them broke `operator_steps`.
 
-**Test.** `known_bug_v27_old_backups_can_restore_a_ledger_that_was_restored_onto_them`
+**Test.** `old_backups_can_restore_a_ledger_that_was_restored_onto_them`

@@ -188,6 +188,17 @@ impl Archive {
         self.exists(&(self.call_key(number) + ANSWERED))
     }
 
+    /// The nonce of the plan that has this token. It is `nonce`, unless another was written first.
+    pub fn agree_on_nonce(&self, token: Hash, nonce: u64) -> Result<u64, Outage> {
+        let key = self.nonce_key(token);
+        metadata::write(self.bucket(), &key, &nonce)
+    }
+
+    /// The nonce that [`agree_on_nonce`](Self::agree_on_nonce) has written, if any.
+    pub fn nonce(&self, token: Hash) -> Result<Option<u64>, Outage> {
+        MetadataError::allow_lost(metadata::read(self.bucket(), &self.nonce_key(token)))
+    }
+
     /// Whether this incarnation's cluster has recorded that it has started.
     pub fn has_started(&self) -> Result<bool, Outage> {
         self.exists(&self.started_key())
@@ -249,6 +260,14 @@ impl Archive {
     /// The key of the object that names the ledger's `nth` roll call, whatever its incarnation.
     fn notice_key(&self, nth: u64) -> String {
         format!("{}{}-notice-{nth}", key::INCARNATIONS, self.prefix().ledger)
+    }
+
+    fn nonce_key(&self, token: Hash) -> String {
+        format!(
+            "{}{}-nonce-{token}",
+            key::INCARNATIONS,
+            self.prefix().ledger
+        )
     }
 
     fn started_key(&self) -> String {

@@ -20,7 +20,7 @@ use mendlog_server::{DirectoryError, FileDisk};
 
 use serde_json::json;
 
-use super::restore::planning::{OPEN_FILES_PER_DIRECTORY, Planning};
+use super::restore::planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning};
 use crate::archive::Progress;
 use crate::data::{self, Member};
 use crate::error::{Context, Error, Exit, Result};
@@ -109,7 +109,7 @@ pub fn run(args: Args) -> Result {
         surveys,
         ..planning.sources(&args.data)?
     };
-    let plan = match begun_plan(planning, &directories, &sources)? {
+    let mut plan = match begun_plan(planning, &directories, &sources)? {
         Some(plan) => plan,
         None => {
             let settings = Settings {
@@ -120,8 +120,13 @@ pub fn run(args: Args) -> Result {
                 .map_err(|it| planning.explain(it))?
         }
     };
-    planning.show(&plan)?;
-    if planning.confirms(&plan, false, !directories.is_empty())? {
+    let consent = Consent {
+        is_implied: false,
+        yes: false,
+        has_directories: !directories.is_empty(),
+    };
+    let prepare = |plan: &mut Plan| prepare(planning, plan, &sources, &directories);
+    if planning.carry_on(&mut plan, consent, prepare)? {
         apply(planning, &plan, sources, directories)?;
     }
     Ok(())
@@ -155,7 +160,7 @@ fn load(path: &Path) -> Result<Survey> {
 
 fn save(directory: &Directory, path: &Path, format: Format) -> Result {
     let write = || {
-        let bytes = directory.survey.encode()?;
+        let bytes = directory.survey.encode(rand::random())?;
 
         // Make the file private, because a survey may contain entries. Never overwrite one, because
         // it may be part of a half-applied plan.
@@ -339,12 +344,12 @@ fn take_survey(path: &Path, assignment: Option<&Assignment>) -> Result<Survey, S
     })
 }
 
-/// Applies the plan. Every directory is checked before any is written.
-fn apply(
+/// Checks every directory before any is written, and makes the plan final.
+fn prepare(
     planning: &Planning,
-    plan: &Plan,
-    mut sources: Sources,
-    directories: Vec<Directory>,
+    plan: &mut Plan,
+    sources: &Sources,
+    directories: &[Directory],
 ) -> Result {
     let explain = |error| planning.explain(error);
     let member = |it: &Directory| restore::Member {
@@ -359,7 +364,7 @@ fn apply(
     let local: ReplicaSet = local.collect();
     // Once the plan is stored, the other machines can apply it without the salvaged disks.
     let has_holder = plan.holders().iter().any(|it| local.contains(it));
-    let is_first = plan.has_archive && !plan.is_stored(&sources).map_err(explain)?;
+    let is_first = plan.has_archive && !plan.is_stored(sources).map_err(explain)?;
     if is_first && plan.has_salvaged_disks() && !has_holder {
         let problem = "none of these directories can take the history that only the salvaged disks \
             may have, so nothing was changed";
@@ -368,7 +373,17 @@ fn apply(
             plan.holders()
         )));
     }
-    planning.expect_safe(plan, &sources, local)?;
+    planning.prepare(plan, sources, local)
+}
+
+/// Applies a plan that has been prepared.
+fn apply(
+    planning: &Planning,
+    plan: &Plan,
+    mut sources: Sources,
+    directories: Vec<Directory>,
+) -> Result {
+    let explain = |error| planning.explain(error);
     let salvaged = Sources {
         surveys: Vec::new(),
         ..sources.without_unused_stores().map_err(explain)?

@@ -34,6 +34,7 @@ mod members;
 mod metrics;
 mod mistakes;
 mod moves;
+mod nonces;
 mod old_keys;
 mod open_clocks;
 mod open_guards;

@@ -30,14 +30,21 @@ async fn running(flags: &[String]) -> Cluster {
     cluster
 }
 
-fn incarnation(cluster: &Cluster, restore: &str) -> Value {
+fn token(cluster: &Cluster, restore: &str) -> String {
     let plan = cluster.run(&format!("{restore} --json")).assert_ok();
-    serde_json::from_str::<Value>(&plan).unwrap()["incarnation"].clone()
+    let plan: Value = serde_json::from_str(&plan).unwrap();
+    plan["token"].as_str().unwrap().to_owned()
+}
+
+/// The incarnation that a confirmed plan has printed.
+pub fn new_incarnation(output: &str) -> u64 {
+    let (_, rest) = output.split_once("New incarnation").unwrap();
+    rest.split_whitespace().next().unwrap().parse().unwrap()
 }
 
 /// The command, with the confirmation of its plan.
 pub fn confirmed(cluster: &Cluster, restore: &str) -> String {
-    format!("{restore} --confirm {}", incarnation(cluster, restore))
+    format!("{restore} --confirm {}", token(cluster, restore))
 }
 
 /// Runs a confirmed plan, which must ask for `--gone`, and then again with all that it asks for.
@@ -69,8 +76,8 @@ async fn a_restore_does_not_stop_an_idle_cluster() {
 
     // Show that the replica answers, without racing it against the restore's wait.
     let mut asking = cluster.command();
-    let number = incarnation(&cluster, &restore);
-    asking.args(format!("{restore} --confirm {number} --gone 0").split_whitespace());
+    let plan = token(&cluster, &restore);
+    asking.args(format!("{restore} --confirm {plan} --gone 0").split_whitespace());
     asking
         .stdout(std::process::Stdio::piped())
         .stderr(std::process::Stdio::piped());
@@ -90,8 +97,8 @@ async fn a_restore_does_not_stop_an_idle_cluster() {
     assert!(!cluster.root().join("new").exists());
     pay(&cluster, 1).await;
 
-    let number = incarnation(cluster.stop([0]), &restore);
-    declaring_gone(&cluster, &format!("{restore} --confirm {number}")).assert_ok();
+    let plan = token(cluster.stop([0]), &restore);
+    declaring_gone(&cluster, &format!("{restore} --confirm {plan}")).assert_ok();
     cluster.start([0]);
     cluster.wait_for_exit(0).await;
     Ran::of(&mut cluster.start_command(0)).assert_fails(2, "restored elsewhere");
@@ -136,10 +143,10 @@ async fn cut_off_from_its_archive(mut cluster: Cluster) -> Cluster {
 fn confirm_restore(cluster: &Cluster, flags: &str) -> Ran {
     let archive = cluster.root().join("archive");
     let restore = format!("restore --archive=file://{} --data new", archive.display());
-    let number = incarnation(cluster, &restore);
+    let plan = token(cluster, &restore);
     let mut command = cluster.command();
     command.env_remove("MENDLOG_ADDRESSES");
-    Ran::of(command.args(format!("{restore} --confirm {number} {flags}").split_whitespace()))
+    Ran::of(command.args(format!("{restore} --confirm {plan} {flags}").split_whitespace()))
 }
 
 /// Starts the cluster's only replica again on an empty directory, as after the loss of its disk.
@@ -234,19 +241,16 @@ async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_paym
 }
 
 #[tokio::test]
-async fn without_an_archive_only_the_operators_word_fills_some_of_the_directories() {
+async fn without_an_archive_one_run_fills_all_the_directories() {
     let mut cluster = running(&[]).await;
     cluster.stop([0]);
-    let restore = &confirmed(
-        &cluster,
-        "restore --salvage 0 --gone 0 --replicas 3 --data new --replica 1",
-    );
+    let restore = &confirmed(&cluster, "restore --salvage 0 --gone 0 --replicas 3");
 
-    cluster.run(restore).assert_fails(1, "--never-started");
+    let some = cluster.run(&format!("{restore} --data new --replica 1"));
+
+    some.assert_fails(1, "one run must fill");
     assert!(!cluster.root().join("new").exists());
-    cluster
-        .run(&format!("{restore} --never-started"))
-        .assert_ok();
+    cluster.run(&format!("{restore} --data a b c")).assert_ok();
 }
 
 #[tokio::test]
@@ -393,10 +397,9 @@ async fn an_undo_into_the_mistaken_restores_directory_is_refused() {
     let (cluster, flag) = stopped_with_archive(archive.path()).await;
     let restore = format!("restore {flag} --salvage 0 --gone 0 --data new");
     let mistaken = format!("{restore} --to-position 12");
-    let number = incarnation(&cluster, &mistaken);
-    cluster
-        .run(&format!("{mistaken} --confirm {number}"))
-        .assert_ok();
+    let plan = token(&cluster, &mistaken);
+    let restored = cluster.run(&format!("{mistaken} --confirm {plan}"));
+    let number = new_incarnation(&restored.assert_ok());
 
     for other in [
         format!("{restore} --from-incarnation 0"),
@@ -431,8 +434,8 @@ async fn a_disk_does_not_show_that_a_replica_which_cannot_be_reached_has_stopped
 
     let confirm = |command: &str, more: &str| {
         let command = format!("{command} {flag}");
-        let number = incarnation(&cluster, &command);
-        cluster.run(&format!("{command} --confirm {number} {more}"))
+        let plan = token(&cluster, &command);
+        cluster.run(&format!("{command} --confirm {plan} {more}"))
     };
     let restore = "restore --salvage 0 --data new";
     confirm(restore, "").assert_fails(1, "--gone 0");
@@ -462,8 +465,8 @@ async fn an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped(
     let (cluster, flag) = stopped_with_archive(archive.path()).await;
     let confirm = |flags: &str| {
         let command = format!("restore {flag} {flags}");
-        let number = incarnation(&cluster, &command);
-        cluster.run(&format!("{command} --confirm {number}"))
+        let plan = token(&cluster, &command);
+        cluster.run(&format!("{command} --confirm {plan}"))
     };
     // This cluster records no address, just like one that runs and cannot write to the store.
     confirm("--data mistaken --gone 0").assert_ok();
@@ -575,15 +578,12 @@ async fn not_even_the_directory_in_which_a_replica_ran_shows_that_it_has_stopped
 #[tokio::test]
 async fn without_an_archive_a_closed_directory_still_gives_the_plan_that_closed_it() {
     let mut cluster = running(&[]).await;
-    let restore = "restore --salvage 0 --gone 0 --replicas 3 --never-started";
-    let first = incarnation(cluster.stop([0]), restore);
-
-    for replica in 0..2 {
-        let fill = format!("{restore} --confirm {first} --data new{replica} --replica {replica}");
-        cluster.run(&fill).assert_ok();
-    }
+    let restore = "restore --salvage 0 --gone 0 --replicas 3";
+    let fill = confirmed(cluster.stop([0]), restore);
+    let first = new_incarnation(&cluster.run(&format!("{fill} --data a b c")).assert_ok());
 
     let next = cluster.run(restore).assert_ok();
+
     assert!(
         next.contains(&format!("replica 2 of incarnation {first}")),
         "{next}"
@@ -606,8 +606,7 @@ async fn a_recovery_is_not_repeated_on_a_copy_while_the_recovered_cluster_runs()
 }
 
 #[tokio::test]
-async fn without_an_archive_a_restore_is_repeated_into_other_directories_only_on_the_operators_word()
- {
+async fn without_an_archive_a_restore_is_not_repeated_into_other_directories() {
     let mut cluster = running(&[]).await;
     std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
     let restore = confirmed(&cluster, "restore --salvage old --gone 0");
@@ -618,9 +617,8 @@ async fn without_an_archive_a_restore_is_repeated_into_other_directories_only_on
     pay(&cluster, 1).await;
 
     let again = format!("{restore} --data second");
-    cluster.run(&again).assert_fails(1, "--never-started");
-    (cluster.run(&format!("{again} --never-started")))
-        .assert_fails(1, "already runs with this plan");
+    (cluster.run(&again)).assert_fails(1, "already runs with this plan");
+    (cluster.stop([0]).run(&again)).assert_fails(1, "carried out in other directories");
 }
 
 #[tokio::test]
@@ -658,7 +656,7 @@ async fn a_copy_in_a_directory_that_once_served_does_not_show_that_its_cluster_h
 }
 
 #[tokio::test]
-async fn without_an_archive_a_restore_is_resumed_only_on_the_operators_word() {
+async fn without_an_archive_a_restore_is_resumed_only_in_its_own_directories() {
     let mut cluster = running(&[]).await;
     std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
     let restore = confirmed(&cluster, "restore --salvage old --gone 0");
@@ -680,15 +678,11 @@ async fn without_an_archive_a_restore_is_resumed_only_on_the_operators_word() {
             std::fs::remove_file(file.path()).unwrap();
         }
     }
-    cluster
-        .run(&format!("{restore} --data 0 --never-started"))
-        .assert_ok();
-    cluster.start([0]).run("open").assert_ok();
-    pay(&cluster, 1).await;
 
-    cluster.run(&first).assert_fails(1, "--never-started");
-    (cluster.run(&format!("{first} --never-started")))
-        .assert_fails(1, "already runs with this plan");
+    let elsewhere = cluster.run(&format!("{restore} --data 0"));
+
+    elsewhere.assert_fails(1, "carried out in other directories");
+    cluster.run(&first).assert_ok();
 }
 
 #[tokio::test]

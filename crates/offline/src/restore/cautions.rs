@@ -65,7 +65,7 @@ pub(super) fn find(
             Caution::UnusedRestore(plan.founding.incarnation),
         );
     }
-    let saved = pool.replicas(|it| it.is_saved && it.evidence.is_used());
+    let saved = pool.replicas(|it| it.is_saved() && it.evidence.is_used());
     add(!saved.is_empty(), Caution::SavedSurveys(saved));
     let has_end = |it: &Survey| it.evidence.last().blocks >= kept.blocks;
     let has_note = |it: &Survey| it.evidence.environments[it.evidence.place().index()].is_some();

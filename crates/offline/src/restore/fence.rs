@@ -88,7 +88,7 @@ impl Plan {
     }
 
     /// Whether an earlier run of this plan has [closed](Self::close) one of the salvaged disks.
-    pub fn has_closed_any(&self, sources: &Sources) -> Result<bool, RestoreError> {
+    pub(super) fn has_closed_any(&self, sources: &Sources) -> Result<bool, RestoreError> {
         let mark = FileName::Superseded(self.founding.incarnation);
         for disk in &sources.disks {
             if disk.list()?.contains(&mark) {
@@ -153,6 +153,20 @@ impl Plan {
         match named.into_iter().find(is_unlisted) {
             Some(it) => Err(RestoreError::UnlistedCluster(it)),
             None => self.expect_same_disks(&pool),
+        }
+    }
+
+    /// Like [`expect_current`](Self::expect_current), but another machine may have confirmed the same
+    /// plan meanwhile. What that one has written is then this plan's own.
+    pub fn expect_current_or_begun(&mut self, sources: &Sources) -> Result<(), RestoreError> {
+        let checked = self.expect_current(sources);
+        if checked.is_ok() || self.is_numbered() {
+            return checked;
+        }
+        self.adopt_incarnation(sources)?;
+        match self.is_numbered() {
+            true => self.expect_current(sources),
+            false => checked,
         }
     }
 

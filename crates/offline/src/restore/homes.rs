@@ -17,7 +17,7 @@ pub(super) fn unknown_to(
     buckets: &[Arc<dyn Bucket>],
 ) -> Result<Option<String>, RestoreError> {
     let founding = survey.evidence.metadata.founding();
-    let Some(founding) = founding.filter(|_| !survey.is_saved) else {
+    let Some(founding) = founding.filter(|_| !survey.is_saved()) else {
         return Ok(None);
     };
     let notes = note::Notes::load(&*survey.disk, survey.owner())?;

@@ -90,11 +90,12 @@ impl Plan {
         let mut unclaimed = Vec::new();
         let mut is_any_used = false;
         let mut is_any_begun = false;
+        let mut is_any_finished = false;
         for destination in destinations {
             match self.progress_on(destination)? {
                 Progress::Empty => unclaimed.push(destination),
                 Progress::Begun => is_any_begun = true,
-                Progress::Finished => {}
+                Progress::Finished => is_any_finished = true,
                 Progress::Used => is_any_used = true,
             }
         }
@@ -108,6 +109,11 @@ impl Plan {
             return Err(RestoreError::HasRun);
         }
         if !unclaimed.is_empty() {
+            // With no archive nothing would show that, so only the plan's first run claims disks.
+            let is_unrecorded = !self.has_archive && !self.is_rehearsal;
+            if is_unrecorded && (is_any_finished || self.has_closed_any(sources)?) {
+                return Err(RestoreError::MayHaveRun);
+            }
             self.find_late(sources, &unclaimed)?;
         }
         self.expect_further_stores_covered(sources)?;
@@ -202,6 +208,10 @@ impl Plan {
         write_missing(&stores, &new_blocks)?;
 
         installed.late = self.find_late(sources, &unfinished)?;
+        let majority = Quorums::of(self.cluster.replicas).majority();
+        if !self.has_archive && installed.already.len() >= majority {
+            installed.late = unfinished.iter().map(|it| it.replica).collect();
+        }
         for destination in unfinished {
             let is_late = installed.late.contains(&destination.replica);
             if !is_late {

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
-//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry` |
+//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening` |
 //! | Make sure of one ledger | `fence`, `publish` |
 //! | Write the disks | `marker`, and then `install` or `in_place` |
 //!
@@ -32,6 +32,7 @@ mod install;
 mod lineage;
 mod marker;
 mod metadata;
+mod opening;
 mod plan;
 mod planner;
 mod pool;
@@ -254,6 +255,12 @@ pub enum RestoreError {
     /// The restored cluster has been started, so a directory restored now could be out of date.
     #[error("the restored cluster has been started, and may have already logged new entries")]
     HasRun,
+    /// An earlier run has carried out the plan, and no archive can show whether its cluster has run.
+    #[error(
+        "this plan has been carried out in other directories, and without an archive nothing shows \
+         whether their cluster has run"
+    )]
+    MayHaveRun,
     /// Another directory was filled for this replica, and the restored cluster could have run on it.
     #[error(
         "another directory has been restored for replica {0}, and the restored cluster may have \

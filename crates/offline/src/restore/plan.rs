@@ -6,8 +6,8 @@ use mendlog_archive::generation;
 use mendlog_base::{Hash, Head, Level, ReplicaId, View};
 use mendlog_checker::KeptLog;
 use mendlog_datadir::{Cluster, Founding};
-use mendlog_ledger::{Control, Operation, Restored, StoreRecord};
-use mendlog_state::{Checkpoint, operations};
+use mendlog_ledger::{Control, IncarnationFlags, Operation, RecordStore, Restored, StoreRecord};
+use mendlog_state::{Checkpoint, Entry, operations};
 use mendlog_store::{Batch, Block, LogBlock};
 
 use super::chain::{Chain, Run, Target};
@@ -59,7 +59,7 @@ pub struct Plan {
     pub level: Level,
     /// The new cluster.
     pub cluster: Cluster,
-    /// The new cluster's identity: the same ledger ID, with an incarnation made from the token.
+    /// The new cluster's identity: the same ledger ID, with an incarnation made from the token and a nonce.
     pub founding: Founding,
     /// The incarnation whose archived history the new one inherits.
     pub parent: u64,
@@ -88,6 +88,23 @@ pub struct Plan {
     /// This is stored beside the plan. Only an earlier release's plan has none.
     #[borsh(skip)]
     pub(super) report: Option<Report>,
+    /// What `new_batches` was made from, until the incarnation has been drawn.
+    #[borsh(skip)]
+    pub(super) opening: Option<Opening>,
+}
+
+/// What a plan appends to the kept log, apart from the number of its incarnation.
+#[derive(Clone, Debug)]
+pub(super) struct Opening {
+    pub flags: IncarnationFlags,
+    /// The first entry. Its incarnation is not filled in.
+    pub restored: Restored,
+    pub gave_up: Vec<Control>,
+    /// Whether the plan opens the ledger itself.
+    pub opens: bool,
+    pub records: Vec<RecordStore>,
+    /// The refused transfers that the target cuts off.
+    pub refused: Vec<Entry>,
 }
 
 /// The count of [`Report::witnesses`].
@@ -110,7 +127,8 @@ impl Plan {
 
     /// Whether some text is the plan's token, or the number of the incarnation that it makes.
     pub fn is_named_by(&self, text: &str) -> bool {
-        text.parse() == Ok(self.report().token) || text.parse() == Ok(self.founding.incarnation)
+        text.parse() == Ok(self.report().token)
+            || self.is_numbered() && text.parse() == Ok(self.founding.incarnation)
     }
 
     /// The incarnation whose log is kept, as [`Settings::from`] names it.

@@ -2,7 +2,6 @@
 
 use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
 use mendlog_checker::{Census, KeptLog, Loss, LossList, Token, Unknown};
-use mendlog_datadir::Founding;
 use mendlog_ledger::{Control, CursorLimits, GaveUp, IncarnationFlags, Operation, Restored};
 use mendlog_state::{Checkpoint, Entry};
 use mendlog_store::Batch;
@@ -11,6 +10,7 @@ use mendlog_vsr::Quorums;
 use super::chain::Chain;
 use super::choice::{Chooser, Chosen, Controls};
 use super::contents::Contents;
+use super::plan::Opening;
 use super::pool::{Pool, PooledDisk};
 use super::source::{Source, Sources};
 use super::walk::Walk;
@@ -103,13 +103,14 @@ impl Plan {
             chain,
             new_batches: partial.into_iter().collect(),
             report: None,
+            opening: None,
         };
         let report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
         let refused = match settings.forgets_refusals {
             true => Vec::new(),
             false => refusals::cut_off(walk, &plan, &chosen)?,
         };
-        plan.add_entry(pool, settings, walk, &chosen, report, &refused)?;
+        plan.add_entry(pool, settings, walk, &chosen, report, refused)?;
         pool.source.expect_all_opened()?;
         Ok(plan)
     }
@@ -194,7 +195,7 @@ impl Plan {
         walk: Walk,
         chosen: &Chosen,
         mut report: Report,
-        refused: &[Entry],
+        refused: Vec<Entry>,
     ) -> Result<(), RestoreError> {
         let kept = self.kept;
         let mut vouched_for = entry::vouched_for_earlier(pool, chosen, kept)?;
@@ -229,8 +230,7 @@ impl Plan {
             false => Vec::new(),
         };
 
-        // One incarnation must never have two different entries, so the token covers all of this. The
-        // stores' names are in it, so two sites that each restore from their own get two numbers.
+        // One incarnation must never have two different entries, so the token covers all of this.
         let generation = pool.next_generation()?;
         let new = (&self.cluster, generation, self.is_rehearsal, self.level);
         let old = (
@@ -245,23 +245,13 @@ impl Plan {
             losses: report.losses.clone(),
         };
         let refused_at = Vec::from_iter(refused.iter().map(|it| it.position));
-        report.token = list.token(&borsh::to_vec(&(new, old, &report, &records, refused_at))?);
-        self.founding = Founding::recovered(
-            pool.ledger,
-            generation,
-            report.token.0.short(),
-            self.is_rehearsal,
-        );
-        self.founding.incarnation = IncarnationFlags::clear(self.founding.incarnation);
-        self.founding = self.founding.with_flags(flags, kept);
+        // See `draw_incarnation`.
+        let surveys = pool.disks.iter().filter(|_| !self.has_archive);
+        let salts = Vec::from_iter(surveys.filter_map(|it| it.survey.salt));
+        let covered = (new, old, &report, &records, refused_at, salts);
+        report.token = list.token(&borsh::to_vec(&covered)?);
 
-        let incarnation = self.founding.incarnation;
-        let mut controls = vec![Control::Restored(Restored {
-            incarnation,
-            parent: chosen.incarnation,
-            parent_hash,
-            cursors,
-        })];
+        let mut controls = Vec::new();
         let undone = report.cautions.iter().filter_map(|it| match it {
             Caution::Undone(position, _) => Some([*position; 2]),
             Caution::UndoneEarlier(first, last) => Some([*first, *last]),
@@ -279,15 +269,20 @@ impl Plan {
             }));
         }
         controls.extend(list.controls(report.token, self.level));
-        controls.extend((!report.leaves_closed).then_some(Control::Open { incarnation }));
-        self.new_batches
-            .push(entry::seal(self.founding, kept, controls));
-        for record in records {
-            let batch = entry::seal_record(self.founding, self.head(), record);
-            self.new_batches.push(batch);
-        }
-        self.new_batches
-            .extend(refusals::seal(self.founding, self.head(), refused));
+        self.opening = Some(Opening {
+            flags,
+            restored: Restored {
+                incarnation: 0,
+                parent: chosen.incarnation,
+                parent_hash,
+                cursors,
+            },
+            gave_up: controls,
+            opens: !report.leaves_closed,
+            records,
+            refused,
+        });
+        self.seal_opening(generation, report.token, 0);
         self.report = Some(report);
         Ok(())
     }

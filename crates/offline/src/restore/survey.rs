@@ -34,8 +34,8 @@ pub struct Survey {
     pub(super) evidence: Evidence,
     /// The disk, or the part of it that a saved survey carries.
     pub(super) disk: Arc<dyn Disk>,
-    /// Whether it was read from a file, and so may be older than the disk.
-    pub(super) is_saved: bool,
+    /// The random number that was saved with it, if it was read from a file.
+    pub(super) salt: Option<u64>,
 }
 
 /// What a disk's superblock, notes and log show.
@@ -145,7 +145,7 @@ impl Survey {
         Ok(Self {
             evidence,
             disk,
-            is_saved: false,
+            salt: None,
         })
     }
 
@@ -161,7 +161,7 @@ impl Survey {
 
     /// Whether it was read from a file, and so may be older than the disk.
     pub fn is_saved(&self) -> bool {
-        self.is_saved
+        self.salt.is_some()
     }
 
     /// The member that the disk belongs to.

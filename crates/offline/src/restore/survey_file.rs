@@ -24,6 +24,7 @@ const SAVED_INDEXES: usize = 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SurveyFile {
+    salt: u64,
     evidence: Evidence,
     files: BTreeMap<String, Blocks>,
     overflow: Blocks,
@@ -36,8 +37,9 @@ struct Excerpt {
 }
 
 impl Survey {
-    /// The bytes of a survey file. They include the entries since the disk's checkpoint.
-    pub fn encode(&self) -> io::Result<Vec<u8>> {
+    /// The bytes of a survey file. They include the entries since the disk's checkpoint. `salt`
+    /// must be random, so that recoveries from two copies of a disk make different incarnations.
+    pub fn encode(&self, salt: u64) -> io::Result<Vec<u8>> {
         let names = self.disk.list()?;
         let is_table =
             |file: FileName, kind| matches!(file, FileName::Table(it) if it.kind == kind);
@@ -79,6 +81,7 @@ impl Survey {
         }
         let evidence = self.evidence.clone();
         let body = borsh::to_vec(&SurveyFile {
+            salt,
             evidence,
             files,
             overflow,
@@ -93,6 +96,7 @@ impl Survey {
             let (&hash, body) = rest.split_first_chunk()?;
             let body = Some(body).filter(|it| Hash(hash) == Hash::of(it))?;
             let SurveyFile {
+                salt,
                 evidence,
                 files,
                 overflow,
@@ -112,7 +116,7 @@ impl Survey {
             is_sane.then(|| Self {
                 evidence,
                 disk: Arc::new(Excerpt { files, overflow }),
-                is_saved: true,
+                salt: Some(salt),
             })
         };
         parse().ok_or(SurveyError::Malformed)

@@ -97,7 +97,7 @@ impl Tail {
             .any(|it| it.last().blocks >= committed.blocks);
         let drops_nameless = tails.tree.nameless > Some(best.rank());
         let is_witness = |it: &Survey| {
-            !it.is_saved && is_current && !drops_nameless && tails.is_covered(&it.evidence, best)
+            !it.is_saved() && is_current && !drops_nameless && tails.is_covered(&it.evidence, best)
         };
         let mut witnesses = pool.replicas(is_witness);
 

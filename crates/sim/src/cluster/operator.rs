@@ -205,6 +205,8 @@ impl Cluster {
 pub(super) struct Operator {
     /// The incarnation that a recovery has left closed, because it may have lost entries.
     pub to_open: Option<u64>,
+    /// How many plans the operator has confirmed.
+    pub confirmations: u64,
     kinds: Vec<WaitKind>,
     due: std::time::Duration,
     /// When some disk was last seen that could cause a doubt about the log.

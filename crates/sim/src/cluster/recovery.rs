@@ -175,7 +175,9 @@ impl Cluster {
     /// Like [`recover`](Self::recover), from these sources, keeping `branch` if one is named.
     #[track_caller]
     pub fn recover_from(&mut self, sources: &Sources, branch: Option<Hash>) -> Plan {
-        let plan = Self::plan_in_place(sources, branch).expect("no plan could be made");
+        let mut plan = Self::plan_in_place(sources, branch).expect("no plan could be made");
+        self.confirm(&mut plan, sources)
+            .expect("the plan could not be confirmed");
         for replica in plan.members().iter() {
             self.apply_recovery_from(&plan, sources, replica.0)
                 .expect("the plan could not be applied");

@@ -48,6 +48,16 @@ impl Cluster {
         }
     }
 
+    /// Makes a plan final, as `--confirm` does before it writes to any disk.
+    pub fn confirm(&mut self, plan: &mut Plan, sources: &Sources) -> Result<(), RestoreError> {
+        self.operator.confirmations += 1;
+        let nonce = self.world.setup.seed ^ self.operator.confirmations;
+        self.world.check_archive();
+        let drawn = plan.draw_incarnation(sources, nonce);
+        self.world.ignore_operators_calls();
+        drawn
+    }
+
     /// Publishes a restore plan to the buckets, and installs the restored state on these stopped
     /// replicas' disks. Before any replica starts, call [`accept_restore`](Self::accept_restore).
     pub fn carry_out_restore(
@@ -105,7 +115,9 @@ impl Cluster {
     #[track_caller]
     pub fn restore(&mut self, settings: &Settings, salvaged: &[Image]) -> Plan {
         let sources = self.restore_sources(salvaged);
-        let plan = Plan::new(&sources, settings, &Sequential).expect("no plan could be made");
+        let mut plan = Plan::new(&sources, settings, &Sequential).expect("no plan could be made");
+        self.confirm(&mut plan, &sources)
+            .expect("the plan could not be confirmed");
         // Only replica 0's machine has the old disks. The others restore from the archive alone,
         // unless there is no archive.
         let others = if sources.buckets.is_empty() {

@@ -235,10 +235,13 @@ impl Nemesis {
             let mut sources = sources
                 .unwrap_or_else(|error| Guarantee::Live.broken(format_args!("no survey: {error}")));
             for survey in sources.surveys.iter_mut().filter(|_| !has_one_machine) {
-                let bytes = survey.encode().expect("it has just been read");
+                let bytes = survey.encode(0).expect("it has just been read");
                 *survey = Survey::decode(&bytes).expect("it has just been written");
             }
-            let plan = plan(cluster, &sources)?;
+            let mut plan = plan(cluster, &sources)?;
+            if let Err(error) = cluster.confirm(&mut plan, &sources) {
+                Guarantee::Live.broken(format_args!("the plan was not confirmed: {error}"));
+            }
             members = self.rng.several(members.len(), members);
             if members
                 .iter()

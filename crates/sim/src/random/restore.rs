@@ -34,11 +34,12 @@ impl Nemesis {
         let count = self.rng.of(&[0, some]);
         let survivors = self.rng.several(count, cluster.all());
         let mut salvaged: Vec<Image> = survivors.iter().map(|&it| cluster.disk_image(it)).collect();
-        let Some(plan) = self.plan_restore(cluster, &mut salvaged) else {
+        let Some(mut plan) = self.plan_restore(cluster, &mut salvaged) else {
             // No restore is possible, so the run continues on the old disks, which have not been
             // wiped yet.
             return true;
         };
+        confirm(cluster, &mut plan, &salvaged);
         let losses = plan.report().losses.iter();
         let losses = losses.filter_map(|it| Some((it.incarnation?, it.blocks.end)));
         self.listed_losses.extend(losses);
@@ -200,6 +201,23 @@ impl Nemesis {
             }
         }
         unreachable!()
+    }
+}
+
+/// Confirms a plan, and tries again while the buckets fail.
+fn confirm(cluster: &mut Cluster, plan: &mut Plan, salvaged: &[Image]) {
+    for tries in 0.. {
+        if tries == TRIES {
+            mend_buckets(&mut cluster.world);
+        }
+        let sources = cluster.restore_sources(salvaged);
+        match cluster.confirm(plan, &sources) {
+            Ok(()) => return,
+            Err(_) if tries < TRIES => {}
+            Err(error) => {
+                Guarantee::Live.broken(format_args!("the plan was not confirmed: {error}"))
+            }
+        }
     }
 }
 

@@ -276,7 +276,7 @@ impl Scene {
         };
         let survey = Survey::take(disk, Some(&assignment))?;
         Ok(if is_saved {
-            Survey::decode(&survey.encode()?)?
+            Survey::decode(&survey.encode(0)?)?
         } else {
             survey
         })

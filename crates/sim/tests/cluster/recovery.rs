@@ -752,12 +752,7 @@ fn a_plan_is_refused_by_a_disk_that_has_changed_since_its_survey() {
 #[test]
 fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() {
     let mut cluster = six();
-    let plan = cluster
-        .crash(ALL)
-        .wipe([D, E, F])
-        .plan_recovery(ALL)
-        .unwrap();
-    cluster.recover(ALL);
+    let plan = cluster.crash(ALL).wipe([D, E, F]).recover(ALL);
     let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
     cluster.assert_converges().crash(ALL).wipe([F]);
 
@@ -819,7 +814,7 @@ fn disks_that_are_given_twice_or_do_not_belong_together_are_refused() {
         Err(SurveyError::Open(OpenError::Mismatch { .. }))
     ));
 
-    let mut bytes = cluster.survey(A).unwrap().encode().unwrap();
+    let mut bytes = cluster.survey(A).unwrap().encode(0).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     assert!(matches!(
         Survey::decode(&bytes),
@@ -1528,7 +1523,7 @@ fn a_recovery_does_not_take_a_damaged_hash_for_agreement_with_the_archive() {
 fn saved(cluster: &Cluster, whom: impl IntoIterator<Item = u8>) -> restore::Sources {
     let mut sources = cluster.recovery_sources(whom).unwrap();
     for survey in &mut sources.surveys {
-        *survey = Survey::decode(&survey.encode().unwrap()).unwrap();
+        *survey = Survey::decode(&survey.encode(0).unwrap()).unwrap();
     }
     sources
 }
@@ -1748,8 +1743,7 @@ fn snapshots_of_a_plans_disks_count_as_empty_once_its_cluster_has_run() {
     cluster.assert_archived().run_for(seconds(1)).crash(ALL);
     cluster.format([A, B, C]);
     let snapshots = ALL.map(|replica| cluster.disk_image(replica));
-    let plan = cluster.plan_recovery(ALL).unwrap();
-    cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     cluster.start(ALL).assert_converges().crash([F]);
     cluster.commit(transfer(1, 2, 100));
     cluster.assert_archived().crash(ALL);

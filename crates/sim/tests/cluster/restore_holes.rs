@@ -395,8 +395,7 @@ fn restored_onto_old_backups() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "the stores cannot restore the payment")]
-fn known_bug_v27_old_backups_can_restore_a_ledger_that_was_restored_onto_them() {
+fn old_backups_can_restore_a_ledger_that_was_restored_onto_them() {
     let mut cluster = restored_onto_old_backups();
     let paid = cluster.commit(transfer(1, 2, 1));
 

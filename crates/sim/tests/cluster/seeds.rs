@@ -188,8 +188,7 @@ fn known_bug_w269_a_new_cluster_serves_although_two_disks_have_unreadable_sector
 }
 
 #[test]
-#[should_panic(expected = "an old plan drops block 3 of replica 0")]
-fn known_bug_w275_a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
+fn a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
     mendlog_sim::simulate_disaster(1_000_000_007_012_989, 1, Trace::Off);
 }
 

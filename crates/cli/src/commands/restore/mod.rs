@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 use crate::archive::Progress;
 use crate::data::{self, GeometryName};
 use crate::error::{Context, Error, Exit, Result};
-use planning::{OPEN_FILES_PER_DIRECTORY, Planning};
+use planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning};
 
 /// Make a new cluster from the archive, and from any disks that survive
 ///
@@ -96,7 +96,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "confirm")]
     yes: bool,
     /// State that the restored cluster has never been started. It is needed to fill a replica's
-    /// directory a second time, and without an archive to fill only some of the directories, or to resume
+    /// directory a second time
     #[arg(long)]
     never_started: bool,
     #[command(flatten)]
@@ -139,7 +139,7 @@ pub fn run(args: Args) -> Result {
         .is_empty();
     let begun = find_begun_plan(&args.data)?;
     let is_resumed = begun.is_some();
-    let plan = match begun.map_or_else(|| planning.published(&sources), |it| Ok(Some(it)))? {
+    let mut plan = match begun.map_or_else(|| planning.published(&sources), |it| Ok(Some(it)))? {
         Some(plan) => args.check_matches(&plan, has_archive).map(|()| plan)?,
         None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
     };
@@ -152,19 +152,23 @@ pub fn run(args: Args) -> Result {
     {
         plan.expect_current(&sources).map_err(explain)?;
     }
-    planning.show(&plan)?;
-    let replicas = args.replica_numbers(&plan)?;
     let is_settled = is_published || plan.is_rehearsal;
-    if !(is_resumed && is_settled || planning.confirms(&plan, args.yes, !args.data.is_empty())?) {
+    let consent = Consent {
+        is_implied: is_resumed && is_settled,
+        yes: args.yes,
+        has_directories: !args.data.is_empty(),
+    };
+    let replicas = args.replica_numbers(&plan);
+    let replicas = replicas.or_else(|error| planning.show(&plan).and(Err(error)))?;
+    let prepare = |plan: &mut Plan| {
+        args.expect_every_directory(plan)?;
+        match is_settled {
+            true => Ok(()),
+            false => planning.prepare(plan, &sources, replicas.iter().copied().collect()),
+        }
+    };
+    if !planning.carry_on(&mut plan, consent, prepare)? {
         return Ok(());
-    }
-    let is_finished =
-        |path: &PathBuf| FileDisk::peek(path).is_ok_and(|it| plan.is_finished_on(&it));
-    let is_repeated =
-        !args.data.iter().all(is_finished) && plan.has_closed_any(&sources).map_err(explain)?;
-    args.check_never_started(&plan, is_repeated)?;
-    if !is_settled {
-        planning.expect_safe(&plan, &sources, replicas.iter().copied().collect())?;
     }
 
     let mut destinations = Vec::new();
@@ -359,24 +363,17 @@ impl Args {
             .exit(Exit::Usage))
     }
 
-    /// Fails if this run could make old disks, and nothing but the operator's word can rule it out.
-    /// A directory that is filled after the restored cluster has run lacks what its replica has
-    /// acknowledged, and yet counts in quorums. `is_repeated` says that an earlier run may have carried out
-    /// the plan without some of these directories.
-    fn check_never_started(&self, plan: &Plan, is_repeated: bool) -> Result {
-        let is_partial = (1..plan.cluster.replicas.into()).contains(&self.data.len());
-        if plan.has_archive
-            || plan.is_rehearsal
-            || !(is_partial || is_repeated)
-            || self.never_started
-        {
+    /// Fails if a restore with no archive is given only some of the directories. Another run could not
+    /// learn this one's incarnation, or whether its cluster has started.
+    fn expect_every_directory(&self, plan: &Plan) -> Result {
+        let is_whole = self.data.len() == usize::from(plan.cluster.replicas);
+        if plan.has_archive || plan.is_rehearsal || is_whole {
             return Ok(());
         }
         Err(Error::new(
-            "without an archive, nothing shows whether the restored cluster has run, so nothing was changed",
+            "without an archive, one run must fill the directories of all the replicas, so nothing was changed",
         )
-        .help("if none of its replicas has ever been started, add --never-started")
-        .help("if one has, start this replica on an empty directory: a restored one could make the cluster lose payments"))
+        .help("give --data a directory for each replica, and then move each to its machine"))
     }
 
     fn explain(&self, error: RestoreError) -> Error {

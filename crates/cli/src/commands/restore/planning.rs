@@ -52,13 +52,25 @@ pub struct Planning {
     /// back too far
     #[arg(long, value_name = "N")]
     from_incarnation: Option<u64>,
-    /// Carry out the plan without a prompt, if this is its token or its new incarnation
+    /// Carry out the plan without a prompt, if this is its token. Once it has been begun, its new
+    /// incarnation will do too
     #[arg(long, value_name = "TOKEN")]
     pub confirm: Option<String>,
     #[command(flatten)]
     pub format: Format,
     #[command(flatten)]
     old_cluster: OldCluster,
+}
+
+/// What stands for the operator's consent to a plan, besides `--confirm`.
+#[derive(Clone, Copy)]
+pub struct Consent {
+    /// Whether the plan was confirmed in an earlier run.
+    pub is_implied: bool,
+    /// Whether `--yes` was given.
+    pub yes: bool,
+    /// Whether this machine has directories to carry the plan out on.
+    pub has_directories: bool,
 }
 
 fn parse_hash(text: &str) -> Result<Hash, &'static str> {
@@ -165,6 +177,33 @@ impl Planning {
         Ok(plans.into_iter().find(|it| it.is_named_by(token)))
     }
 
+    /// Prints the plan, and runs `prepare` if the operator consents to it. Returns whether it did.
+    ///
+    /// If there will be no prompt, the plan is printed last, so that it shows its new incarnation.
+    pub fn carry_on(
+        &self,
+        plan: &mut Plan,
+        consent: Consent,
+        prepare: impl FnOnce(&mut Plan) -> Result,
+    ) -> Result<bool> {
+        let is_given = match &self.confirm {
+            Some(token) => plan.is_named_by(token),
+            None => consent.is_implied || consent.yes && !needs_a_person(plan),
+        };
+        if is_given {
+            let prepared = prepare(plan);
+            self.show(plan)?;
+            return prepared.map(|()| true);
+        }
+        self.show(plan)?;
+        if !self.asks(plan, consent)? {
+            return Ok(false);
+        }
+        prepare(plan)?;
+        eprintln!("The new incarnation is {}.", plan.founding.incarnation);
+        Ok(true)
+    }
+
     /// Prints the plan. Fails if `--confirm` names another.
     pub fn show(&self, plan: &Plan) -> Result {
         self.format
@@ -178,23 +217,13 @@ impl Planning {
         }
     }
 
-    /// Gets confirmation of a plan that has been shown: from `--confirm`, from `yes`, or at a prompt.
-    /// If it returns false, it has printed what to do next.
-    pub fn confirms(&self, plan: &Plan, yes: bool, has_directories: bool) -> Result<bool> {
-        let report = plan.report();
-        let again = format!("run this command again with --confirm {}", report.token);
-        // A rehearsal gives up nothing real, but a drill must not pass over damage.
-        let needs_a_person = match plan.is_rehearsal {
-            true => {
-                !report.cautions.is_empty()
-                    || report.given_up().any(|it| it.kind != LossKind::Branch)
-            }
-            false => report.may_lose_entries(),
-        };
-        if self.confirm.is_some() || yes && !needs_a_person {
-            return Ok(true);
-        }
-        if yes {
+    /// Asks at a prompt for consent to a plan that has been shown. If it returns false, it has
+    /// printed what to do next.
+    fn asks(&self, plan: &Plan, consent: Consent) -> Result<bool> {
+        let has_directories = consent.has_directories;
+        let token = plan.report().token;
+        let again = format!("run this command again with --confirm {token}");
+        if consent.yes {
             return Err(Error::new(
                 "this plan may lose entries, so --yes is not enough, and nothing was changed",
             )
@@ -226,9 +255,16 @@ impl Planning {
         }
     }
 
+    /// Makes a confirmed plan final, once it is safe to carry out.
+    pub fn prepare(&self, plan: &mut Plan, sources: &Sources, members: ReplicaSet) -> Result {
+        self.expect_safe(plan, sources, members)?;
+        let drawn = plan.draw_incarnation(sources, rand::random());
+        drawn.map_err(|error| self.explain(error))
+    }
+
     /// Fails unless every store is accounted for, the old cluster has stopped, and the plan still lists
     /// all that it gives up. `members` are the replicas whose disks a recovery is about to take over.
-    pub fn expect_safe(&self, plan: &Plan, sources: &Sources, members: ReplicaSet) -> Result {
+    fn expect_safe(&self, plan: &mut Plan, sources: &Sources, members: ReplicaSet) -> Result {
         let explain = |error| self.explain(error);
         plan.expect_stores_declared(sources).map_err(explain)?;
         let began = Instant::now();
@@ -247,7 +283,7 @@ impl Planning {
         }
         let addresses = call.addresses().map_err(explain)?;
         (self.old_cluster).expect_silent(plan.founding, members, &addresses)?;
-        plan.expect_current(sources).map_err(explain)?;
+        plan.expect_current_or_begun(sources).map_err(explain)?;
         let kept = plan.kept_incarnation();
         plan.expect_stopped(|it| self.is_gone(it, kept))
             .map_err(|error| explain_running(error, kept))
@@ -295,6 +331,18 @@ impl Planning {
             .help("check that disk, or leave it out"),
             other => explain(other),
         }
+    }
+}
+
+/// Whether `--yes` is not enough for a plan. A rehearsal gives up nothing real, but a drill must not
+/// pass over damage.
+fn needs_a_person(plan: &Plan) -> bool {
+    let report = plan.report();
+    match plan.is_rehearsal {
+        true => {
+            !report.cautions.is_empty() || report.given_up().any(|it| it.kind != LossKind::Branch)
+        }
+        false => report.may_lose_entries(),
     }
 }
 

@@ -97,7 +97,12 @@ fn summary(plan: &Plan) -> String {
     };
     let stores = &plan.report().census.stores;
     let mut rows = vec![
-        ("New incarnation", plan.founding.incarnation.to_string()),
+        (
+            "New incarnation",
+            incarnation(plan).map_or("is drawn when you confirm the plan".into(), |it| {
+                it.to_string()
+            }),
+        ),
         (
             "New cluster",
             format!(
@@ -174,7 +179,7 @@ pub fn to_json(plan: &Plan) -> Value {
     json!({
         "ledger": plan.founding.ledger.to_string(),
         "parent_incarnation": plan.kept_incarnation(),
-        "incarnation": plan.founding.incarnation,
+        "incarnation": incarnation(plan),
         "cluster": plan.cluster.name,
         "replicas": plan.cluster.replicas,
         "rehearsal": plan.is_rehearsal,
@@ -196,6 +201,11 @@ pub fn to_json(plan: &Plan) -> Value {
         "disks_needed": disks_needed(plan),
         "token": (disks_needed(plan) == 0).then(|| report.token.to_string()),
     })
+}
+
+/// The new incarnation, once it has been drawn.
+fn incarnation(plan: &Plan) -> Option<u64> {
+    plan.is_numbered().then_some(plan.founding.incarnation)
 }
 
 /// How many more directories a recovery needs before it can be applied.
