@@ -152,6 +152,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [only-a-plan-gives-up.md](only-a-plan-gives-up.md) | Only a plan gives up archived entries |
 | [parsing-checkpoints.md](parsing-checkpoints.md) | Parsing a checkpoint before relying on it |
 | [watermarks.md](watermarks.md) | Watermarks: a floor for the log, off the data disk |
+| [one-machine.md](one-machine.md) | One machine for each member |
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |

@@ -1,6 +1,9 @@
 # A30: in a cold start, a copy that extends an idle cluster's log wins the view change
 
-**Status:** open, partly fixed
+**Status:** fixed
+
+**Closed by [one machine for each member](../one-machine.md).** A copy takes no payment, so its disk has none to bring in: `a_copys_disk_has_no_payment_to_bring_into_a_cold_start`.
+The old expected failure cloned running machines that had no founding files. That remains as a limit, for the reason under "The last batch cannot be kept out". The rest of this page is from before that.
 
 **Since [watermarks](../watermarks.md).** With TLS, a start also waits if one disk has committed what three current disks lack, whatever its notes say: `a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start`.
 What remains is a cluster with no founding files, or entries that the copy had logged and not yet recorded as committed.

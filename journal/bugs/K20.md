@@ -1,6 +1,9 @@
 # K20: clones of two replicas form a second majority
 
-**Status:** open
+**Status:** fixed
+
+**Closed by [one machine for each member](../one-machine.md).** Copied directories stop: `copies_of_two_members_form_no_second_majority`. "A lost site" no longer makes two machines for one seat.
+Images, and clusters with no founding files, remain as limits. The rest of this page is from before that.
 
 **Found by** a review of the known limits, by a model.
 

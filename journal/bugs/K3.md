@@ -1,6 +1,9 @@
 # K3: machines that a cluster has left form a second ledger
 
-**Status:** open
+**Status:** fixed
+
+**Closed by [one machine for each member](../one-machine.md).** A copy of the directories stops, with or without an archive: `with_no_archive_a_clusters_copy_stops_and_the_cluster_pays`, `a_copy_of_a_whole_cluster_stops_and_the_original_serves`.
+The old expected failure had no founding files. Such a trial, and an image under the same names, are limits, whose two histories that page gives. The rest of this page is from before that.
 
 **Found by** an independent test of the known losses on real processes, by a model.
 

@@ -1,6 +1,9 @@
 # K55: a member that missed replacements cannot find the successors
 
-**Status:** open, partly fixed
+**Status:** fixed
+
+**Closed by [one machine for each member](../one-machine.md).** A successor whose table lists both machines is no copy, so its addresses are taken: `a_member_that_missed_a_cold_start_too_is_the_fourth`.
+A member with an empty disk, which could not be the fourth anyway, or with no founding file, still needs them in `--peers`. The rest of this page is from before that.
 
 **Found by** a review of the known limits, by a model.
 

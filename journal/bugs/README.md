@@ -28,7 +28,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [A21](A21.md) | Two power cuts make a replica with no log give up its disk | fixed |
 | [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | fixed |
 | [A23](A23.md) | Two power cuts empty a replica that changed view while it checked its superblock | fixed |
-| [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, partly fixed** |
+| [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | fixed |
 | [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | fixed |
 | [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | fixed |
 | [A40](A40.md) | Below level 3, the `Restored` entry says too little | fixed |
@@ -413,7 +413,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 |---|---|---|
 | [K1](K1.md) | Two old disks start before the holders | fixed |
 | [K2](K2.md) | A reboot onto the old volumes loses payments | fixed |
-| [K3](K3.md) | Machines that a cluster has left form a second ledger | open |
+| [K3](K3.md) | Machines that a cluster has left form a second ledger | fixed |
 | [K4](K4.md) | `restore --yes` from directories that the cluster has left loses payments | fixed |
 | [K5](K5.md) | A waived store returns after a recovery, and its payments stay lost | fixed |
 | [K6](K6.md) | A store that is added after a recovery has payments that stay lost | fixed |
@@ -430,7 +430,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
 | [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
 | [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | open |
-| [K20](K20.md) | Clones of two replicas form a second majority | open |
+| [K20](K20.md) | Clones of two replicas form a second majority | fixed |
 | [K21](K21.md) | A plan does not list a standby that only a checkpoint names | fixed |
 | [K22](K22.md) | A recovery that may have lost payments takes new ones at once | fixed |
 | [K23](K23.md) | Below level 4, a cold start does not know of a store that its settings leave out | fixed |
@@ -462,7 +462,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K51](K51.md) | Banks' caps are shown without a certificate | fixed |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
 | [K54](K54.md) | Replicas with no fault refuse calls | fixed |
-| [K55](K55.md) | A member that missed replacements cannot find the successors | open |
+| [K55](K55.md) | A member that missed replacements cannot find the successors | fixed |
 | [K56](K56.md) | An empty successor cannot be the fourth voter | fixed |
 | [K57](K57.md) | A copy's disk on a standby holds up a cold start | open |
 | [K58](K58.md) | One replica with the wrong store halts a cold start | open |
@@ -721,7 +721,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V23](V23.md) | A restore to a position still calls a refilled store not read | fixed |
 | [V26](V26.md) | A replica that missed the end of a denial does not rejoin while that replica leads | open |
 | [W183](W183.md) | Old machines start without voters that they cannot call back | fixed |
-| [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | open |
+| [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | fixed |
 | [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | open |
 | [W221](W221.md) | One unreadable object of a given-up log keeps a store out of use | fixed |
 | [W222](W222.md) | `accept-time` does nothing while the log's time is ahead of a doubted clock | fixed |
@@ -777,7 +777,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |
 | [W280](W280.md) | Naming a silent member's store for a while makes `open` forget it | fixed |
-| [W281](W281.md) | A pause of the callers ends the wait of old machines | open |
+| [W281](W281.md) | A pause of the callers ends the wait of old machines | fixed |
 | [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | open |
 | [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |
 | [W310](W310.md) | An older note of a member's stores replaces a newer one | open |
+| [Y1](Y1.md) | A copy serves if its file system has no birth times | fixed |
+| [Z2](Z2.md) | `member replace` beside two failed disks stops the cluster | fixed |

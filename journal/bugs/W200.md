@@ -1,6 +1,8 @@
 # W200: a running copy that is given the real archive displaces an idle cluster
 
-**Status:** open
+**Status:** fixed
+
+**Closed by [one machine for each member](../one-machine.md).** A copy never runs, so it records nothing in any store: `a_copy_that_is_given_the_real_store_displaces_nobody`. The rest of this page is from before that.
 
 **Found by** an independent test of the fixes, by a model.
 

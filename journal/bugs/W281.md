@@ -1,6 +1,9 @@
 # W281: a pause of the callers ends the wait of old machines
 
-**Status:** open
+**Status:** fixed
+
+**Closed by [one machine for each member](../one-machine.md).** A caller on its member's machine is no copy, so its watermark is kept like a voter's, in the `shortfall` note, with no timer: `no_silence_of_the_callers_and_no_restart_ends_the_wait_for_them`.
+Without founding files the timer remains, and three old disks are beyond the bounds. The rest of this page is from before that.
 
 **Found by** an independent test of the fixes, by a model.
 

@@ -111,6 +111,14 @@ impl<const N: usize> Machines<N> {
         true
     }
 
+    /// Keeps only the members that pass a test.
+    pub fn retain(&mut self, keeps: impl Fn(MemberId) -> bool) {
+        if !self.iter().all(|it| keeps(it.0)) {
+            let earlier = std::mem::replace(self, Self::none(self.incarnation));
+            self.extend(earlier.iter().filter(|it| keeps(it.0)));
+        }
+    }
+
     /// A member that the two tables put on different machines, if there is one.
     pub fn conflict<const M: usize>(&self, other: &Machines<M>) -> Option<MemberId> {
         let differs = |&(member, id): &_| other.get(member).is_some_and(|it| it != id);

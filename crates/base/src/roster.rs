@@ -91,9 +91,7 @@ pub struct Roster {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RosterError {
     /// The cluster is too small for the change.
-    #[error(
-        "it takes a cluster of three replicas to have standbys, and of four to replace a member"
-    )]
+    #[error("it takes a cluster of three replicas to have standbys")]
     TooFewSeats,
     /// A seat is vacant.
     #[error("a replacement is under way; wait until it has finished")]
@@ -251,11 +249,9 @@ impl Roster {
     /// kept for the second.
     pub fn vacated(&self, pairs: &[(MemberId, MemberId)]) -> Result<Self, RosterError> {
         let mut next = self.begin_change()?;
-        // Those who stay must be enough for a cold start, which takes a witness set and one more.
-        let most = Self::MAX_REPLACED.min(usize::from(self.seats / 2 - 1));
-        if most == 0 {
-            return Err(RosterError::TooFewSeats);
-        }
+        // Those who stay must be enough for a cold start, which takes a witness set and one more. In
+        // a cluster of three they never are, so its primary replaces only a member that is gone for good.
+        let most = usize::from(self.seats / 2 - 1).clamp(1, Self::MAX_REPLACED);
         if !(1..=most).contains(&pairs.len()) {
             return Err(RosterError::Count(most));
         }
@@ -397,7 +393,7 @@ mod tests {
             (6, &[][..], Count(2)),
             (6, &[(0, 6), (1, 7), (2, 8)], Count(2)),
             (5, &[(0, 5), (1, 6)], Count(1)),
-            (3, &[(0, 3)], TooFewSeats),
+            (3, &[(0, 3), (1, 4)], Count(1)),
             (6, &[(6, 7)], NotSeated(ReplicaId(6))),
             (6, &[(0, 1)], Seated(ReplicaId(1))),
             (6, &[(200, 6)], Unknown(ReplicaId(200))),

@@ -557,6 +557,16 @@ pub enum Event {
         /// The founding (ledger ID and incarnation) that this replica's disk belongs to.
         ours: Founding,
     },
+    /// A process calls as a member whose machine it is not on, so its messages are ignored.
+    #[error(
+        "a process that calls as member {member} is ignored, as it is not on that member's machine, {listed}"
+    )]
+    OtherMachine {
+        /// The member.
+        member: mendlog_base::MemberId,
+        /// The machine that the log has for it.
+        listed: mendlog_base::MachineId,
+    },
     /// A peer's committed log has forked from this replica's, so its messages are ignored.
     #[error(
         "replica {peer} is ignored, as its committed log differs from this one's at or before block {block}; one of \
@@ -659,6 +669,21 @@ pub enum StopReason {
     /// The operator has removed this member.
     #[error("this member has been removed from the cluster")]
     Removed,
+    /// The cluster has another machine for this member.
+    #[error("member {member} is machine {listed}, and this is machine {own}")]
+    OtherMachine {
+        /// This member.
+        member: mendlog_base::MemberId,
+        /// The machine that the log has for it.
+        listed: mendlog_base::MachineId,
+        /// The machine that this process runs on.
+        own: mendlog_base::MachineId,
+    },
+    /// The cluster knows its members by their machines, and this process has no state directory.
+    #[error(
+        "each member of this cluster is one machine, and this replica has no founding file to show which it is on"
+    )]
+    NoMachine,
     /// A majority of the replicas belong to another founding (another ledger, or another
     /// incarnation of this one) than this disk does.
     #[error(
@@ -741,6 +766,12 @@ impl StopReason {
             Self::Displaced => {
                 "find out what else is running with this --archive, and keep this directory; see \"Moving a stopped \
                  cluster\" in docs/operations.md"
+            }
+            Self::OtherMachine { .. } | Self::NoMachine => {
+                "a copy of a member's files never serves. If this is the member's own machine, mount its state \
+                 volume, and check --founding-file and the data disk. If that machine is gone, give this one the \
+                 next member's number and an empty directory, and run `mendlog member replace`; see docs/members.md. \
+                 To move a stopped cluster, or to rehearse on a copy, see docs/disaster-recovery.md"
             }
             Self::Removed => {
                 "its machine and its disk are no longer needed, and its number cannot be used again"

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::{Instant, Level, MemberId, MemberSet, ReplicaId, ReplicaSet, Roster};
+use mendlog_base::{
+    Instant, Level, MachineId, Machines, MemberId, MemberSet, ReplicaId, ReplicaSet, Roster,
+};
 use mendlog_ledger::KeySeed;
 use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
@@ -36,6 +38,10 @@ pub struct Context {
     /// The roster that is in effect, which gives the member in each place.
     pub roster: Roster,
     pub stamp: Stamp,
+    /// The machine that this process runs on, if it has a state directory.
+    pub machine: Option<MachineId>,
+    /// The members' machines in this incarnation, as far as this process knows them.
+    pub machines: Machines,
     pub boot: BootId,
     /// The founding (ledger ID and incarnation) that this replica belongs to, according to its
     /// superblock.

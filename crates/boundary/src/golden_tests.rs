@@ -1182,6 +1182,7 @@ fn lineage_bodies() -> [Body; 2] {
 pub fn superblock() -> Superblock {
     let critical = Critical {
         roster: None,
+        machines: None,
         levels: RecordedLevels {
             required: Level(0xe1),
             in_force: Level(0xe2),

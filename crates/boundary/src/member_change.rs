@@ -24,12 +24,15 @@ pub enum MemberRefusal {
     /// The replica does not lead a view that may log controls.
     #[error("this replica is not the primary, or writes are halted")]
     NotLeading,
-    /// The ledger's level has no rosters.
-    #[error("members can be changed only from level 4; run `mendlog level raise 4` first")]
+    /// The ledger has yet to be raised to the level that has machine IDs.
+    #[error("members cannot be changed during this upgrade; run `mendlog level raise 6` first")]
     LevelTooLow,
     /// An earlier change has not been applied yet.
     #[error("another change is being logged; try again")]
     Busy,
+    /// Some voter has yet to acknowledge what is committed, and may be about to.
+    #[error("the primary is checking which replicas still acknowledge; try again")]
+    Checking,
     /// The roster does not allow it.
     #[error(transparent)]
     Roster(#[from] RosterError),

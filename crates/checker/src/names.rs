@@ -110,6 +110,7 @@ impl Names {
             | Control::DropStore { .. }
             | Control::MemberAddress { .. }
             | Control::MemberKey(_)
+            | Control::Machines(_)
             | Control::SetIdWindow(_)
             | Control::MoveHorizon(_)
             | Control::SetAccess { .. }

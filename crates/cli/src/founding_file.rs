@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use mendlog_base::Hash;
-use mendlog_replica::{Founding, Role};
+use mendlog_replica::Founding;
 use mendlog_server::Handle;
 use tempfile::NamedTempFile;
 
@@ -20,7 +20,17 @@ use crate::error::{Error, Exit, Result};
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// The pause before a failed write is tried again.
-const RETRY_PERIOD: Duration = Duration::from_secs(10);
+pub const RETRY_PERIOD: Duration = Duration::from_secs(10);
+
+/// Waits until the replica serves, and returns its founding.
+pub async fn served_founding(replica: &Handle) -> Founding {
+    loop {
+        match replica.status().await.served {
+            Some(founding) => return founding,
+            None => tokio::time::sleep(POLL_PERIOD).await,
+        }
+    }
+}
 
 /// A founding file, and what it said at the start.
 #[derive(Clone)]
@@ -76,14 +86,7 @@ impl FoundingFile {
     /// Waits until the replica serves, and then records its founding if that is new. It is new after
     /// the first start, and after a recovery or a restore.
     pub async fn keep(self, replica: Handle) {
-        let founding = loop {
-            let status = replica.status().await;
-            let is_serving = status.role != Role::Recovering && status.wait.is_none();
-            match status.founding.filter(|_| is_serving) {
-                Some(founding) => break founding,
-                None => tokio::time::sleep(POLL_PERIOD).await,
-            }
-        };
+        let founding = served_founding(&replica).await;
         if self.expected == Some(founding) {
             return;
         }

@@ -178,6 +178,15 @@ mod tests {
     }
 
     #[test]
+    fn a_file_with_no_birth_time_is_no_machine() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("founding.machine-2");
+        std::os::unix::fs::symlink("/proc/version", path).unwrap();
+        let refusal = format!("{:?}", open(directory.path(), 2).err());
+        assert!(refusal.contains("keeps no birth times"), "{refusal}");
+    }
+
+    #[test]
     fn only_one_process_has_a_members_files() {
         let directory = tempfile::tempdir().unwrap();
         let _held = open(directory.path(), 2).unwrap();

@@ -63,6 +63,14 @@ pub enum Control {
         /// Each member's number, with the number of the replica that it acts as.
         places: Vec<(u32, u32)>,
     },
+    /// Says which machine each of some members is. The cluster logs this control itself; clients
+    /// cannot send it.
+    Machines {
+        /// The incarnation for the rest of which it holds.
+        incarnation: u64,
+        /// Each member's number, with its machine ID.
+        members: Vec<(u32, String)>,
+    },
     /// Says where a member listens for its peers.
     MemberAddress {
         /// The member's number.

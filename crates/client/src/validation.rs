@@ -63,7 +63,9 @@ impl Control {
             "only the cluster can log that its disks are accepted",
         )?;
         match self {
-            Self::Members { .. } => require(false, "only the cluster can log its members"),
+            Self::Members { .. } | Self::Machines { .. } => {
+                require(false, "only the cluster can log its members")
+            }
             Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }
             | Self::SetReceiving { bank: Some(0), .. }

@@ -49,6 +49,7 @@ impl Control {
             | Self::MoveHorizon(_)
             | Self::RaiseLevel(_)
             | Self::Members(_)
+            | Self::Machines(_)
             | Self::MemberAddress { .. }
             | Self::MemberKey(_)
             | Self::AllowDates { .. } => false,

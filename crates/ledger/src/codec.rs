@@ -66,6 +66,7 @@ const ACCEPT_DISKS: u8 = 35;
 const MEMBERS: u8 = 36;
 const MEMBER_ADDRESS: u8 = 37;
 const MEMBER_KEY: u8 = 38;
+const MACHINES: u8 = 80;
 const SET_ACCESS: u8 = 40;
 const REQUIRE_APPROVAL: u8 = 41;
 const WITHDRAW_PROPOSAL: u8 = 42;
@@ -136,6 +137,10 @@ impl Operation {
                 (member, address)
                     .serialize(out)
                     .expect("a Vec takes any write");
+            }
+            Self::Control(Control::Machines(machines)) => {
+                out.extend_from_slice(&[CONTROL, MACHINES]);
+                machines.serialize(out).expect("a Vec takes any write");
             }
             Self::Control(Control::MemberKey(key)) => {
                 out.extend_from_slice(&[CONTROL, MEMBER_KEY]);
@@ -310,6 +315,9 @@ impl Control {
                 .ok()
                 .map(Self::RecordStore),
             MEMBERS => BorshDeserialize::deserialize(bytes).ok().map(Self::Members),
+            MACHINES => BorshDeserialize::deserialize(bytes)
+                .ok()
+                .map(Self::Machines),
             MEMBER_ADDRESS => BorshDeserialize::deserialize(bytes)
                 .ok()
                 .map(|(member, address)| Self::MemberAddress { member, address }),

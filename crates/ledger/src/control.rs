@@ -73,6 +73,9 @@ pub enum Control {
     },
     /// Records a successor's receipt key. This entry's receipt lets a bank add the key to its list.
     MemberKey(MemberKey),
+    /// Says which machine each of some members is. It is refused if one already has another. The
+    /// primary or a plan logs this control; clients cannot submit it.
+    Machines(crate::NewMachines),
     /// Sets the size of the ID window, within which duplicate transfer IDs are detected. After the
     /// log's first entry, the window can only be widened. The primary logs this control; clients
     /// cannot submit it.
@@ -172,6 +175,7 @@ impl Control {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
             Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::FINALITY,
             Self::GaveUp(_) => Level::FINALITY,
+            Self::Machines(_) => Level::V6,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit >= Limit::IdWithDate => Level::EVIDENCE,
@@ -220,6 +224,7 @@ impl Control {
             | Self::Members(_)
             | Self::MemberAddress { .. }
             | Self::MemberKey(_)
+            | Self::Machines(_)
             | Self::SetIdWindow(_)
             | Self::MoveHorizon(_)
             | Self::SetAccess { .. }
@@ -244,6 +249,7 @@ impl Control {
                 | Self::RecordStore(_)
                 | Self::Members(_)
                 | Self::AcceptDisks { .. }
+                | Self::Machines(_)
                 | Self::SetIdWindow(_)
                 | Self::MoveHorizon(_)
                 | Self::AllowDates { .. }

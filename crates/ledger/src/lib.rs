@@ -70,7 +70,7 @@ pub use ledger::{
     UndatedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
-pub use members::{MemberAddress, MemberKey, Members};
+pub use members::{MemberAddress, MemberKey, Members, NewMachines};
 pub use operation::{
     Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,
     Transfer, TransferKind,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Addresses, MemberId, MemberSet, Position, ReplicaId, Roster};
+use mendlog_base::{
+    Addresses, MachineId, Machines, MemberId, MemberSet, Position, ReplicaId, Roster,
+};
 
 use crate::StoreName;
 
@@ -50,6 +52,9 @@ pub struct MemberKey {
     pub key: [u8; 32],
 }
 
+/// The machines that one entry lists. That is enough for a cold start of the largest cluster.
+pub type NewMachines = Machines<9>;
+
 /// All that the log says about the members.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Members {
@@ -59,10 +64,18 @@ pub struct Members {
     pub addresses: Arc<Addresses>,
     /// The entry that has each seated successor's [`MemberKey`].
     pub key_entries: BTreeMap<MemberId, Position>,
+    /// The members' machines in the last incarnation that has logged any, from level 6.
+    pub machines: Option<Machines>,
 }
 
 /// One member's part of a snapshot.
 type Record = (MemberId, Option<String>, Option<Position>);
+
+/// A machine's part of a snapshot: its member's number with [`MACHINE_FLAG`], the incarnation, and its ID.
+type MachineRecord = (u8, u64, MachineId);
+
+/// Tells the two kinds of record apart, since no member's number has this bit.
+const MACHINE_FLAG: u8 = Roster::MEMBER_LIMIT;
 
 impl Members {
     /// Returns false if the roster is out of date.
@@ -74,8 +87,26 @@ impl Members {
             self.roster = Some(roster);
             let is_seated = |member| roster.place_of(member).is_some_and(|it| roster.is_seat(it));
             self.key_entries.retain(|&member, _| is_seated(member));
+            let machines = self.machines.as_mut();
+            if let Some(machines) = machines.filter(|it| it.incarnation() == roster.incarnation) {
+                machines.retain(|member| !roster.is_removed(member));
+            }
+            self.machines.take_if(|it| it.is_empty());
         }
         is_new
+    }
+
+    /// Returns false, and changes nothing, if a member already has another machine in that incarnation.
+    pub(crate) fn add_machines(&mut self, new: &NewMachines) -> bool {
+        let incarnation = new.incarnation();
+        let known = self.machines.filter(|it| it.incarnation() == incarnation);
+        let mut machines = known.unwrap_or(Machines::none(incarnation));
+        let is_consistent = machines.conflict(new).is_none();
+        if is_consistent {
+            machines.extend(new.iter());
+            self.machines = Some(machines);
+        }
+        is_consistent
     }
 
     pub(crate) fn set_address(&mut self, member: MemberId, address: MemberAddress) {
@@ -104,7 +135,7 @@ impl Members {
         is_new
     }
 
-    /// Appends a header, and then one record for each member that has an address or a key.
+    /// Appends a header, one record for each member that has an address or a key, and one for each machine.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let addresses = &self.addresses.by_member;
         let members: MemberSet = addresses
@@ -112,7 +143,9 @@ impl Members {
             .chain(self.key_entries.keys())
             .copied()
             .collect();
-        let header = (self.roster, self.addresses.revision, members.len() as u8);
+        let machines = self.machines.unwrap_or(Machines::none(0));
+        let records = (members.len() + machines.len()) as u8;
+        let header = (self.roster, self.addresses.revision, records);
         header.serialize(out).expect("a Vec takes any write");
         for member in members.iter() {
             let record = (
@@ -120,6 +153,10 @@ impl Members {
                 addresses.get(&member),
                 self.key_entries.get(&member),
             );
+            record.serialize(out).expect("a Vec takes any write");
+        }
+        for (member, id) in machines.iter() {
+            let record: MachineRecord = (member.0 | MACHINE_FLAG, machines.incarnation(), id);
             record.serialize(out).expect("a Vec takes any write");
         }
     }
@@ -133,11 +170,17 @@ impl Members {
     }
 
     pub(crate) fn take_record(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        if bytes.first()? & MACHINE_FLAG != 0 {
+            let (number, incarnation, id) = MachineRecord::deserialize(bytes).ok()?;
+            let machines = self.machines.get_or_insert(Machines::none(incarnation));
+            let is_new = machines.insert(ReplicaId(number & !MACHINE_FLAG), id);
+            return (is_new && machines.incarnation() == incarnation).then_some(());
+        }
         let (member, address, key_entry) = Record::deserialize(bytes).ok()?;
         let addresses = &mut Arc::make_mut(&mut self.addresses).by_member;
         addresses.extend(address.map(|it| (member, it)));
         self.key_entries.extend(key_entry.map(|it| (member, it)));
-        (member.0 < Roster::MEMBER_LIMIT).then_some(())
+        Some(())
     }
 }
 
@@ -182,10 +225,33 @@ mod tests {
         assert!(members.key_entries.is_empty());
     }
 
+    fn machine(incarnation: u64, member: u8, name: &str) -> NewMachines {
+        let mut new = Machines::none(incarnation);
+        new.insert(ReplicaId(member), MachineId::of(name.as_bytes()));
+        new
+    }
+
+    #[test]
+    fn a_member_has_one_machine_until_it_is_removed_or_the_incarnation_ends() {
+        let mut members = replaced();
+        let listed = |it: &Members| it.machines.map(|it| it.len());
+        let entries = [(2, "a"), (2, "b"), (6, "c"), (2, "a")];
+        let outcomes = entries.map(|it| members.add_machines(&machine(0, it.0, it.1)));
+        assert_eq!(outcomes, [true, false, true, true]);
+        assert_eq!(listed(&members), Some(2));
+
+        members.set_roster(members.roster.unwrap().without(ReplicaId(2)).unwrap());
+        assert_eq!(listed(&members), Some(1));
+        assert!(members.add_machines(&machine(9, 6, "d")));
+        assert_eq!(listed(&members), Some(1));
+    }
+
     #[test]
     fn a_snapshot_keeps_the_members() {
         let mut members = replaced();
         members.add_key(Position(5), key(6, 2, 0));
+        members.add_machines(&machine(0, 6, "a"));
+        members.add_machines(&machine(0, 127, "b"));
         members.set_address(ReplicaId(127), MemberAddress::new("g:7500").unwrap());
         let mut bytes = Vec::new();
         members.encode(&mut bytes);

@@ -62,6 +62,9 @@ impl Operation {
             Self::Control(Control::MemberAddress { address, .. }) => (!address.is_well_formed())
                 .then_some("member_address.address must be HOST:PORT, or empty"),
             Self::Control(Control::MemberKey(_)) => None,
+            Self::Control(Control::Machines(machines)) => {
+                machines.is_empty().then_some("machines must list a member")
+            }
             Self::Control(Control::RequireApproval { .. } | Control::WithdrawProposal(_)) => None,
             Self::Control(Control::AcceptDisks { .. }) => None,
             Self::Control(Control::RaiseLevel(level)) => {

@@ -64,6 +64,7 @@ replica_events! {
     Joined => "Joined", "This empty replica has joined an existing ledger, and will rebuild from its peers";
     FormattedTooLate => "FormattedTooLate", "The disk was formatted after the ledger began, so it counts as empty";
     ForeignPeer => "ForeignPeer", "A peer is ignored, because its disk belongs to another ledger or incarnation";
+    OtherMachine => "OtherMachine", "A process is ignored, because it is not on the machine of the member that it calls as";
     DivergedPeer => "DivergedPeer", "A peer is ignored, because it has committed different entries";
     BucketFailing => "ArchiveStoreFailing", "One of the archive's stores cannot be used; payments continue";
     BucketRecovered => "ArchiveStoreRecovered", "A store that was failing can be used again";

@@ -94,6 +94,8 @@ pub enum Fault {
     MistakenFormat,
     /// A disk is replaced by one that holds another ledger.
     ForeignDisk,
+    /// A member is started on another machine, with a copy of its files or with a blank disk.
+    OtherMachine,
     /// Some blocks on a replica's disk are overwritten with blocks from another ledger's disk.
     ForeignBlocks,
     /// Replicas crash, or are partitioned or wiped, while a new cluster is starting for the first
@@ -221,6 +223,8 @@ pub enum Mark {
     FormattedDiskRebuilt,
     /// A replica stopped because its disk holds another ledger.
     ForeignDiskStopped,
+    /// A replica stopped because it was not on its member's machine.
+    OtherMachineStopped,
     /// A majority of the disks were formatted by mistake, and those replicas did not start a second
     /// ledger.
     SecondFoundingRefused,

@@ -27,6 +27,8 @@ pub struct Setup {
     pub spares: u8,
     /// Whether each machine keeps a watermark, on a system disk that no fault touches.
     pub keeps_watermarks: bool,
+    /// Whether each machine has a machine ID and a record of its peer name, on the same disk.
+    pub has_machine_ids: bool,
     /// The sizes of log files, segments and tables.
     pub geometry: Geometry,
     /// The ID window that the replicas are formatted with. `None` for the default.
@@ -85,6 +87,7 @@ impl Setup {
             replicas,
             spares: 0,
             keeps_watermarks: false,
+            has_machine_ids: false,
             geometry: Geometry::default(),
             tuning: Tuning {
                 cache_blocks: 0,
@@ -180,12 +183,14 @@ impl Setup {
             clock_accuracy: 25,
             last_position: Tuning::default().last_position,
         };
+        let has_state_directories =
+            seed >= Self::FIRST_FULL_SEED && !Rng::new(seed.rotate_left(7)).one_in(4);
         let mut setup = Self {
             seed,
             replicas,
             spares: 0,
-            keeps_watermarks: seed >= Self::FIRST_FULL_SEED
-                && !Rng::new(seed.rotate_left(7)).one_in(4),
+            keeps_watermarks: has_state_directories,
+            has_machine_ids: has_state_directories,
             geometry,
             id_window: None,
             tuning,

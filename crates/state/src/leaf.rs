@@ -331,6 +331,15 @@ impl Message<'_> {
                     });
                 }
             }),
+            Control::Machines(machines) => self.nested(100, |m| {
+                m.number(1, machines.incarnation());
+                for (member, id) in machines.iter() {
+                    m.nested(2, |m| {
+                        m.number(1, member.0);
+                        m.text(2, id.to_string().as_bytes());
+                    });
+                }
+            }),
             Control::MemberAddress { member, address } => self.nested(37, |m| {
                 m.number(1, member.0);
                 m.text(2, address.as_str().as_bytes());

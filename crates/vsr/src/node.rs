@@ -208,6 +208,26 @@ impl Node {
         }
     }
 
+    /// On a primary, the voters whose disks have acked at least `blocks` blocks in this view. In any
+    /// other role, the set is empty.
+    pub fn ackers_of(&self, blocks: u64) -> ReplicaSet {
+        let Role::Primary(primary) = &self.role else {
+            return ReplicaSet::NONE;
+        };
+        let has_acked = |&it: &ReplicaId| {
+            primary
+                .commits
+                .ack_of(it)
+                .is_some_and(|it| it.blocks >= blocks)
+        };
+        self.common
+            .members
+            .voters()
+            .iter()
+            .filter(has_acked)
+            .collect()
+    }
+
     /// On a primary, how many blocks a backup has received, and the last round of heartbeats that it
     /// has answered. In any other role, both are zero.
     pub fn progress_of(&self, backup: ReplicaId) -> [u64; 2] {

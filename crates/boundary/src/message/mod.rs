@@ -11,6 +11,7 @@ mod clearance;
 mod finding;
 mod gossip;
 mod link;
+mod machine;
 mod members;
 mod place;
 mod version;
@@ -37,6 +38,7 @@ pub use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping, StoreIds,
     WantedTimeouts,
 };
+pub use machine::MachineClaim;
 pub use members::{RosterClaim, Stamp, Standing, Trust};
 pub use place::Place;
 
@@ -224,6 +226,8 @@ pub enum Body {
     Testimony(Box<Testimony>) = 61,
     /// Who the sender takes the members to be.
     Roster(Box<RosterClaim>) = 130,
+    /// Which machine the sender runs on, and which it takes the members to be.
+    Machine(Box<MachineClaim>) = 180,
 
     /// What the sender's machine remembers apart from its data disk.
     Watermark(Box<WatermarkClaim>) = 165,
@@ -279,6 +283,7 @@ impl Body {
             Self::BucketNews(_, BucketNews::Overtaken | BucketNews::AtHome) => {
                 WireVersion::EVIDENCE
             }
+            Self::Machine(_) => WireVersion::V14,
             Self::PeerStores(_) => WireVersion::EVIDENCE,
             Self::BucketNews(..) => WireVersion::FINALITY,
             Self::Watermark(_) | Self::NamedClearance { .. } => WireVersion::EVIDENCE,
@@ -531,6 +536,7 @@ impl Message {
             Body::WithLineage(pair) => pair.0.kind(),
             Body::Place(_) => "place",
             Body::Roster(_) => "roster",
+            Body::Machine(_) => "machine",
             Body::Testimony(_) => "testimony",
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } | Body::ForwardChecked { .. } => "forward",

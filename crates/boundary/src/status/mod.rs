@@ -35,6 +35,12 @@ pub struct Status {
     pub place: ReplicaId,
     /// The cluster's members, as far as this one knows.
     pub roster: mendlog_base::Roster,
+    /// The machine that this process runs on, if it has a state directory.
+    pub machine: Option<mendlog_base::MachineId>,
+    /// The members' machines, as far as this one knows them.
+    pub machines: mendlog_base::Machines,
+    /// The founding that this process has served, once it has been caught up in a cleared view.
+    pub served: Option<crate::Founding>,
     /// The standbys that are in touch, hold the whole ledger and keep up with it.
     pub whole_standbys: mendlog_base::MemberSet,
     /// The entry that has each successor's receipt key, as far as the log has been applied.

@@ -144,6 +144,12 @@ pub fn describe(control: &Control) -> String {
                 .map(|(member, replica)| format!("{member} as replica {replica}"));
             format!("the members to {}", places.collect::<Vec<_>>().join(", "))
         }
+        Control::Machines { ref members, .. } => {
+            let members = members
+                .iter()
+                .map(|(member, id)| format!("member {member} as machine {id}"));
+            members.collect::<Vec<_>>().join(", ")
+        }
         Control::MemberAddress {
             member,
             ref address,

@@ -1,6 +1,7 @@
 //! `mendlog start`: runs one replica until it receives a signal to stop.
 
 mod address_file;
+mod name_file;
 pub mod peers;
 mod settings_notes;
 
@@ -28,6 +29,7 @@ use crate::signals;
 use crate::state_directory::StateDirectory;
 use crate::tuning::TuningFlags;
 use crate::watermark_file::WatermarkWriter;
+use name_file::NameFile;
 use peers::{PeerFlags, address};
 
 /// Run one replica in the foreground, until SIGTERM or SIGINT
@@ -132,10 +134,15 @@ pub async fn run(args: Args) -> Result {
     options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
     let open_state = |it: &FoundingFile| StateDirectory::open(it.path(), args.member.id());
     let state = founding_file.as_ref().map(open_state).transpose()?;
-    options.config.machine = state.as_ref().map(|it| Machine {
-        id: it.machine_id(),
-        renamed_since: None,
-    });
+    let name = options.peers.get(args.member.id());
+    let name = name.expect("the book has this member");
+    let name_file = state.as_ref().map(|it| NameFile::new(it, &name));
+    if let Some((state, name_file)) = state.as_ref().zip(name_file.as_ref()) {
+        options.config.machine = Some(Machine {
+            id: state.machine_id(),
+            renamed_since: name_file.renamed_since(options.config.expected_founding),
+        });
+    }
     options.config.archive.machine = founding_file.as_ref().and_then(FoundingFile::machine_id);
     let watermark_path = state.as_ref().map(|it| it.member_file("watermark"));
     let watermark_file = watermark_path
@@ -193,6 +200,9 @@ pub async fn run(args: Args) -> Result {
     if let Some(file) = founding_file {
         tokio::spawn(file.keep(server.handle()));
     }
+    if let Some(file) = name_file {
+        tokio::spawn(file.keep(server.handle()));
+    }
     if let Some(path) = address_file {
         tokio::spawn(address_file::keep(path, book));
     }
@@ -228,7 +238,7 @@ async fn serve(
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", member.data.display()));
             // The service manager does not restart a process that exits with this code.
-            let exit = if matches!(reason, StopReason::Removed | StopReason::Displaced) { Exit::Usage } else { error.code() };
+            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine | StopReason::Displaced) { Exit::Usage } else { error.code() };
             return Err(error.help(reason.advice()).exit(exit));
         }
     }

@@ -185,8 +185,10 @@ async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
             .await
             .assert_fails(1, "founding file");
         assert!(before == contents(&cluster.data(replica)));
-        let file = format!("certs/replica-{replica}.founding");
-        fs::copy(trial.root().join(&file), cluster.root().join(&file)).unwrap();
+        let founding = format!("certs/replica-{replica}.founding");
+        for file in [format!("{founding}.machine-{replica}"), founding] {
+            fs::rename(trial.root().join(&file), cluster.root().join(&file)).unwrap();
+        }
     }
 
     // Three machines have the other ledger's files as well, and run it.

@@ -30,6 +30,7 @@ mod import_edits;
 mod limits;
 mod load;
 mod local;
+mod machines;
 mod members;
 mod metrics;
 mod mistakes;

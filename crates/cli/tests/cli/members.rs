@@ -690,29 +690,8 @@ async fn a_member_that_missed_three_replacements_finds_the_successors() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "four voters with right disks do not serve")]
-async fn known_bug_k55_a_member_that_missed_a_cold_start_too_is_the_fourth() {
+async fn a_member_that_missed_a_cold_start_too_is_the_fourth() {
     let cluster = restarted_without_member_5().await;
 
-    let paid = operate(&cluster, "pay --from 1 --to 2 --amount 5 --deadline 5s");
-    assert_eq!(
-        paid.code,
-        Some(0),
-        "four voters with right disks do not serve"
-    );
-}
-
-/// These successors could as well be those of a copy of the cluster.
-#[tokio::test]
-async fn a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_what_to_do() {
-    let mut cluster = restarted_without_member_5().await;
-    eventually(async || match cluster.replica(5).status().await {
-        Ok(status) if status.trouble.contains("give --peers the members") => Ok(()),
-        other => Err(format!("{other:?}")),
-    })
-    .await;
-
-    let peers = [6, 7, 8, 3, 4, 5].map(|it| format!("{it}={}", cluster.peer_address(it)));
-    cluster.kill([5]).peers = Some(peers.join(","));
-    pay(cluster.start([5])).await;
+    pay(&cluster).await;
 }

@@ -289,31 +289,6 @@ async fn of_two_sites_that_start_from_one_plan_only_one_serves() {
     assert_refuses(&sites[1 - winner], "has been left behind").await;
 }
 
-#[tokio::test]
-async fn a_left_machine_does_not_serve_although_the_new_one_has_its_addresses_and_files() {
-    let (mut cluster, store) = recorded(1).await;
-    let root = cluster.stop([0]).root().to_owned();
-    let start_on = |cluster: &mut Cluster, machine: &str| {
-        let file = root.join(machine).join("founding");
-        use_store(cluster, &store)
-            .add_flags([format!("--founding-file={}", file.display())])
-            .start([0]);
-    };
-    fs::create_dir(root.join("old")).unwrap();
-    start_on(&mut cluster, "old");
-    await_homes(&store, 0..1, 2).await;
-    copy_directory(&cluster.stop([0]).data(0), &root.join("left"));
-    copy_directory(&root.join("old"), &root.join("new"));
-    start_on(&mut cluster, "new");
-    accept_move(&cluster, 0..1).await;
-    cluster.run("account show 1").assert_ok();
-
-    copy_directory(&root.join("left"), &cluster.stop([0]).data(0));
-    start_on(&mut cluster, "old");
-
-    assert_refuses(&cluster, "has been left behind").await;
-}
-
 /// Restarts the last of three replicas on the machine with this name, which reaches the store by a link.
 fn restart_on(cluster: &mut Cluster, store: &TempDir, machine: &str) {
     let root = cluster.root().display().to_string();
@@ -626,24 +601,4 @@ async fn a_dropped_store_that_missed_two_replacements_does_not_discredit_the_cur
     );
     let without = cluster.run(&crate::restore::confirmed(&cluster, &restore));
     without.assert_fails(1, &url(&dropped));
-}
-
-#[tokio::test]
-#[should_panic(expected = "the real cluster is displaced")]
-async fn known_bug_w200_a_running_copy_that_is_given_the_real_store_displaces_nobody() {
-    let (mut real, store) = recorded(1).await;
-    let mut copy = copy_of(real.stop([0]), &store);
-    refuse_writes(&store);
-    assert_waits(copy.start([0])).await;
-    copy.run(&format!("waive-store {}", url(&store)))
-        .assert_ok();
-    copy.run("account show 1").assert_ok();
-
-    accept_writes(&store);
-
-    await_homes(&store, 0..1, 2).await;
-    assert!(
-        serves(real.start([0]), &["has been left behind"]).await,
-        "the real cluster is displaced"
-    );
 }

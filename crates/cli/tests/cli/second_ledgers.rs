@@ -38,18 +38,6 @@ fn pays(cluster: &Cluster) -> bool {
 
 #[tokio::test]
 #[should_panic(expected = "both ledgers pay")]
-async fn known_bug_k3_with_no_archive_only_one_of_a_cluster_and_its_copy_pays() {
-    let mut original = stopped(Cluster::formatted(1)).await;
-    let mut copy = Cluster::unformatted(1, &[]);
-    copy_directory(&original.data(0), &copy.data(0));
-
-    assert!(pays(copy.start([0])));
-
-    assert!(!pays(original.start([0])), "both ledgers pay");
-}
-
-#[tokio::test]
-#[should_panic(expected = "both ledgers pay")]
 async fn known_bug_k14_a_replaced_cluster_does_not_pay_under_a_wrong_waiver() {
     let mut old = Cluster::formatted(1);
     let [store, moved] = ["store", "moved"].map(|it| old.root().join(it));
@@ -82,18 +70,6 @@ async fn known_bug_k15_a_plan_knows_of_a_recovery_from_a_copy_of_its_sources() {
     let mut second = recovered_copy(&original);
 
     assert!(!pays(second.start([0])), "both ledgers pay");
-}
-
-#[tokio::test]
-#[should_panic(expected = "both ledgers pay")]
-async fn known_bug_k20_clones_of_two_replicas_form_no_second_majority() {
-    let mut near = stopped(Cluster::formatted(6)).await;
-    let mut far = Cluster::unformatted(6, &[]);
-    (2..6).for_each(|it| copy_directory(&near.data(it), &far.data(it)));
-
-    assert!(pays(near.start(0..4)));
-
-    assert!(!pays(far.start(2..6)), "both ledgers pay");
 }
 
 /// Stopped replicas, of which three acknowledged a payment. Replicas 0 and 1 now have older disks.

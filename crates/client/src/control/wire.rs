@@ -89,6 +89,22 @@ impl Control {
                 }
                 .into()
             }
+            Self::Machines {
+                incarnation,
+                members,
+            } => {
+                let encode = |(member, machine)| api::MemberMachine {
+                    member,
+                    machine,
+                    ..Default::default()
+                };
+                api::Machines {
+                    incarnation,
+                    members: members.into_iter().map(encode).collect(),
+                    ..Default::default()
+                }
+                .into()
+            }
             Self::MemberAddress { member, address } => api::MemberAddress {
                 member,
                 address,
@@ -274,6 +290,14 @@ impl Control {
             api::control::KindView::Members(it) => Self::Members {
                 serial: it.serial,
                 places: it.places.iter().map(|it| (it.member, it.replica)).collect(),
+            },
+            api::control::KindView::Machines(it) => Self::Machines {
+                incarnation: it.incarnation,
+                members: it
+                    .members
+                    .iter()
+                    .map(|it| (it.member, it.machine.to_owned()))
+                    .collect(),
             },
             api::control::KindView::MemberAddress(it) => Self::MemberAddress {
                 member: it.member,

@@ -5,7 +5,7 @@
 //! Below it they are *packed* into one sector, which is all that the releases of those levels read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Level, Roster, View};
+use mendlog_base::{Head, Level, Machines, Roster, View};
 use mendlog_store::superblock::{CONTENTS_SIZE, MAX_CONTENTS_SIZE};
 use mendlog_vsr::Vouched;
 
@@ -23,6 +23,7 @@ struct Extension {
     continued_from: Option<u64>,
     lost_in_archive: Option<u64>,
     roster: Option<Roster>,
+    machines: Option<Machines>,
 }
 
 impl Superblock {
@@ -39,6 +40,7 @@ impl Superblock {
             continued_from: state.continued_from,
             lost_in_archive: state.lost_in_archive,
             roster: state.critical.roster,
+            machines: state.critical.machines,
         };
         borsh::to_vec(&(self, extension)).expect("a superblock can be encoded")
     }
@@ -60,6 +62,7 @@ impl Superblock {
         state.continued_from = extension.continued_from;
         state.lost_in_archive = extension.lost_in_archive;
         state.critical.roster = extension.roster;
+        state.critical.machines = extension.machines;
         Some((superblock, extension.is_end_marked))
     }
 
@@ -297,6 +300,7 @@ mod tests {
         };
         let critical = Critical {
             roster: None,
+            machines: None,
             hard_state: HardState {
                 max_acked_blocks: Some(3),
                 ..HardState::default()

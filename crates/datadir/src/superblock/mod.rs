@@ -29,7 +29,7 @@ mod superseded;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Level, ReplicaId, Roster, View};
+use mendlog_base::{Head, Level, Machines, ReplicaId, Roster, View};
 use mendlog_ledger::IdWindow;
 use mendlog_state::{Checkpoint, SegmentIndex};
 use mendlog_store::superblock::{self, Change, Reading, Writer};
@@ -125,6 +125,9 @@ pub struct Critical {
     /// The cluster's members, if they have changed since it was founded.
     #[borsh(skip)]
     pub roster: Option<Roster>,
+    /// The members' machines, from level 6. A table of an earlier incarnation means nothing.
+    #[borsh(skip)]
+    pub machines: Option<Machines>,
 }
 
 /// What state transfer has yet to fetch, after the replica has moved its head to a peer's

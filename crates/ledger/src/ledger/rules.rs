@@ -99,6 +99,11 @@ impl Ledger {
             Control::MemberAddress { member, address } => {
                 Arc::make_mut(&mut self.members).set_address(member, address)
             }
+            Control::Machines(machines) => {
+                if !Arc::make_mut(&mut self.members).add_machines(&machines) {
+                    return Outcome::NotPermitted;
+                }
+            }
             Control::MemberKey(key) => {
                 if !Arc::make_mut(&mut self.members).add_key(context.position, key) {
                     return Outcome::NotPermitted;

@@ -149,6 +149,7 @@ fn describe(control: Control) -> Option<String> {
         | Control::Members(_)
         | Control::MemberAddress { .. }
         | Control::MemberKey(_)
+        | Control::Machines(_)
         | Control::AllowDates { .. } => None,
     }
 }

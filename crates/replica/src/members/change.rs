@@ -1,6 +1,6 @@
 //! The primary's part in changing the roster: which changes it accepts, and when it logs each step.
 
-use mendlog_base::{Head, MemberId, ReplicaSet, Roster, View};
+use mendlog_base::{Head, Instant, MemberId, ReplicaSet, Roster, View};
 use mendlog_ledger::Control;
 use mendlog_vsr::Lineage;
 
@@ -9,9 +9,45 @@ use super::claims::is_later;
 use crate::context::Context;
 use crate::{MemberChange, MemberRefusal};
 
+/// The commit point that a voter must have acknowledged, to count as serving in a replacement. It
+/// stands still for a while, since under load some sound voter always lacks the latest.
+#[derive(Clone, Copy)]
+pub(super) struct AckCheck {
+    view: View,
+    blocks: u64,
+    began: Instant,
+}
+
 impl Members {
+    /// Those of the voters `in_touch` that are acknowledging. One whose disk has failed still applies
+    /// the log and gossips as a backup, but adds nothing to a quorum. `ackers_of` says who has acked
+    /// some number of blocks.
+    pub fn acknowledging(
+        &mut self,
+        cx: &Context,
+        view: View,
+        commit: Head,
+        in_touch: ReplicaSet,
+        ackers_of: impl Fn(u64) -> ReplicaSet,
+    ) -> Result<ReplicaSet, MemberRefusal> {
+        self.ack_check
+            .take_if(|it| it.view != view || cx.now - it.began > cx.tuning.call_timeout);
+        let check = self.ack_check.get_or_insert(AckCheck {
+            view,
+            blocks: commit.blocks,
+            began: cx.now,
+        });
+        let lagging = in_touch.minus(ackers_of(check.blocks));
+        if lagging.is_empty() {
+            self.ack_check = None;
+        } else if cx.now - check.began < cx.tuning.peer_timeout() {
+            return Err(MemberRefusal::Checking);
+        }
+        Ok(in_touch.minus(lagging))
+    }
+
     /// On the primary of `view`, accepts a change, and returns the roster that will be logged for it.
-    /// `serving` are the voters that are caught up and in touch.
+    /// `serving` are the voters that are caught up, in touch and acknowledging.
     pub fn propose(
         &mut self,
         cx: &Context,

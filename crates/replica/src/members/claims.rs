@@ -38,6 +38,8 @@ struct Introduction {
     addresses: Addresses,
     /// The last cold start that its disk has been through.
     last_start: Option<StartName>,
+    /// Whether it is known to run on its member's machine, so that it is no copy.
+    is_listed: bool,
     heard_at: Instant,
 }
 
@@ -66,6 +68,7 @@ impl Claims {
         from: MemberId,
         message: &Message,
         claim: &RosterClaim,
+        is_listed: bool,
     ) -> bool {
         let Some(peer) = self.hear(cx, from) else {
             return false;
@@ -80,6 +83,7 @@ impl Claims {
                 roster: claim.standing.roster,
                 addresses: claim.addresses.clone(),
                 last_start: claim.lineage.as_ref().and_then(|it| it.names().last()),
+                is_listed,
                 heard_at: cx.now,
             });
         }
@@ -93,13 +97,14 @@ impl Claims {
     }
 
     /// The latest addresses from a member that is too new for this one to reach. A copy of the cluster can
-    /// send here too, so they are taken only if this disk has been through the sender's last cold start.
+    /// send here too, so they are taken only if the sender is on a listed machine, or this disk has been
+    /// through its last cold start.
     fn introduced(&self, cx: &Context, known: &Roster, own: &Facts) -> Option<&Addresses> {
         let lineage = own.lineage.filter(|_| own.trust != Trust::Serving)?;
         let members = self.0.iter().filter(|it| *it.0 >= known.next_member());
         let all = members.filter_map(|it| it.1.introduction.as_ref());
         all.filter(|it| is_recent(cx, it.heard_at))
-            .filter(|it| lineage.names().any(|name| Some(name) == it.last_start))
+            .filter(|it| it.is_listed || lineage.names().any(|name| Some(name) == it.last_start))
             .map(|it| &it.addresses)
             .max_by_key(|it| it.revision)
     }

@@ -10,18 +10,21 @@
 
 mod change;
 mod claims;
+mod machines;
 
 use std::sync::Arc;
 
 use mendlog_base::{
-    Addresses, Instant, MemberId, MemberSet, Position, ReplicaId, ReplicaSet, Roster, View,
+    Addresses, Instant, Machines, MemberId, MemberSet, Position, ReplicaId, ReplicaSet, Roster,
+    View,
 };
 use mendlog_vsr::Lineage;
 
 use crate::context::Context;
 use crate::message::{Body, RosterClaim, Stamp, Standing, Trust};
-use crate::{Founding, Message};
+use crate::{Founding, Message, StopReason};
 use claims::Claims;
+pub(crate) use machines::{MachineClaims, Sender};
 
 /// The place of a member that is in no roster which it knows. It only asks for one.
 const UNLISTED: ReplicaId = ReplicaId(ReplicaId::LIMIT - 1);
@@ -37,6 +40,7 @@ pub(crate) struct Members {
     is_unproven: bool,
     addresses: Arc<Addresses>,
     claims: Claims,
+    machines: MachineClaims,
     /// A member whose later roster may be a copy's, and may be real.
     doubted: Option<MemberId>,
     /// The standbys that have asked this replica for its batches.
@@ -45,6 +49,7 @@ pub(crate) struct Members {
     tell_at: Instant,
     /// The change that this replica is to log, as the primary of this view.
     proposal: Option<(View, Roster)>,
+    ack_check: Option<change::AckCheck>,
 }
 
 /// What the other owners know that bears on the roster.
@@ -90,7 +95,12 @@ impl KnownRoster {
 
 impl Members {
     /// Starts from the `known` roster. The superblock has `stored`.
-    pub fn new(known: KnownRoster, stored: Roster, addresses: Arc<Addresses>) -> Self {
+    pub fn new(
+        known: KnownRoster,
+        stored: Roster,
+        addresses: Arc<Addresses>,
+        machines: MachineClaims,
+    ) -> Self {
         Self {
             sure: known.roster,
             founding: known.founding,
@@ -99,11 +109,13 @@ impl Members {
             is_unproven: false,
             addresses,
             claims: Claims::default(),
+            machines,
             doubted: None,
             fed: ReplicaSet::NONE,
             told: None,
             tell_at: Instant(0),
             proposal: None,
+            ack_check: None,
         }
     }
 
@@ -124,6 +136,47 @@ impl Members {
     /// The latest addresses that the log is known to have given.
     pub fn addresses(&self) -> &Arc<Addresses> {
         &self.addresses
+    }
+
+    /// What the processes have said about their machines.
+    pub fn machines(&self) -> &MachineClaims {
+        &self.machines
+    }
+
+    /// Takes the `logged` machines, and tells the other members this one's if that is due. Returns why
+    /// this process must stop instead, if it must.
+    pub fn poll_machines(
+        &mut self,
+        cx: &mut Context,
+        logged: Option<&Machines>,
+        has_served: bool,
+    ) -> Option<StopReason> {
+        self.machines.update(cx, logged, &self.sure, has_served);
+        let reason = self.machines.reason_to_stop(cx);
+        if reason.is_none() && self.machines.take_announcement(cx) {
+            for member in self.contacts(cx).iter() {
+                self.machines.tell(cx, member);
+            }
+        }
+        reason
+    }
+
+    /// Notes a message about machines. Returns whether the message is of another kind, and from a process
+    /// whose machine lets it be heard.
+    pub fn admit(&mut self, cx: &mut Context, from: MemberId, message: &Message) -> bool {
+        if let Body::Machine(claim) = &message.body {
+            self.machines.on_claim(cx, from, message, **claim);
+            return false;
+        }
+        match self.machines.judge(cx, from, message) {
+            Sender::Listed | Sender::Unbound => true,
+            Sender::Refused => false,
+            // A new standby must learn its place, and a removed member that it has none.
+            Sender::Unlisted => match cx.roster.place_of(from) {
+                None => true,
+                Some(place) => !cx.roster.is_seat(place) && matches!(message.body, Body::Roster(_)),
+            },
+        }
     }
 
     /// The roster for the superblock to record.
@@ -154,7 +207,10 @@ impl Members {
             .of(cx, cx.founding)
             .map(|(member, it)| (member, it.standing));
         let all = claims.chain(self.told.map(|it| (cx.member, it)));
-        all.filter(|it| it.1.is_whole).map(|it| it.0).collect()
+        let whole = all.filter(|it| it.1.is_whole).map(|it| it.0);
+        whole
+            .filter(|&it| MachineClaims::may_count(cx, it))
+            .collect()
     }
 
     /// The member whose claim keeps this one out of view changes, if any.
@@ -186,7 +242,8 @@ impl Members {
     pub fn hear(&mut self, cx: &Context, from: MemberId, message: &Message) -> Option<ReplicaId> {
         let place = message.place_of(from);
         if let Body::Roster(claim) = &message.body {
-            if self.claims.on_claim(cx, from, message, claim) {
+            let is_listed = self.machines.judge(cx, from, message) == Sender::Listed;
+            if self.claims.on_claim(cx, from, message, claim, is_listed) {
                 self.told = None;
             }
         } else if cx.roster.holder(place) == Some(from) {

@@ -32,6 +32,9 @@ impl Replica {
         Status {
             place: self.cx.me,
             roster: self.roster(),
+            machine: self.cx.machine,
+            machines: self.cx.machines,
+            served: self.served(),
             whole_standbys: self.support.members.whole_standbys(&self.cx),
             key_entries: (self.support.apply.state_machine())
                 .map(|it| it.members().key_entries.clone())

@@ -124,6 +124,9 @@ impl Replica {
         if let Stage::Opening(unreadable) = &mut self.stage {
             return unreadable.observe(&self.cx, from, &message);
         }
+        if !self.support.members.admit(&mut self.cx, from, &message) {
+            return;
+        }
         let place = self.support.members.hear(&self.cx, from, &message);
         self.compare_across_rosters(from, place, &message);
         let Some(from) = place else { return };
@@ -195,6 +198,7 @@ impl Replica {
             // `Self::receive` has already handled these.
             Body::Announce(_)
             | Body::Roster(_)
+            | Body::Machine(_)
             | Body::Watermark(_)
             | Body::CommitHash(_)
             | Body::Testimony(_)

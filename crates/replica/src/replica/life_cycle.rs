@@ -89,6 +89,10 @@ impl Replica {
     /// Moves to the next stage if it is time to. Returns whether the replica is running, so that the
     /// owners may be polled.
     pub(super) fn poll_life_cycle(&mut self) -> bool {
+        // Peers ignore this process until they know its machine, so that goes first.
+        if let Stage::Joining | Stage::Running = self.stage {
+            self.poll_machines();
+        }
         if let Stage::Joining | Stage::Running = self.stage {
             self.poll_roster();
         }
@@ -200,8 +204,12 @@ impl Replica {
         let founder = self.support.fencing.founder();
         let is_verified = founder.is_verified(from, message.boot);
         if self.cx.peers().contains(from) {
+            let is_listed = self.is_listed(from, message);
             self.replication
                 .hear_caller(&self.cx, from, message, is_verified);
+            if is_listed && !is_verified {
+                self.replication.hear_listed_caller(from, message);
+            }
         }
         if !is_verified || matches!(message.body, Body::Announce(_)) {
             return false;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mendlog_base::Level;
+use mendlog_base::{Level, Machines};
 use mendlog_boundary::stored_notes::StoredNotes;
 use mendlog_datadir::superblock::{Recovered, Superblock};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::fencing::{Environments, Fencing};
 use crate::levels::Levels;
 use crate::log::Log;
-use crate::members::{KnownRoster, Members};
+use crate::members::{KnownRoster, MachineClaims, Members};
 use crate::message::Stamp;
 use crate::permits::Permits;
 use crate::superblock_writer::SuperblockWriter;
@@ -86,7 +86,7 @@ impl Replica {
             me: member,
             expected_founding,
             watermark,
-            machine: _,
+            machine,
             environment,
             uptime,
             tuning,
@@ -150,11 +150,22 @@ impl Replica {
         }
         let addresses = earlier.map(|it| it.addresses().clone()).unwrap_or_default();
         let members = Membership::of(cluster.replicas).with_standbys(known.roster.standbys());
+        // A disk of the wrong ledger is refused for that, which says more than that its machine differs.
+        let founding = membership.founding();
+        let own = founding.filter(|&own| expected_founding.is_none_or(|it| it.admits(own)));
+        let is_own = |it: &Machines| own.is_some_and(|own| own.incarnation == it.incarnation());
+        let machines = state.critical.machines.filter(is_own);
+        let renamed_since = match earlier {
+            Some(earlier) => earlier.machines().renamed_since(),
+            None => machine.and_then(|it| it.renamed_since),
+        };
         let mut cx = Context {
             me,
             member,
             roster: known.roster,
             stamp: Stamp::new(&stored.roster, me),
+            machine: machine.map(|it| it.id),
+            machines: machines.unwrap_or(Machines::none(founding.map_or(0, |it| it.incarnation))),
             boot: BootId(seed),
             founding: membership.founding(),
             offered,
@@ -234,7 +245,12 @@ impl Replica {
                 cluster,
                 apply,
                 upkeep,
-                members: Members::new(known, stored.roster, addresses),
+                members: Members::new(
+                    known,
+                    stored.roster,
+                    addresses,
+                    MachineClaims::new(renamed_since),
+                ),
                 fencing,
                 permits: Permits::NONE,
             },

@@ -7,9 +7,9 @@ use mendlog_base::{Addresses, Level, MemberSet, Position, ReplicaId, Roster};
 use mendlog_vsr::{RoleInfo, TrustLevel};
 
 use super::Replica;
-use crate::members::Facts;
+use crate::members::{Facts, Sender};
 use crate::message::Trust;
-use crate::{Event, MemberChange, MemberRefusal, Role, StopReason};
+use crate::{Event, Founding, MemberChange, MemberRefusal, Message, Role, StopReason};
 
 impl Replica {
     /// The replica that this member acts as.
@@ -27,9 +27,35 @@ impl Replica {
         self.support.members.addresses()
     }
 
+    /// The founding that this process has served, if it has. The host then records that founding, and
+    /// this member's peer name, in the state directory.
+    pub fn served(&self) -> Option<Founding> {
+        let has_served = self.support.fencing.has_served();
+        self.cx.founding.filter(|_| has_served)
+    }
+
     /// The members to which the host should keep links.
     pub fn contacts(&self) -> MemberSet {
         self.support.members.contacts(&self.cx)
+    }
+
+    /// Brings the table of machines up to date, and stops if it has another machine for this member.
+    pub(super) fn poll_machines(&mut self) {
+        let state_machine = self.support.apply.state_machine();
+        let logged = state_machine.and_then(|it| it.members().machines.as_ref());
+        let has_served = self.support.fencing.has_served();
+        let members = &mut self.support.members;
+        if let Some(reason) = members.poll_machines(&mut self.cx, logged, has_served) {
+            self.refuse_open_calls();
+            self.stop(reason);
+        }
+    }
+
+    /// Whether a message from this place is known to come from its holder's machine.
+    pub(super) fn is_listed(&self, place: ReplicaId, message: &Message) -> bool {
+        let machines = self.support.members.machines();
+        let holder = self.cx.roster.holder(place);
+        holder.is_some_and(|it| machines.judge(&self.cx, it, message) == Sender::Listed)
     }
 
     /// Brings the roster up to date. If it gives this member another place or none, the process
@@ -158,15 +184,20 @@ impl Replica {
             } if applied >= start.position && self.support.permits.controls.is_ok() => view,
             _ => return Err(MemberRefusal::NotLeading),
         };
-        if self.level() < Level::FINALITY {
+        // During the upgrade, a change would leave no trace that the earlier release needs after a rollback.
+        if self.level() < self.cx.offered.clamp(Level::FINALITY, Level::V6) {
             return Err(MemberRefusal::LevelTooLow);
         }
         let gossip = self.support.cluster.peers().gossip(&self.cx);
         let backups = gossip.filter(|(_, it)| it.role == Role::Backup && !it.alarms.full);
-        let serving = backups.map(|it| it.0).chain([self.cx.me]).collect();
-        self.support
-            .members
-            .propose(&self.cx, view, serving, change)
+        let mut serving = backups.map(|it| it.0).chain([self.cx.me]).collect();
+        let members = &mut self.support.members;
+        if let MemberChange::Replace { .. } = change {
+            let commit = self.replication.log().commit();
+            let ackers_of = |blocks| self.replication.node().ackers_of(blocks);
+            serving = members.acknowledging(&self.cx, view, commit, serving, ackers_of)?;
+        }
+        members.propose(&self.cx, view, serving, change)
     }
 
     /// The status text, if the roster is why this member does not serve.
@@ -180,11 +211,13 @@ impl Replica {
             ));
         }
         let cluster = &self.support.cluster;
-        if let Some(member) = self.support.members.stranger(&self.cx)
-            && !cluster.peers().detector.has_majority(&self.cx)
+        let is_alone = !cluster.peers().detector.has_majority(&self.cx)
             && cluster.active().is_none()
-            && self.cx.now - cluster.active_since() > self.cx.tuning.joining_timeout()
-        {
+            && self.cx.now - cluster.active_since() > self.cx.tuning.joining_timeout();
+        if is_alone && let Some(why) = self.support.members.machines().trouble(&self.cx) {
+            return Some(why);
+        }
+        if is_alone && let Some(member) = self.support.members.stranger(&self.cx) {
             return Some(format!(
                 "writes are refused: too few replicas are in touch; member {member} calls this one, which knows \
                  nothing of it and cannot call back; unless it belongs to a copy of the cluster, give --peers the \

@@ -197,15 +197,6 @@ impl Replica {
         if self.why_no_view().is_none() || self.misses_the_primary() {
             return None;
         }
-        if let Some((replica, shortfall)) = self.replication.shortfall(cx, cluster) {
-            let member = cx.roster.holder(replica).unwrap_or(replica);
-            let position = shortfall.head.position;
-            return Some(format!(
-                "the machine of replica {member} saw position {position} committed, or heard that from another, \
-                 and no disk in touch has that entry, so they are old or a copy's; start any replica that is down, and check which disks are \
-                 mounted; if the right ones are gone for good, see \"Old disks\" in docs/operations.md"
-            ));
-        }
         if let Some((replica, commit)) = self.replication.unreached_commit(cx, cluster) {
             let member = cx.roster.holder(replica).unwrap_or(replica);
             let position = commit.position;
@@ -213,6 +204,15 @@ impl Replica {
                 "replica {member} calls this one but cannot be called back, and has committed position {position}, \
                  which no replica in touch has, so their disks may be old; check --peers and the network; if that \
                  caller belongs to a copy of the cluster, stop it"
+            ));
+        }
+        if let Some((replica, shortfall)) = self.replication.shortfall(cx, cluster) {
+            let member = cx.roster.holder(replica).unwrap_or(replica);
+            let position = shortfall.head.position;
+            return Some(format!(
+                "the machine of replica {member} saw position {position} committed, or heard that from another, \
+                 and no disk in touch has that entry, so they are old or a copy's; start any replica that is down, and check which disks are \
+                 mounted; if the right ones are gone for good, see \"Old disks\" in docs/operations.md"
             ));
         }
         let present = self.in_touch();

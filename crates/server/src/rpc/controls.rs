@@ -29,6 +29,19 @@ fn encode_roster(roster: Roster) -> api::Members {
     }
 }
 
+fn encode_machines(machines: &mendlog_ledger::NewMachines) -> api::Machines {
+    let members = machines.iter().map(|(member, id)| api::MemberMachine {
+        member: member.0.into(),
+        machine: id.to_string(),
+        ..Default::default()
+    });
+    api::Machines {
+        incarnation: machines.incarnation(),
+        members: members.collect(),
+        ..Default::default()
+    }
+}
+
 /// Decodes one control. An error message is the end of a field path plus the problem, as in
 /// `.kind must not be ...`. The caller prepends the start of the path, such as `controls[3]`.
 pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &'static str> {
@@ -93,6 +106,7 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
         api::control::KindView::SetIdWindow(_)
         | api::control::KindView::RecordStore(_)
         | api::control::KindView::Members(_)
+        | api::control::KindView::Machines(_)
         | api::control::KindView::AcceptDisks(_)
         | api::control::KindView::MoveHorizon(_)
         | api::control::KindView::AllowDates(_) => {
@@ -219,6 +233,7 @@ pub fn encode(control: Control) -> api::Control {
         }
         .into(),
         Control::Members(roster) => encode_roster(roster).into(),
+        Control::Machines(machines) => encode_machines(&machines).into(),
         Control::MemberAddress { member, address } => api::MemberAddress {
             member: member.0.into(),
             address: address.as_str().to_owned(),

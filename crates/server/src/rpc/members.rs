@@ -2,7 +2,7 @@
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
-use mendlog_base::RosterError;
+use mendlog_base::{MachineId, RosterError};
 use mendlog_replica::{MemberChange, MemberRefusal, Status};
 
 use super::Shared;
@@ -27,10 +27,16 @@ pub fn decode(request: &api::ChangeMembersRequestView) -> Result<MemberChange, C
     }
 }
 
+/// A machine ID as the API has it, which is empty for none.
+pub fn encode_machine(id: Option<MachineId>) -> String {
+    id.map(|it| it.to_string()).unwrap_or_default()
+}
+
 pub fn refusal(refusal: MemberRefusal) -> ConnectError {
     match refusal {
         MemberRefusal::NotLeading
         | MemberRefusal::Busy
+        | MemberRefusal::Checking
         | MemberRefusal::Roster(RosterError::Replacing) => {
             ConnectError::unavailable(refusal.to_string())
         }
@@ -51,6 +57,7 @@ pub fn statuses(shared: &Shared, status: &Status) -> Vec<api::MemberStatus> {
             whole: status.whole_standbys.contains(member),
             key_position: status.key_entries.get(&member).map_or(0, |it| it.0),
             in_touch: in_touch.contains(replica),
+            machine: encode_machine(status.machines.get(member)),
             ..Default::default()
         });
     members.collect()

@@ -941,6 +941,8 @@ fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
         last: Position(4),
     });
     let (old, member) = (ReplicaId(0), ReplicaId(6));
+    let mut machines = mendlog_base::Machines::none(3);
+    machines.extend((0..9).map(|it| (ReplicaId(it), mendlog_base::MachineId::of(&[it]))));
     let members = [
         Control::Members(
             Roster::founders(6, 0)
@@ -950,6 +952,7 @@ fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
                 .unwrap(),
         ),
         Control::Members(Roster::founders(6, 0)),
+        Control::Machines(machines),
         Control::MemberAddress {
             member,
             address: MemberAddress::new("g:7500").unwrap(),

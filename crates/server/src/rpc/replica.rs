@@ -242,6 +242,7 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         members: members::statuses(shared, &status),
         members_serial: status.roster.serial,
         next_member: status.roster.next_member().0.into(),
+        machine: members::encode_machine(status.machine),
         replicas: config.cluster.replicas.into(),
         view: status.view.0,
         role: role(status.role).into(),

@@ -114,6 +114,7 @@ impl WindowModel {
                 log.len() == 1 || new.seconds >= policy.seconds && new.entries >= policy.entries
             }
             (Control::Members(roster), Outcome::Accepted) => roster.since == entry.position,
+            (Control::Machines(_), Outcome::Accepted) => true,
             (Control::AcceptDisks { before }, Outcome::Accepted) => before <= entry.time,
             (Control::AllowDates { until }, Outcome::Accepted) => {
                 self.allowed = self.allowed.max(until);

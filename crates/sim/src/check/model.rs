@@ -902,6 +902,7 @@ impl Money {
             | Control::RecordStore(_)
             | Control::Members(_)
             | Control::MemberKey(_)
+            | Control::Machines(_)
             | Control::AcceptDisks { .. }
             | Control::SetIdWindow(_)
             | Control::MoveHorizon(_)

@@ -16,13 +16,22 @@ pub fn replacement(pairs: impl IntoIterator<Item = (u8, u8)>, is_forced: bool) -
 }
 
 impl Cluster {
-    /// Asks the primary for a change, and returns its answer without waiting for the change.
+    /// Asks the primary for a change, again while it is checking its voters, and returns its answer
+    /// without waiting for the change.
     #[track_caller]
     pub fn propose(&mut self, change: MemberChange) -> Result<Roster, MemberRefusal> {
-        let primary = self.primary();
-        match self.ask(primary, Call::ChangeMembers(change)) {
-            Ok(Reply::MembersProposed(answer)) => answer,
-            other => panic!("a change of members got {other:?}"),
+        let deadline = self.world.now() + Self::RECOVERY;
+        loop {
+            let primary = self.primary();
+            match self.ask(primary, Call::ChangeMembers(change.clone())) {
+                Ok(Reply::MembersProposed(Err(MemberRefusal::Checking)))
+                    if self.world.now() < deadline =>
+                {
+                    self.run_for(millis(1));
+                }
+                Ok(Reply::MembersProposed(answer)) => return answer,
+                other => panic!("a change of members got {other:?}"),
+            }
         }
     }
 

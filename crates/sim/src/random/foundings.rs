@@ -5,7 +5,7 @@
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
-use super::nemesis::Nemesis;
+use super::nemesis::{Action, Nemesis};
 use super::special_scenarios::await_health;
 use crate::check::{Guarantee, ensure};
 use crate::{
@@ -90,6 +90,20 @@ impl Nemesis {
                 .mount_foreign(victim, &self.earlier_founding[victim.index()]);
         } else if !cluster.world.machine(victim).condition.empty {
             self.plant_foreign_blocks(&mut cluster.world, victim);
+        }
+    }
+
+    /// Injects [`Fault::OtherMachine`], on the victim and perhaps on others, or on the whole cluster.
+    pub(super) fn start_on_other_machine(&mut self, world: &mut World, victim: ReplicaId) {
+        let victims = self.victims_with(world, victim).iter();
+        let victims: Vec<_> = victims.filter(|&it| world.is_bound(it)).collect();
+        for victim in victims {
+            world.copy_to_other_machine(victim);
+            if self.rng.one_in(3) && world.may_put_in_condition(victim, EMPTY) {
+                world.wipe(victim);
+            }
+            world.start(victim);
+            self.later(world.now(), Action::ReturnToOwnMachine(victim));
         }
     }
 

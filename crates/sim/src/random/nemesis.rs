@@ -102,6 +102,7 @@ pub(super) enum Action {
     Unstall(ReplicaId, Lane),
     Release(Messages),
     DamageUncommittedTail(ReplicaSet),
+    ReturnToOwnMachine(ReplicaId),
 }
 
 impl Nemesis {
@@ -256,6 +257,7 @@ impl Nemesis {
         cluster.release(Messages::all()).world.network.rules.clear();
         let world = &mut cluster.world;
         for replica in core.iter() {
+            world.return_to_own_machine(replica);
             LANES
                 .into_iter()
                 .for_each(|lane| world.stall(replica, lane, false));
@@ -412,6 +414,7 @@ impl Nemesis {
                 cluster.release(messages);
             }
             Action::DamageUncommittedTail(side) => self.damage_uncommitted_tail(world, side),
+            Action::ReturnToOwnMachine(replica) => world.return_to_own_machine(replica),
             Action::EndOutage(replica) => world.drive(replica).outage = None,
             Action::EndSlowDisk(replica) => world.machine(replica).slowness = 1,
             Action::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::UNLIMITED,
@@ -423,6 +426,9 @@ impl Nemesis {
         use Fault::*;
         if let Some(faults) = &mut self.bucket_faults {
             faults.inject(&mut cluster.world);
+        }
+        if cluster.world.setup.has_machine_ids && self.rng.one_in(10) {
+            return self.start_on_other_machine(&mut cluster.world, victim);
         }
         let fault = self.rng.of(&self.enabled_faults);
         let now = cluster.world.now();

@@ -48,6 +48,8 @@ pub struct Machine {
     pub(crate) has_lost_a_superblock: bool,
     /// The watermark on the machine's system disk. By default none is kept.
     pub watermark: WatermarkFile,
+    /// The rest of its state directory, which counts if [`Setup::has_machine_ids`](crate::Setup::has_machine_ids).
+    pub identity: Identity,
     /// A digest of the addresses with which the replica runs from its next start.
     pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
@@ -57,6 +59,28 @@ pub struct Machine {
     pub(super) boots: u64,
     /// `None` from a power cut until the next start.
     kernel: Option<Kernel>,
+}
+
+/// What a simulated state directory says of its machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Identity {
+    /// Tells apart the machines that one member has been started on. The first is 0.
+    pub number: u64,
+    /// Stands for the peer name that the replica has from its next start.
+    pub name: u64,
+    /// The number of the member's own machine, while it runs on another.
+    pub(super) home: Option<u64>,
+    /// The name with which its process was started.
+    pub(super) running_as: u64,
+    /// The founding that the machine last served, and its name at that time.
+    pub(super) served_as: Option<(mendlog_replica::Founding, u64)>,
+}
+
+impl Identity {
+    /// Whether the member's files have been copied to a machine that must not count.
+    pub fn is_copy(&self) -> bool {
+        self.home.is_some()
+    }
 }
 
 /// A machine's operating system, whose monotonic clock outlasts a process.
@@ -161,6 +185,7 @@ impl Machine {
             has_old_lineage: false,
             has_lost_a_superblock: false,
             watermark: Default::default(),
+            identity: Default::default(),
             environment: 0,
             offered: Level::NEWEST,
             stalled_lanes: Vec::new(),
@@ -376,7 +401,7 @@ impl World {
                 WatermarkFile::NotKept if self.setup.keeps_watermarks => WatermarkFile::Kept(None),
                 file => file,
             },
-            machine: None,
+            machine: self.machine_config(me),
             environment: self.machine(me).environment,
             tuning: self.setup.tuning.clone(),
             archive,

@@ -9,6 +9,7 @@
 mod archive_checker;
 mod bucket;
 mod copies;
+mod identity;
 mod levels;
 mod machine;
 mod members;
@@ -32,7 +33,7 @@ use mendlog_store::{Address, ClusterId, FileName, TableKind};
 use archive_checker::ArchiveChecker;
 pub use bucket::{BucketLie, Service, SimulatedBucket};
 use levels::LevelChecker;
-pub use machine::{CrashKind, DiskCondition, Image, Machine};
+pub use machine::{CrashKind, DiskCondition, Identity, Image, Machine};
 pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
 use pruning_checker::PruningChecker;
 
@@ -442,6 +443,7 @@ impl World {
         }
         self.effects = effects;
         self.check_levels(me);
+        self.observe_name(me);
         self.check_archive();
         self.machine(me).clear_condition_if_recovered();
         self.wake(me, wait);
@@ -565,6 +567,7 @@ impl World {
         {
             self.observe_roster(me, roster);
         }
+        let is_on_other_machine = self.explains_by_machine(me, &event);
         let is_rightly_removed =
             event == Event::Stopped(StopReason::Removed) && self.roster().is_removed(me);
         let is_rightly_superseded = matches!(event, Event::Stopped(StopReason::Superseded(by)) if self.may_be_superseded(me, by));
@@ -586,7 +589,7 @@ impl World {
                 self.buckets.iter().for_each(|bucket| bucket.on_needed());
             }
             Event::Stopped(StopReason::Superseded(_)) if is_rightly_superseded => {}
-            Event::Stopped(_) if is_rightly_removed => {}
+            Event::Stopped(_) if is_rightly_removed || is_on_other_machine => {}
             Event::Stopped(StopReason::LevelNotOffered { level, .. }) => {
                 self.observe_outdated(me, level)
             }

@@ -17,7 +17,11 @@ pub fn renew(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut 
 
 /// A running cluster whose machines keep watermarks. Every call gives the same one.
 fn running() -> Cluster {
-    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    running_with(Setup::of(6))
+}
+
+fn running_with(setup: Setup) -> Cluster {
+    let mut cluster = Cluster::led_by(A, setup);
     renew(cluster.crash(ALL), ALL).start(ALL);
     cluster.assert_serves().assert_converges();
     cluster
@@ -304,7 +308,18 @@ fn a_short_pause_of_the_callers_does_not_end_the_wait_for_them() {
 }
 
 #[test]
-#[should_panic(expected = "but an earlier one committed")]
-fn known_bug_w281_a_long_pause_of_the_callers_does_not_end_the_wait_for_them() {
-    assert_eq!(with_callers_paused_for(60).leader(), None);
+fn no_silence_of_the_callers_and_no_restart_ends_the_wait_for_them() {
+    let mut cluster = running_with(Setup {
+        has_machine_ids: true,
+        ..Setup::of(6)
+    });
+    let paid = roll_back_all_but_the_deaf(&mut cluster, true);
+    assert_objects(cluster.start(ALL), D, "cannot be called back");
+
+    assert_eq!(cluster.pause([A, B]).run_for(seconds(60)).leader(), None);
+    cluster.crash(ALL).start([C, D, E, F]);
+    assert_eq!(cluster.run_for(seconds(60)).leader(), None);
+
+    cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+    cluster.heal().start(ALL).assert_serves().assert_holds(paid);
 }

@@ -41,6 +41,8 @@ struct Row {
     progress: Option<f64>,
     entries_behind: Option<u64>,
     peer_address: String,
+    /// The ID of the only machine that counts as this member, if the log has one.
+    machine: Option<String>,
     key_position: Option<u64>,
 }
 
@@ -93,6 +95,7 @@ pub fn print(status: &Status, reports: &[Report], format: Format) -> Result {
             "STATE",
             ">BEHIND",
             "PEER ADDRESS",
+            "MACHINE",
         ];
         let mut lines = vec![table(headings, listing.members.iter().map(Row::cells))];
         lines.extend(listing.peers.iter().map(|it| format!("--peers {it}")));
@@ -130,11 +133,12 @@ impl Row {
                 .in_touch
                 .then(|| status.applied_position.saturating_sub(applied)),
             peer_address: member.peer_address.clone(),
+            machine: Some(member.machine.clone()).filter(|it| !it.is_empty()),
             key_position: Some(member.key_position).filter(|&it| it > 0),
         }
     }
 
-    fn cells(&self) -> [String; 6] {
+    fn cells(&self) -> [String; 7] {
         let progress = self
             .progress
             .map(|it| format!(", {:.0}%", (100.0 * it).floor()));
@@ -145,6 +149,7 @@ impl Row {
             self.state.to_owned() + &progress.unwrap_or_default(),
             self.entries_behind.map_or("-".into(), |it| it.to_string()),
             self.peer_address.clone(),
+            self.machine.clone().unwrap_or("-".into()),
         ]
     }
 }

@@ -6,7 +6,7 @@ mod session;
 
 use mendlog_base::MemberId;
 use mendlog_client::Control;
-use mendlog_client::api::ChangeMembersRequest;
+use mendlog_client::api::{ChangeMembersRequest, GetStatusResponse};
 
 use super::start::peers;
 use crate::connect::Cluster;
@@ -77,6 +77,15 @@ pub async fn run(args: Args) -> Result {
 async fn add(args: Add) -> Result {
     let (member, address) = (u32::from(args.member.0), args.address);
     let session = Session::open(&args.cluster).await?;
+    add_standby(&session, member, &address).await?;
+    eprintln!(
+        "Start member {member} on an empty directory, with --replica {member} --peer-address {address} and the --peers below."
+    );
+    list::print(&session.primary().await?.1, &[], args.format)
+}
+
+/// Adds a standby, or corrects the address of one that is not in touch.
+async fn add_standby(session: &Session, member: u32, address: &str) -> Result {
     let (_, status) = session.primary().await?;
     if let Some(other) = status
         .members
@@ -106,7 +115,7 @@ async fn add(args: Add) -> Result {
         add: Some(member),
         ..Default::default()
     };
-    if mendlog_ledger::MemberAddress::new(&address).is_none_or(|it| !it.is_well_formed()) {
+    if mendlog_ledger::MemberAddress::new(address).is_none_or(|it| !it.is_well_formed()) {
         return Err(refused(format!(
             "{address:?} is not a host and a port, in at most 100 bytes"
         )));
@@ -114,16 +123,13 @@ async fn add(args: Add) -> Result {
     session
         .control(Control::MemberAddress {
             member,
-            address: address.clone(),
+            address: address.to_owned(),
         })
         .await?;
     session
         .change(&request, |it| find(it, member).is_some())
-        .await?;
-    eprintln!(
-        "Start member {member} on an empty directory, with --replica {member} --peer-address {address} and the --peers below."
-    );
-    list::print(&session.primary().await?.1, &[], args.format)
+        .await
+        .map(drop)
 }
 
 async fn remove(args: Remove) -> Result {
@@ -139,13 +145,18 @@ async fn remove(args: Remove) -> Result {
         }
     }
     for member in members {
-        let request = ChangeMembersRequest {
-            remove: Some(member),
-            ..Default::default()
-        };
-        status = session
-            .change(&request, |it| find(it, member).is_none())
-            .await?;
+        status = remove_standby(&session, member).await?;
     }
     list::print(&status, &[], args.format)
+}
+
+/// Removes a standby or a retired member, and returns the status that shows it.
+async fn remove_standby(session: &Session, member: u32) -> Result<GetStatusResponse> {
+    let request = ChangeMembersRequest {
+        remove: Some(member),
+        ..Default::default()
+    };
+    session
+        .change(&request, |it| find(it, member).is_none())
+        .await
 }

@@ -1,7 +1,7 @@
 //! `mendlog member replace`. Each step is skipped if the cluster shows it to be done, so the command
 //! can be run again after any failure.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,8 +11,8 @@ use mendlog_client::{Control, ReceiptQuery};
 use mendlog_receipt::{KeyName, Origin, Receipt};
 use tokio::time::{Instant, sleep};
 
-use super::list;
 use super::session::{Session, find, has_vacant_seat, is_seated, is_serving, refused, unfinished};
+use super::{add_standby, list, remove_standby};
 use crate::commands::receipt::ReplicaKey;
 use crate::commands::start::peers;
 use crate::connect::Cluster;
@@ -22,6 +22,9 @@ use crate::output::{Format, replace_file};
 /// How often a standby's progress is reported.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
+/// How long a member that has just retired may take to be heard in its new place.
+const RETIRING_WAIT: Duration = Duration::from_secs(2);
+
 /// The pause before a receipt is fetched again for more signatures.
 const SIGNING_PAUSE: Duration = Duration::from_millis(100);
 
@@ -29,22 +32,27 @@ const SIGNING_PAUSE: Duration = Duration::from_millis(100);
 ///
 /// Members that are down go first, two at a time, and then the others one by one. A primary hands
 /// over before it leaves. A retired member goes on as a standby until it is removed, and never votes
-/// again. --addresses must include the standbys. It is safe to run this again.
+/// again. --addresses must include the successors. It is safe to run this again.
+///
+/// OLD=NEW@HOST:PORT replaces a dead machine in one step: it adds NEW at that peer address, waits
+/// until it has been started and has caught up, and removes OLD if that is silent.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each successor signs receipts with a key of its own. Give the banks the saved proofs, with
 which `mendlog receipt add-keys` extends their lists.
 
 Examples:
-  mendlog member replace 4=6 5=7 --proofs /srv/keys")]
+  mendlog member replace 4=6 5=7 --proofs /srv/keys
+  mendlog member replace 4=6@ledger-6:7500 --wait 1h --proofs /srv/keys")]
 pub struct Args {
-    /// The member that leaves, and the standby that takes its seat
-    #[arg(value_name = "OLD=NEW", value_parser = pair, required = true)]
-    pairs: Vec<Replacement>,
-    /// Replace a serving member although one more failure meanwhile would stop the cluster
+    /// The member that leaves, and the standby that takes its seat, with its peer address if it has yet
+    /// to be added
+    #[arg(value_name = "OLD=NEW[@HOST:PORT]", value_parser = pair, required = true)]
+    pairs: Vec<Pair>,
+    /// Go on although one more failure meanwhile would stop the cluster, as it always would with three seats
     #[arg(long)]
     force: bool,
-    /// How long to wait for each standby to hold the whole ledger
+    /// How long to wait for each successor to hold the whole ledger
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     wait: Duration,
     /// Where to save the proof of each successor's receipt key, as member-N.tlog-proof
@@ -56,14 +64,27 @@ pub struct Args {
     cluster: Cluster,
 }
 
-fn pair(text: &str) -> Result<Replacement, &'static str> {
-    let (old, new) = text
+/// One argument of the command.
+#[derive(Clone)]
+struct Pair {
+    members: Replacement,
+    /// Where the successor listens for its peers, if the command is to add it.
+    address: Option<String>,
+}
+
+fn pair(text: &str) -> Result<Pair, &'static str> {
+    let (numbers, address) = text.split_once('@').unzip();
+    let (old, new) = numbers
+        .unwrap_or(text)
         .split_once('=')
-        .ok_or("give two members' numbers, such as 4=6")?;
-    Ok(Replacement {
-        leaver: peers::member(old)?.0.into(),
-        successor: peers::member(new)?.0.into(),
-        ..Default::default()
+        .ok_or("give two members' numbers, such as 4=6 or 4=6@ledger-6:7500")?;
+    Ok(Pair {
+        members: Replacement {
+            leaver: peers::member(old)?.0.into(),
+            successor: peers::member(new)?.0.into(),
+            ..Default::default()
+        },
+        address: address.map(peers::address).transpose()?,
     })
 }
 
@@ -76,18 +97,27 @@ pub async fn run(args: Args) -> Result {
         args.proofs.display()
     ))?;
     let session = Session::open(&args.cluster).await?;
+    check(&session.primary().await?.1, &args.pairs)?;
+    add_successors(&session, &args.pairs).await?;
     let (_, before) = session.primary().await?;
-    check(&before, &args.pairs)?;
-    save_missing_proofs(&session, &before, &args.pairs, &args.proofs).await;
-    let mut left = args.pairs;
+    let mut left: Vec<_> = args.pairs.iter().map(|it| it.members.clone()).collect();
+    save_missing_proofs(&session, &before, &left, &args.proofs).await;
     while !left.is_empty() {
         let step = next_step(&session.primary().await?.1, &mut left);
         let successors: Vec<_> = step.iter().map(|it| it.successor).collect();
         for &successor in &successors {
-            await_whole(&session, successor, args.wait).await?;
+            let is_new = |it: &Pair| it.members.successor == successor && it.address.is_some();
+            let start_wait = args.pairs.iter().any(is_new).then_some(args.wait);
+            await_whole(
+                &session,
+                successor,
+                args.wait,
+                start_wait.unwrap_or_default(),
+            )
+            .await?;
         }
         for pair in &step {
-            log_founders_address(&session, pair.leaver).await?;
+            log_address(&session, pair).await?;
         }
         let request = ChangeMembersRequest {
             replace: step,
@@ -130,7 +160,37 @@ pub async fn run(args: Args) -> Result {
             })?;
         }
     }
+    for pair in args.pairs.iter().filter(|it| it.address.is_some()) {
+        remove_if_silent(&session, pair.members.leaver).await?;
+    }
     list::print(&session.primary().await?.1, &[], args.format)
+}
+
+/// Removes a retired member, unless it is running.
+async fn remove_if_silent(session: &Session, member: u32) -> Result {
+    let is_settled =
+        |it: &Status| it.role == Role::Primary && find(it, member).is_none_or(|it| it.in_touch);
+    if session.first(RETIRING_WAIT, is_settled).await.is_none() {
+        remove_standby(session, member).await?;
+    }
+    Ok(())
+}
+
+/// Adds the successors that are given with addresses, in order of their numbers.
+async fn add_successors(session: &Session, pairs: &[Pair]) -> Result {
+    let new = pairs
+        .iter()
+        .filter_map(|it| Some((it.members.successor, it.address.as_ref()?)));
+    for (member, address) in new.collect::<BTreeMap<_, _>>() {
+        let (_, status) = session.primary().await?;
+        if find(&status, member).is_none_or(|it| !it.in_touch) && !is_seated(&status, member) {
+            add_standby(session, member, address).await?;
+            eprintln!(
+                "Start member {member} on an empty directory, with --replica {member} --peer-address {address}."
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Proves the keys of earlier successors whose replacements were interrupted. Their signatures may be
@@ -193,23 +253,34 @@ async fn log_recovered_seat(session: &Session, status: &Status, seat: u32, membe
     session.change(&request, is_logged).await.map(drop)
 }
 
-/// Logs where a founder listens. Otherwise only `--peers` says so, and that lists no retired member.
-async fn log_founders_address(session: &Session, member: u32) -> Result {
+/// Logs where a leaving founder listens. Otherwise only `--peers` says so, and that lists no retired
+/// member. For any other leaver the successor's address is logged again, since only a write shows the
+/// primary of an idle cluster whose disks have failed.
+async fn log_address(session: &Session, pair: &Replacement) -> Result {
     let (_, status) = session.primary().await?;
-    let founder = find(&status, member).filter(|_| member < status.replicas);
-    if let Some(founder) = founder.filter(|it| !it.peer_address.is_empty()) {
-        let address = founder.peer_address.clone();
-        session
-            .control(Control::MemberAddress { member, address })
-            .await?;
+    let founder = Some(pair.leaver).filter(|&it| it < status.replicas);
+    let members = founder.into_iter().chain([pair.successor]);
+    let mut known = members.filter_map(|it| find(&status, it));
+    if let Some(found) = known.find(|it| !it.peer_address.is_empty()) {
+        let control = Control::MemberAddress {
+            member: found.member,
+            address: found.peer_address.clone(),
+        };
+        session.control(control).await?;
     }
     Ok(())
 }
 
 /// Refuses a list of which any part is impossible, before the rest is begun.
-fn check(status: &Status, pairs: &[Replacement]) -> Result {
+fn check(status: &Status, pairs: &[Pair]) -> Result {
     let mut named = BTreeSet::new();
-    for pair in pairs {
+    let is_new = |it: &&Pair| it.address.is_some() && it.members.successor >= status.next_member;
+    let new = status.next_member..status.next_member + pairs.iter().filter(is_new).count() as u32;
+    for Pair {
+        members: pair,
+        address,
+    } in pairs
+    {
         let (leaver, successor) = (pair.leaver, pair.successor);
         if let Some(twice) = [leaver, successor]
             .into_iter()
@@ -220,7 +291,12 @@ fn check(status: &Status, pairs: &[Replacement]) -> Result {
         let has_left = !is_seated(status, leaver);
         let flaw = match find(status, successor) {
             _ if leaver >= status.next_member => format!("there is no member {leaver}"),
-            None => format!("there is no member {successor}"),
+            None if address.is_none() => format!("there is no member {successor}"),
+            None if !new.contains(&successor) => {
+                format!("the next member's number is {}", new.start)
+            }
+            None if has_left => format!("member {leaver} has no seat"),
+            None => continue,
             Some(it) if it.retired => {
                 format!("member {successor} is retired, and can never have a seat again")
             }
@@ -255,17 +331,21 @@ fn next_step(primary: &Status, left: &mut Vec<Replacement>) -> Vec<Replacement> 
     left.drain(..count).collect()
 }
 
-async fn await_whole(session: &Session, standby: u32, wait: Duration) -> Result {
+/// Waits until a standby holds the whole ledger. One that has yet to be started gets `start_wait` to answer.
+async fn await_whole(
+    session: &Session,
+    standby: u32,
+    wait: Duration,
+    start_wait: Duration,
+) -> Result {
     let started = Instant::now();
     let is_whole = |it: &Status| {
         it.role == Role::Primary
             && (is_seated(it, standby) || find(it, standby).is_some_and(|it| it.whole))
     };
     loop {
-        let Some((_, own)) = session
-            .first(session.patience(), |it| it.member == standby)
-            .await
-        else {
+        let patience = session.patience().max(start_wait);
+        let Some((_, own)) = session.first(patience, |it| it.member == standby).await else {
             return Err(unfinished(format!(
                 "member {standby} answers at none of --addresses"
             )));

@@ -29,20 +29,15 @@ pub struct Session {
 }
 
 impl Session {
-    /// Fails unless some member answers, and its ledger's members can be changed.
+    /// Fails unless some member answers.
     pub async fn open(cluster: &Cluster) -> Result<Self> {
         let replicas = cluster.replicas()?;
         let asked = replicas.iter().map(|it| Box::pin(it.status()));
         drop(futures::future::select_ok(asked).await?);
-        let session = Self {
+        Ok(Self {
             replicas,
             options: cluster.options()?,
-        };
-        if session.primary().await?.1.level < 4 {
-            return Err(refused("members can be changed only from level 4")
-                .help("see `mendlog level raise`"));
-        }
-        Ok(session)
+        })
     }
 
     /// How long each step may take.

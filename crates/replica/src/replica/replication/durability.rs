@@ -63,6 +63,7 @@ impl Replication {
                 .map(|(loss, _)| loss),
             membership: support.fencing.founder().membership(),
             roster: support.members.to_store(),
+            machines: Some(cx.machines).filter(|it| !it.is_empty()),
             id_window: support.apply.formatted_id_window(),
         };
         State {

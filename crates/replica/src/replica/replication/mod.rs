@@ -307,6 +307,11 @@ impl Replication {
         }
     }
 
+    /// Keeps the watermark of a voter that cannot be called back, but is on its own machine.
+    pub fn hear_listed_caller(&mut self, from: ReplicaId, message: &Message) {
+        self.watermarks.hear_listed_caller(from, message);
+    }
+
     /// Keeps what a message says about its sender's disk. Even a forked peer is a witness (rule 8).
     pub fn hear_witness(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
         match &message.body {

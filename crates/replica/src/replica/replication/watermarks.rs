@@ -73,6 +73,20 @@ impl Watermarks {
         }
     }
 
+    /// Records the watermark of a process that does not hear this one, but is on its member's machine.
+    /// It is no copy, so its watermark counts like any other, however long it then stays silent.
+    pub fn hear_listed_caller(&mut self, from: ReplicaId, message: &Message) {
+        let Body::Watermark(claim) = &message.body else {
+            return;
+        };
+        // Nothing shows that the message is recent, so it may only raise what is known.
+        let reach = |it: &WatermarkClaim| it.head.iter().chain(&it.heard).map(|it| it.blocks).max();
+        let known = &mut self.claims[from.index()];
+        if reach(claim) > known.and_then(|it| reach(&it.1)) {
+            *known = Some((message.boot, **claim));
+        }
+    }
+
     /// The peers that may run the previous release.
     pub fn earlier_peers(&self) -> ReplicaSet {
         self.earlier

@@ -168,13 +168,14 @@ impl Requests {
                     disk: DiskActivity::of(replication.log(), replication.superblock_writer()),
                     control: control.or_else(|| {
                         let head = replication.log().head();
-                        let members = support.members.control(
-                            cx,
-                            view,
-                            state_machine.roster(),
-                            support.fencing.lineage(cx),
-                            head,
-                        );
+                        let in_touch = support.cluster.peers().detector.reachable(cx);
+                        let machines = support.members.machines();
+                        let members = machines.control(cx, state_machine, in_touch).or_else(|| {
+                            let lineage = support.fencing.lineage(cx);
+                            support
+                                .members
+                                .control(cx, view, state_machine.roster(), lineage, head)
+                        });
                         members.filter(|_| support.permits.controls.is_ok())
                     }),
                     controls_only,

@@ -678,18 +678,6 @@ fn rule_17_a_copy_that_stops_by_itself_ends_the_wait_that_it_has_caused() {
 }
 
 #[test]
-#[should_panic(expected = "have flushed block 1 while caught up")]
-fn known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start() {
-    let mut copy = six();
-    change_views(&mut copy, 3).commit(transfer(2, 1, 7));
-    let staging = disks_of(&mut copy);
-    let mut cluster = six();
-
-    cluster.crash(ALL).mount_foreign([E], &staging).start(ALL);
-    assert_eq!(cluster.run_for(seconds(5)).stop([E]).balance(1), 0);
-}
-
-#[test]
 fn rule_17_a_forked_disk_is_refused_whatever_either_side_has_done() {
     let mut coverage = Coverage::default();
     for seed in 0..30 {

@@ -15,6 +15,7 @@ mod first_commits;
 mod founding;
 mod levels;
 mod log_choice;
+mod machines;
 mod member_mishaps;
 mod members;
 mod overlap;

@@ -1,0 +1,46 @@
+# One machine for each member
+
+**The problem.** A copy of a replica's files could serve as the real ledger. So every rule about cold starts had to guess whose evidence it had, and each fix left a case:
+[K3](bugs/K3.md), [K20](bugs/K20.md), [A30](bugs/A30.md), [W200](bugs/W200.md) and [W281](bugs/W281.md). The runbook for a lost site even made two machines for one seat on purpose.
+The decision is to take that permission away. [The design page](../docs/design/machines.md) has the rules. The options below were weighed by reading, unless a test is named.
+
+## What a machine is
+
+| Option | Verdict |
+|---|---|
+| A random number and its file's birth time | Chosen. `cp -a`, `rsync` and `tar` all give a new birth time, and a rename or `chown` keeps it |
+| The inode number, or the change time | Copies on two fresh volumes share the first, and `chown` moves the second |
+| The firmware's UUID too | A pod that moves with its volumes would become a new member |
+| One file for each founding file | Members that share a directory, as on one host, would share a lock. So the file has the member's number, and a host whose ID is damaged can come back as a new member |
+| The birth time inside the file, so that a copy knows that it is one | It would refuse a directory that was copied for a plan, which is a proper new machine. The table already stops the others |
+
+## Where the IDs are kept
+
+| Option | Verdict |
+|---|---|
+| Inside the roster | Its bytes are frozen in five places: the superblock, the watermark file, the log, snapshots and a message. Each new ID would also be a change of serial, which the rules for rival rosters must then judge |
+| Pinned by each replica at first sight | Two replicas could pin different machines, and nothing would settle it |
+| In the founding's proposal | It covers neither the raise, nor plans, nor standbys |
+| A table beside the roster, whose entries are logged once and never change | Chosen. Two tables of one cluster differ only in how much they list, so merging is a union, and needs no serial |
+
+The table is in the superblock too, or a copy would vote while it loads its state. A replica with an empty disk takes it from any peer whose table lists *its own* machine.
+A cluster that was copied before it had a table cannot list that machine, so one peer is enough. Being told to stop takes three, since one such stray must not stop a real replica.
+
+The first entry shuts out every member that it lacks. With only a majority in it, two replicas of three could never have started cold again, so it waits for enough to do that.
+A cluster in which some voter has no founding file gets no table, since the raise would otherwise eject that voter.
+
+## What nothing can tell apart
+
+| Limit | One history | The other |
+|---|---|---|
+| Images | A site is down, and four machines must serve | Two of those four are images, and their originals serve with that site. Every byte and birth time is the same |
+| No founding files | A trial's directories are started again | Copies of them are. Nothing outside the directories is kept |
+
+No default and no runbook leads to either: TLS always has a founding file, and the documents say to replace a machine, and never to image one.
+
+## What it costs
+
+- Each member sends each other about 120 bytes ten times a second. Each message that is received costs two searches of short lists.
+- A new machine uses up one of 128 numbers, and banks need the proof of its key.
+- Three surviving machines of six can no longer rebuild a fourth. That takes a plan.
+- A new cluster with founding files has one more entry at the start of its log.
