@@ -148,6 +148,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [gateways-tell-the-truth.md](gateways-tell-the-truth.md) | The gateways tell their banks only what the ledger did |
 | [import-after-edits.md](import-after-edits.md) | An import after edits and kills |
 | [named-by-date.md](named-by-date.md) | Naming a payment by its ID and its date |
+| [first-outcomes.md](first-outcomes.md) | A repeat gets its first answer from the replica |
 | [one-id-one-payment.md](one-id-one-payment.md) | One ID, one payment |
 | [only-a-plan-gives-up.md](only-a-plan-gives-up.md) | Only a plan gives up archived entries |
 | [parsing-checkpoints.md](parsing-checkpoints.md) | Parsing a checkpoint before relying on it |

@@ -338,6 +338,7 @@ cases:
       - {as: bank-2, feed: {}, save: before}
       - restore: $kept.position
       - {as: bank-2, feed: {after: $before.position}, expect: {error: stale_cursor}}
+      - {as: bank-2, last_kept_position: 0, expect: $kept.position}
       - {as: bank-2, feed: {after: $kept.position}, expect: {entries: []}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
       - pay: *lost
@@ -429,7 +430,7 @@ cases:
     steps:
       - {as: bank-1, pay: *first_use, save: paid}
       - {as: bank-1, forget: $id-a}
-      - {as: bank-1, submit: [{id: $id-a, created_at: $now, named_by_date: true, debit: 1, credit: 2, amount: 6}], expect: [too_old]}
+      - {as: bank-1, submit: [{id: $id-a, created_at: $now, named_by_date: true, debit: 1, credit: 2, amount: 6}], expect: [duplicate_id]}
       - {as: bank-1, submit: [*first_use], expect: [{outcome: accepted, earlier: true, position: $paid.position}]}
 
   - name: at its limit of undated IDs a bank can send the same ID if it names the payment by its date
@@ -905,16 +906,51 @@ cases:
       - {as: bank-1, pay: &shared_hold {id: $id-a, debit: 1, credit: 2, amount: 5, hold_seconds: 600}}
       - {pay: *shared_hold, expect: {error: refused, outcome: hold_id_in_use}}
 
-  - name: a chain that is sent again after the window is too old as a whole
+  - name: a chain that is sent again after the window gets its first outcomes
     short_window: true
     steps:
       - as: bank-1
         submit: &old_chain
           - {id: 018f0000-0000-7000-8000-000000000001, debit: 1, credit: 2, amount: 5, linked: true}
           - {id: $id-b, debit: 1, credit: 2, amount: 70}
+        save: first
       - {as: bank-1, forget: 018f0000-0000-7000-8000-000000000001}
-      - {as: bank-1, submit: *old_chain, expect: [too_old, too_old]}
-      - {as: bank-1, submit: *old_chain, expect: [too_old, too_old]}
+      - &chain_again
+        as: bank-1
+        submit: *old_chain
+        expect:
+          - {outcome: accepted, earlier: true, position: $first.0.position}
+          - {outcome: accepted, earlier: true, position: $first.1.position}
+      - *chain_again
+      - {accounts: [2], expect: [{balance: 75}]}
+
+  - name: after the window, a payment, a refusal, a conflict and a transfer that never ran are told apart
+    short_window: true
+    steps:
+      - as: bank-1
+        submit:
+          - &old_paid {id: 018f0000-0000-7000-8000-000000000001, debit: 1, credit: 2, amount: 5}
+          - &old_refused {id: 018f0000-0000-7000-8000-000000000002, debit: 4, credit: 2, amount: 5}
+          - {id: 018f0000-0000-7000-8000-000000000003, debit: 1, credit: 2, amount: 10}
+        expect: [accepted, insufficient_funds, accepted]
+        save: first
+      - {as: bank-1, forget: 018f0000-0000-7000-8000-000000000001}
+      - &told_apart
+        as: bank-1
+        pay_concurrently:
+          - *old_paid
+          - *old_refused
+          - {id: 018f0000-0000-7000-8000-000000000003, debit: 1, credit: 2, amount: 11}
+          - {id: 018f0000-0000-7000-8000-000000000004, debit: 1, credit: 2, amount: 5}
+        expect:
+          - {position: $first.0.position}
+          - {error: refused, outcome: insufficient_funds, position: $first.1.position}
+          - {error: id_conflict}
+          - {error: too_old}
+      - *told_apart
+      # Another bank learns nothing of those payments by repeating them.
+      - {as: bank-2, pay: *old_paid, expect: {error: too_old}}
+      - {accounts: [2], expect: [{balance: 15}]}
 
   - name: more posts' attachments than one answer holds are shown with their holds
     steps:

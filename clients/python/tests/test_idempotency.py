@@ -1,20 +1,16 @@
 """Payments that are sent again under their stored IDs, by a new process, against real replicas."""
 
-import os
 import subprocess
 import sys
 import unittest
 from datetime import datetime, timedelta, timezone
-from signal import SIGCONT, SIGKILL, SIGSTOP
-from typing import Any
-from unittest import mock
+from signal import SIGKILL
 from uuid import UUID
 
-from cluster import REPLICAS, Cluster
+from cluster import Cluster
 
 import mendlog
 from mendlog import Account, Client
-from mendlog._route import Attempts
 from mendlog.v1 import ledger_pb2 as api
 
 ACCOUNTS = [
@@ -81,29 +77,6 @@ class IdempotencyTest(unittest.TestCase):
                 [api.OUTCOME_DUPLICATE_ID, api.OUTCOME_CHAIN_FAILED],
             )
             self.assertEqual([(one.balance, one.held) for one in client.accounts([1])], [(-523, 0)])
-
-    def test_a_duplicate_that_cannot_be_looked_up_is_unknown_until_it_is_resolved(self) -> None:
-        payment = mendlog.transfer(1, 2, 100, id=stored_id(1))
-        with Cluster() as cluster, Client(cluster.addresses, deadline=60) as patient:
-            patient.create_accounts(ACCOUNTS)
-            self.send_and_die(cluster, [payment])
-            [first] = patient.transfers([payment.id])
-            call = Attempts.call
-
-            def freeze_before_the_look_up(attempts: Attempts, method: str, *rest: Any) -> Any:
-                if method == "GetTransfers":
-                    for replica in cluster.processes:
-                        replica.send_signal(SIGSTOP)
-                        os.waitpid(replica.pid, os.WUNTRACED)
-                return call(attempts, method, *rest)
-
-            with mock.patch.object(Attempts, "call", freeze_before_the_look_up):
-                with self.assertRaises(mendlog.OutcomeUnknown) as raised:
-                    Client(cluster.addresses, deadline=2).pay(payment)
-            cluster.signal(SIGCONT, *range(REPLICAS))
-
-            self.assertEqual(patient.resolve(raised.exception), [(first.position, api.OUTCOME_ACCEPTED, True)])
-            self.assertEqual(patient.accounts([2])[0].balance, 100)
 
     def test_a_bank_gets_its_own_first_outcome_whoever_else_used_the_id(self) -> None:
         with Cluster(tls=True) as cluster:

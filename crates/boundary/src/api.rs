@@ -7,7 +7,7 @@ use mendlog_archive::Outage;
 use mendlog_base::{Hash, Head, Instant, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{Caller, IdWindow, Request};
 use mendlog_state::feed::TailChunk;
-use mendlog_state::{Answer, Query, Receipt};
+use mendlog_state::{Answer, Query, Receipt, Repeat};
 use mendlog_store::{Address, Damage, FileName};
 
 use crate::{Founding, Reason};
@@ -78,6 +78,9 @@ pub enum Call {
 pub enum Reply {
     /// The position and outcomes of a write.
     Written(Receipt),
+    /// Like `Written`, for transfers with outcomes that [hide their first ones](Receipt::repeats).
+    /// Each of those is explained.
+    Repeated(Receipt, Vec<Repeat>),
     /// An answer to [`Call::WriteAtRevision`]. The request itself may have made the change.
     DenialsChanged,
     /// The answer to [`Call::FirstAnswer`] if the request had not run when the call began.
@@ -100,6 +103,17 @@ pub enum Reply {
         /// False if this replica had no such wait, so that nothing has changed.
         was_waiting: bool,
     },
+}
+
+impl Reply {
+    /// The position and outcomes, if this answers a write.
+    #[inline]
+    pub fn receipt(&self) -> Option<&Receipt> {
+        match self {
+            Self::Written(receipt) | Self::Repeated(receipt, _) => Some(receipt),
+            _ => None,
+        }
+    }
 }
 
 /// How many blocks a scrub checked, found damaged and repaired.

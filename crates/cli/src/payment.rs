@@ -330,9 +330,11 @@ impl Sending {
         );
         let write = async {
             match self.id {
-                Some(_) if !transfer.named_by_date => client.resubmit_by_id(transfers).await,
-                // The date names the payment, or this command made the ID, so the date is right.
-                _ => client.resubmit(transfers).await,
+                Some(_) => client.resubmit_by_id(transfers).await,
+                // This command made the ID, so it cannot have been used.
+                None => Ok(Vec::from_iter(
+                    client.submit(transfers.to_vec()).await?.iter(),
+                )),
             }
         };
         let result = tokio::select! {
@@ -579,10 +581,10 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             "refused at position {position}: {}",
             result.outcome
         ))
-        .help("check this machine's clock, but never give a transfer that was sent before a later date")
         .help(format!(
-            "before you pay under a new ID, see `mendlog lookup {id}`"
+            "nothing has ever run under the ID {id}, and nothing can"
         ))
+        .help("check this machine's clock, and pay under a new ID and date")
         .exit(Exit::IdConflict);
     }
     let cause = why_not_open

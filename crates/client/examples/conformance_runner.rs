@@ -178,6 +178,7 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
                 false => client.open_holds(bank, after.as_ref(), limit).await?,
             })
         }
+        "last_kept_position" => json!(client.last_kept_position(number(with)).await?),
         "position_at" => json!(client.position_at(time(with).unwrap()).await?),
         "limits" => {
             let mut banks = json!(client.limits(bank).await?);

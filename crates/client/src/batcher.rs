@@ -21,9 +21,8 @@ use mendlog_api::{MAX_ITEMS, WriteResponseView};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::level::FINALITY;
 use crate::link::Failure;
-use crate::request::{Answered, Items, Numbering, Request, level_of};
+use crate::request::{Answered, Items, Numbering, Request};
 use crate::{
     Error, MAX_REQUEST_SIZE, Options, Receipts, Result, Transfer, TransferKind, Unresolved,
 };
@@ -189,7 +188,7 @@ impl InflightRequest {
     }
 
     /// Moves each payment that shares this request into a new request of its own. Call this only if
-    /// the request is invalid, and so has never run.
+    /// the request has been refused as a whole, and can never run.
     pub fn split_off_shared(&mut self, numbering: &Numbering) -> Vec<Self> {
         let transfers = self.request.transfers().unwrap_or_default();
         let shared = self.shares.extract_if(.., |(items, caller)| {
@@ -240,9 +239,6 @@ pub(crate) fn runtime_gone() -> Error {
 pub(crate) struct Batcher {
     numbering: Arc<Numbering>,
     merge: bool,
-    /// A level that the ledger is known to have reached. A payment that needs a higher one shares
-    /// a request only with others that need it, because the whole request would be refused.
-    level: u32,
     waiting: VecDeque<Payment>,
     /// Requests that must be sent again, by request number.
     to_resend: BTreeMap<u64, InflightRequest>,
@@ -268,7 +264,6 @@ impl Batcher {
         Self {
             numbering,
             merge: options.merge,
-            level: 0,
             waiting: VecDeque::new(),
             to_resend: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -302,11 +297,6 @@ impl Batcher {
     /// When [`Self::expire`] must next be called.
     pub fn next_deadline(&self) -> Option<Instant> {
         self.next_deadline
-    }
-
-    /// Records that the ledger has reached `level`.
-    pub fn note_level(&mut self, level: u32) {
-        self.level = self.level.max(level);
     }
 
     /// Records that the requests in flight may run whatever a later attempt is told.
@@ -395,11 +385,9 @@ impl Batcher {
         let mut shares = vec![(0..transfers.len(), caller)];
         let size_of = |transfers: &[Transfer]| transfers.iter().map(Transfer::size).sum::<usize>();
         let mut size = size_of(&transfers);
-        let level = level_of(&transfers).max(self.level);
         while let Some(next) = self.waiting.pop_front_if(|next| {
             size += size_of(&next.transfers);
             self.merge
-                && level_of(&next.transfers).max(self.level) == level
                 && transfers.len() + next.transfers.len() <= MAX_ITEMS
                 && size <= MAX_REQUEST_SIZE
         }) {
@@ -421,12 +409,11 @@ impl Batcher {
             .in_flight
             .get(&wire.request_number)
             .ok_or_else(Failure::bad_answer)?;
-        let receipts =
-            Receipts::from_wire(wire, inflight.request.len()).ok_or_else(Failure::bad_answer)?;
+        let receipts = inflight
+            .request
+            .receipts(wire)
+            .ok_or_else(Failure::bad_answer)?;
         self.items_in_flight -= load(&inflight.request);
-        if self.level < FINALITY {
-            self.level = self.level.max(inflight.request.level());
-        }
         self.stream_has_answered = true;
         self.window = self.max_window.min(self.window + self.growth);
         self.in_flight

@@ -6,7 +6,7 @@
 pub(crate) mod find;
 mod repeats;
 
-use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -16,19 +16,18 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use self::find::{MAX_DATE_LEAD_NANOS, Scope};
+use self::find::Scope;
 use crate::batcher::{Caller, Command, Lane, Payment, runtime_gone};
 use crate::error::require;
-use crate::idempotency::{Owners, duplicate_ids};
 use crate::link::{Address, Failure, Incarnation, Services};
 use crate::pipeline::Pipeline;
-use crate::request::{Answered, Items, Numbering};
+use crate::request::{Answered, Items, Numbering, Request};
 use crate::route::{CallKind, Route};
-use crate::transfer::{date_in, nanos_since_1970};
+use crate::transfer::nanos_since_1970;
 use crate::validation::{check_all, check_count, check_transfers};
 use crate::{
-    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
-    Period, Receipts, Result, Stats, Transfer, Unresolved,
+    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Period,
+    Receipts, Result, Stats, Transfer, Unresolved,
 };
 
 /// The longest deadline. Longer ones, such as `Duration::MAX`, are clamped so that adding times
@@ -170,6 +169,21 @@ impl Client {
         Ok(self.until_restored().await?.0)
     }
 
+    /// The last position that the log is known to share with the earlier `incarnation`. After
+    /// [`Error::StaleCursor`], undo what you read after it, and resume from there. `None` if the ledger
+    /// does not know that incarnation: read those entries again, and reconcile from the first that differs.
+    pub async fn last_kept_position(&self, incarnation: u64) -> Result<Option<u64>> {
+        self.read(1, |services| async move {
+            let request = api::GetIncarnationRequest {
+                incarnation,
+                ..Default::default()
+            };
+            let answer = services.ledger.get_incarnation(request).await?;
+            Ok(answer.view().last_kept_position)
+        })
+        .await
+    }
+
     /// A clone whose calls have a different deadline.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self {
@@ -249,25 +263,16 @@ impl Client {
         let due = self.due();
         // Resend on the stream if possible. An outage can leave thousands of writes to resolve, and
         // unary calls are limited to a few at a time.
-        let answer = if self.numbering.streams(&write.request) {
-            self.command(|caller| Command::Resolve(Box::new(write.clone()), caller.resolving()))
-                .await
-                .map(|answered| answered.receipts)
-        } else {
-            let answer = self.route.write(&write.request, due).await;
-            answer
-                .map(|receipts| receipts.slice(write.items.clone()))
-                .map_err(|gave_up| gave_up.error)
-        };
-        let receipts = answer.map_err(|error| match error {
-            Error::Unknown(_) => error,
-            error => write.request.in_doubt(write.items.clone(), error),
-        })?;
-        let answered = Answered {
-            request: write.request.clone(),
-            items: write.items.clone(),
-            receipts,
-        };
+        if !self.numbering.streams(&write.request) {
+            return self.ask_again(&write.request, &write.items, due).await;
+        }
+        let answered = self
+            .command(|caller| Command::Resolve(Box::new(write.clone()), caller.resolving()))
+            .await
+            .map_err(|error| match error {
+                Error::Unknown(_) => error,
+                error => write.request.in_doubt(write.items.clone(), error),
+            })?;
         self.with_first_outcomes(answered, due).await
     }
 
@@ -421,90 +426,24 @@ impl Client {
         Feed::new(self.route.clone(), self.deadline, after)
     }
 
-    /// Looks up each ID that the ledger reported as a duplicate. If the earlier transfer with that
-    /// ID is identical, its receipt replaces the `DuplicateId` receipt.
+    /// Returns an answer's receipts, or asks again if the replica could not explain a repeat.
     async fn with_first_outcomes(&self, answered: Answered, due: Instant) -> Result<Receipts> {
-        let Answered {
-            request,
-            items,
-            mut receipts,
-        } = answered;
-        let has_duplicate = receipts.outcomes.contains(&Outcome::DuplicateId);
-        let Some(transfers) = request.transfers().filter(|_| has_duplicate) else {
-            return Ok(receipts);
-        };
-        let transfers = &transfers[items.clone()];
-        let ids = duplicate_ids(transfers, &receipts);
-        let end = receipts.first_position + transfers.len() as u64;
-        let earliest = transfers
-            .iter()
-            .zip(&receipts.outcomes)
-            .filter(|&(_, &outcome)| outcome == Outcome::DuplicateId)
-            .map(|(transfer, _)| transfer.created_at.or(date_in(transfer.id)).unwrap_or(0))
-            .min();
-        let look_up = self.owners_before(end, transfers, &ids, earliest.unwrap_or(0), due);
-        // Box the look-up, to keep the future of an ordinary payment small.
-        let cause = match Box::pin(look_up).await {
-            Ok(owners) if ids.iter().all(|&id| owners.contains(id)) => {
-                owners.restore_first_outcomes(transfers, &mut receipts);
-                return Ok(receipts);
-            }
-            Ok(_) => "an ID is used, but its first transfer was not found".to_owned(),
-            Err(error) => {
-                format!("an ID is used, and its first transfer could not be looked up: {error}")
-            }
-        };
-        // The look-up failed, but the first transfer with this ID may have moved money, so the
-        // outcome is unknown.
-        Err(Error::Unknown(Unresolved {
-            request,
-            items,
-            cause,
-        }))
+        if answered.receipts.are_known() {
+            return Ok(answered.receipts);
+        }
+        // Box the call, to keep the future of an ordinary payment small.
+        Box::pin(self.ask_again(&answered.request, &answered.items, due)).await
     }
 
-    /// Finds the caller's entries below position `end` that used `ids`. The answer to a request may
-    /// be fetched long after it ran. By then the owners may have left the ID window, and later
-    /// entries may have taken their IDs. So the archive is searched for those that are missing:
-    /// first from `earliest`, the transfers' earliest date, and then from the start.
-    ///
-    /// A search may outlast the deadline. The replica goes on with it when the next `resolve` sends
-    /// the same query, so the query has no end time: the start of the window would change.
-    async fn owners_before(
+    /// Resends a request that may have run, until the true outcomes of its `items` are known.
+    async fn ask_again(
         &self,
-        end: u64,
-        transfers: &[Transfer],
-        ids: &[Uuid],
-        earliest: u64,
+        request: &Arc<Request>,
+        items: &Range<usize>,
         due: Instant,
-    ) -> Result<Owners> {
-        let mut owners = Owners::default();
-        let mut missing = ids.to_vec();
-        for scope in [
-            Scope::InUse,
-            Scope::During(Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)), None),
-            Scope::During(Some(0), None),
-        ] {
-            let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
-            let look_up = with_time_left
-                .look_up(Some(Sender::Own), scope, &missing)
-                .await?;
-            let is_first = matches!(scope, Scope::InUse);
-            let lacks_some = is_first && look_up.forgotten.is_some();
-            let mut found = look_up.found;
-            found.entries.retain(|entry| entry.position < end);
-            owners.extend(found.entries);
-            let hidden = transfers.iter().filter(|it| {
-                lacks_some && owners.may_hide_first_use(it, found.window_start)
-                    || is_first && owners.has_only_late_rivals(it)
-            });
-            let hidden = BTreeSet::from_iter(hidden.map(|it| it.id));
-            missing.retain(|id| !owners.contains(*id) || hidden.contains(id));
-            if missing.is_empty() || found.window_start == 0 {
-                break;
-            }
-        }
-        Ok(owners)
+    ) -> Result<Receipts> {
+        let answer = self.route.resolve(request, items, due).await;
+        answer.map_err(|gave_up| request.in_doubt(items.clone(), gave_up.error))
     }
 
     async fn command(&self, command: impl FnOnce(Caller) -> Command) -> Result<Answered> {

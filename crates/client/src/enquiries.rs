@@ -1,6 +1,5 @@
 //! The [`Client`]'s reads of holds, of a bank's accounts, and of the log's position at a time.
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use mendlog_api as api;
@@ -8,10 +7,9 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::entry::ANSWER_ATTACHMENTS;
-use crate::level::FINALITY;
 use crate::link::Failure;
 use crate::transfer::{id_from_wire, nanos_since_1970};
-use crate::{AccountId, AccountState, Client, Entry, Result, Sender, Transfer, TransferKind};
+use crate::{AccountId, AccountState, Client, Entry, Result, Transfer, TransferKind};
 
 /// The most items in a page of accounts or open holds, and the most holds in one look-up.
 pub const MAX_LIST_ITEMS: u32 = 1000;
@@ -108,13 +106,9 @@ impl Hold {
         })
     }
 
-    /// Also returns whether the replica gave their references.
-    fn all_from_wire(wire: &[api::HoldView]) -> Result<(Vec<Self>, bool), Failure> {
+    fn all_from_wire(wire: &[api::HoldView]) -> Result<Vec<Self>, Failure> {
         let holds: Option<_> = wire.iter().map(Self::from_wire).collect();
-        Ok((
-            holds.ok_or_else(Failure::bad_answer)?,
-            wire.iter().all(|it| it.reference.is_some()),
-        ))
+        holds.ok_or_else(Failure::bad_answer)
     }
 }
 
@@ -145,41 +139,15 @@ impl Client {
 
     /// Reads holds with one call to `GetHolds`, which may leave attachments out.
     async fn get_holds(&self, positions: &[u64]) -> Result<Vec<Hold>> {
-        let (mut holds, has_references) = self
-            .read(positions.len(), |services| async move {
-                let request = api::GetHoldsRequest {
-                    positions: positions.to_vec(),
-                    ..Default::default()
-                };
-                let answer = services.ledger.get_holds(request).await?;
-                Hold::all_from_wire(&answer.view().holds)
-            })
-            .await?;
-        if !has_references {
-            self.add_references(&mut holds).await?;
-        }
-        Ok(holds)
-    }
-
-    /// Looks up the references of open holds, which a replica of the level 4 release leaves out.
-    async fn add_references(&self, holds: &mut [Hold]) -> Result<()> {
-        let mut by_sender = BTreeMap::<_, Vec<&mut Hold>>::new();
-        for hold in holds.iter_mut().filter(|it| it.state == HoldState::Open) {
-            by_sender.entry(hold.sender_bank).or_default().push(hold);
-        }
-        for (bank, holds) in by_sender {
-            let ids = Vec::from_iter(holds.iter().map(|it| it.id));
-            let entries = self
-                .transfers_from(bank.map_or(Sender::Operator, Sender::Bank), &ids)
-                .await?;
-            for hold in holds {
-                let placed = entries.iter().find(|it| it.position == hold.position);
-                if let Some(transfer) = placed.and_then(Entry::transfer) {
-                    hold.reference.clone_from(&transfer.reference);
-                }
-            }
-        }
-        Ok(())
+        self.read(positions.len(), |services| async move {
+            let request = api::GetHoldsRequest {
+                positions: positions.to_vec(),
+                ..Default::default()
+            };
+            let answer = services.ledger.get_holds(request).await?;
+            Hold::all_from_wire(&answer.view().holds)
+        })
+        .await
     }
 
     /// Reads up to `limit` (at most 1,000) of the open holds that debit a bank's accounts, soonest
@@ -228,28 +196,20 @@ impl Client {
         after: Option<&Hold>,
         limit: u32,
     ) -> Result<Vec<Hold>> {
-        let (mut holds, has_references) = self
-            .read(limit as usize, |services| async move {
-                if incoming {
-                    services.require(FINALITY)?;
-                }
-                let request = api::ListOpenHoldsRequest {
-                    incoming,
-                    with_references,
-                    bank,
-                    after_deadline: after.map_or(0, |hold| hold.deadline),
-                    after_position: after.map_or(0, |hold| hold.position),
-                    limit,
-                    ..Default::default()
-                };
-                let answer = services.ledger.list_open_holds(request).await?;
-                Hold::all_from_wire(&answer.view().holds)
-            })
-            .await?;
-        if with_references && !has_references {
-            self.add_references(&mut holds).await?;
-        }
-        Ok(holds)
+        self.read(limit as usize, |services| async move {
+            let request = api::ListOpenHoldsRequest {
+                incoming,
+                with_references,
+                bank,
+                after_deadline: after.map_or(0, |hold| hold.deadline),
+                after_position: after.map_or(0, |hold| hold.position),
+                limit,
+                ..Default::default()
+            };
+            let answer = services.ledger.list_open_holds(request).await?;
+            Hold::all_from_wire(&answer.view().holds)
+        })
+        .await
     }
 
     /// Reads up to `limit` (at most 1,000) of a bank's accounts, in the order of opening. For the

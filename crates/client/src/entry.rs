@@ -1,7 +1,7 @@
 //! The ledger's answers: the outcome and receipt of each item of a write, and the entries of its
 //! log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -202,6 +202,9 @@ pub struct Receipts {
     pub outcomes: Vec<Outcome>,
     /// The original positions of the transfers that had been sent before, by index.
     earlier: BTreeMap<usize, u64>,
+    /// The indexes of the transfers that did not run now, and whose first outcomes the replica did not
+    /// give. No caller is shown receipts that have any.
+    unexplained: BTreeSet<usize>,
 }
 
 impl Receipts {
@@ -226,35 +229,85 @@ impl Receipts {
             })
     }
 
-    /// Replaces the receipt of item `index` with `first`, the receipt that the same transfer got
-    /// when it was first sent.
-    pub(crate) fn set_earlier(&mut self, index: usize, first: Receipt) {
-        self.outcomes[index] = first.outcome;
-        self.earlier.insert(index, first.position);
+    /// Whether every transfer's true outcome is known.
+    pub(crate) fn are_known(&self) -> bool {
+        self.unexplained.is_empty()
     }
 
-    /// Returns the receipts of a range of items. The result does not keep the positions recorded by
-    /// [`set_earlier`](Self::set_earlier), so call this method before that one.
+    /// Returns the receipts of a range of items.
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
-        let first_position = self.first_position + items.start as u64;
+        let start = items.start;
+        let earlier = self.earlier.range(items.clone());
+        let unexplained = self.unexplained.range(items.clone());
         Self {
-            first_position,
+            first_position: self.first_position + start as u64,
             outcomes: self.outcomes[items].to_vec(),
-            earlier: BTreeMap::new(),
+            earlier: earlier.map(|(index, &at)| (index - start, at)).collect(),
+            unexplained: unexplained.map(|index| index - start).collect(),
         }
     }
 
     /// Decodes a response. `None` unless it has exactly `count` known outcomes.
-    pub(crate) fn from_wire(wire: &api::WriteResponseView, count: usize) -> Option<Self> {
+    pub(crate) fn from_wire(
+        wire: &api::WriteResponseView,
+        count: usize,
+        are_transfers: bool,
+    ) -> Option<Self> {
         let outcomes = wire
             .outcomes
             .iter()
             .map(|outcome| Outcome::from_wire(outcome.as_known()?));
-        let outcomes: Vec<_> = outcomes.collect::<Option<_>>()?;
-        (outcomes.len() == count).then_some(Self {
+        let mut receipts = Self {
             first_position: wire.first_position,
-            outcomes,
+            outcomes: outcomes.collect::<Option<_>>()?,
             earlier: BTreeMap::new(),
+            unexplained: BTreeSet::new(),
+        };
+        if are_transfers {
+            receipts.explain(&wire.repeats)?;
+        }
+        (receipts.outcomes.len() == count).then_some(receipts)
+    }
+
+    /// Puts the first outcomes that the replica has given in the place of those that hide them.
+    fn explain(&mut self, repeats: &[api::RepeatView]) -> Option<()> {
+        for (index, outcome) in self.outcomes.iter().enumerate() {
+            if matches!(outcome, Outcome::DuplicateId | Outcome::TooOld) {
+                self.unexplained.insert(index);
+            }
+        }
+        for repeat in repeats {
+            let index = repeat.index as usize;
+            let given = *self.outcomes.get(index)?;
+            if let Some(first) = Receipt::of_repeat(repeat, given) {
+                self.unexplained.remove(&index);
+                self.outcomes[index] = first.outcome;
+                if first.earlier {
+                    self.earlier.insert(index, first.position);
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+impl Receipt {
+    /// What a replica says of a repeat whose outcome was `given`, unless that is not known. The
+    /// position is that of the ID's first use.
+    pub(crate) fn of_repeat(wire: &api::RepeatView, given: Outcome) -> Option<Self> {
+        let first_outcome = || Outcome::from_wire(wire.first_outcome.as_known()?);
+        let (outcome, earlier) = match wire.kind.as_known()? {
+            api::RepeatKind::Same => (first_outcome()?, true),
+            api::RepeatKind::NeverRan if wire.first_position > 0 => (first_outcome()?, true),
+            api::RepeatKind::NeverRan => (given, false),
+            api::RepeatKind::Conflict => (Outcome::DuplicateId, false),
+            api::RepeatKind::Unknown | api::RepeatKind::Unspecified => return None,
+        };
+        Some(Self {
+            position: wire.first_position,
+            outcome,
+            earlier,
+            why_not_open: None,
         })
     }
 }

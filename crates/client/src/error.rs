@@ -29,12 +29,11 @@ pub enum Error {
     #[error("the ID is already used by a different transfer or an open account (logged at position {})", .0.position)]
     IdConflict(Receipt),
     /// The transfer's date is outside the ID window (the recent history in which IDs are
-    /// remembered). The transfer did not run now, but may have run when it was first sent. Check
-    /// with [`Client::search_transfers`](crate::Client::search_transfers) before you pay again.
-    #[error("the transfer's date is outside the ID window, so it may have run before (logged at position {})", .0.position)]
+    /// remembered), and it has never run. Send it again with a new ID and date.
+    #[error("the transfer's date is outside the ID window, and it has never run (logged at position {})", .0.position)]
     TooOld(Receipt),
     /// The write may have run, or may still run. Either no answer came, or the write's ID was
-    /// already used and the earlier transfer could not be looked up. Do not resend the write with
+    /// already used or too old, and no replica could say what became of it. Do not resend the write with
     /// new IDs. Pass the [`Unresolved`] to [`Client::resolve`](crate::Client::resolve) to learn the
     /// outcome.
     #[error("the outcome is unknown: {}", .0.cause)]
@@ -53,7 +52,7 @@ pub enum Error {
     #[error("{0}")]
     NotFound(String),
     /// The ledger has been restored to a point before a feed's cursor, so some of the entries that
-    /// were read are no longer in the log. The message gives the position from which to resume.
+    /// were read are no longer in the log. See [`last_kept_position`](crate::Client::last_kept_position).
     #[error("{0}")]
     StaleCursor(String),
     /// The cluster is not in a state that allows the call, for example because not every replica
@@ -170,14 +169,14 @@ impl Receipt {
 impl Receipts {
     /// Returns the first item's position if all items were accepted.
     ///
-    /// Otherwise, if any item may have run earlier, the error is [`Error::IdConflict`] or
-    /// [`Error::TooOld`] for that item. If none may have, the error is [`Error::Refused`] for the
+    /// Otherwise, if any item is a conflict or too old, the error is [`Error::IdConflict`] or
+    /// [`Error::TooOld`] for that item. If none is, the error is [`Error::Refused`] for the
     /// first item whose outcome is a refusal other than `ChainFailed`. Items outside the refused
     /// item's chain may have been accepted, so do not resend all the items with new IDs.
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
-            Outcome::DuplicateId | Outcome::TooOld => 0,
-            Outcome::TooManyUndatedIds => 1,
+            Outcome::DuplicateId => 0,
+            Outcome::TooOld | Outcome::TooManyUndatedIds => 1,
             Outcome::ChainFailed => 3,
             Outcome::Accepted => 4,
             _ => 2,

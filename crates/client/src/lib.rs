@@ -48,8 +48,6 @@ mod error;
 mod feed;
 mod first_id;
 mod hedge;
-mod idempotency;
-mod level;
 mod link;
 mod options;
 mod outbox;
@@ -70,7 +68,6 @@ pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, NotOpen, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::{Feed, Period};
-pub use idempotency::Owners;
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;
 pub use mendlog_api::{MAX_ATTACHMENT, MAX_ITEMS};

@@ -16,7 +16,6 @@
 mod incarnation;
 
 use std::error::Error as StdError;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -38,7 +37,6 @@ use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 pub(crate) use self::incarnation::Incarnation;
-use crate::level::{FINALITY, FINALITY_WIRE_VERSION};
 use crate::transfer::id_to_wire;
 use crate::{Error, Result, Tls};
 
@@ -168,6 +166,10 @@ impl From<ConnectError> for Failure {
             ErrorCode::Unauthenticated => Self::Unauthenticated(text),
             ErrorCode::ResourceExhausted => Self::Overloaded(text),
             ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unavailable(text),
+            // Another replica may have been upgraded.
+            ErrorCode::Unimplemented => {
+                Self::Unavailable(format!("its release is older than this client's: {text}"))
+            }
             _ => Self::Unreachable(text),
         }
     }
@@ -295,10 +297,6 @@ pub(crate) struct Services {
     pub certificate: Option<Vec<u8>>,
     /// The `trouble` text of the replica's last status.
     trouble: Mutex<String>,
-    /// The highest level that the replica's release offers.
-    offered_level: AtomicU32,
-    /// A level that the ledger is known to have reached.
-    level: AtomicU32,
 }
 
 impl Services {
@@ -326,8 +324,6 @@ impl Services {
                 transport,
                 certificate,
                 trouble: Mutex::default(),
-                offered_level: AtomicU32::default(),
-                level: AtomicU32::default(),
             };
             services.check_status().await?;
             Ok(Arc::new(services))
@@ -335,23 +331,6 @@ impl Services {
         timeout(limit, dial)
             .await
             .unwrap_or(Err(Failure::Silent(limit)))
-    }
-
-    /// Fails unless the replica's release offers `level`. An older release would drop the fields
-    /// that it does not know, and run or answer the rest.
-    pub fn require(&self, level: u32) -> Result<(), Failure> {
-        let offered = self.offered_level.load(Relaxed);
-        if offered >= level {
-            return Ok(());
-        }
-        Err(Failure::Final(Error::Precondition(format!(
-            "this request needs level {level}, and the replica offers only level {offered}, so nothing ran; finish the upgrade"
-        ))))
-    }
-
-    /// A level that the ledger is known to have reached.
-    pub fn level(&self) -> u32 {
-        self.level.load(Relaxed)
     }
 
     /// Whether the replica answers a status call, with a role other than `Recovering`.
@@ -376,14 +355,6 @@ impl Services {
     async fn role(&self) -> Result<Option<Role>, Failure> {
         let status = self.replica.get_status(GetStatusRequest::default()).await?;
         status.view().trouble.clone_into(&mut self.trouble.lock());
-        // `--max-level` lowers the offer of a release that does know the fields.
-        let knows_finality = status.view().newest_wire_version >= FINALITY_WIRE_VERSION;
-        let offered = status
-            .view()
-            .offered_level
-            .max(if knows_finality { FINALITY } else { 0 });
-        self.offered_level.store(offered, Relaxed);
-        self.level.store(status.view().level, Relaxed);
         Ok(status.view().role.as_known())
     }
 }

@@ -129,7 +129,6 @@ impl Pipeline {
             .await?;
         let services = opened.map_err(|_| Failure::Silent(attempt_timeout))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
-        self.batcher.note_level(services.level());
 
         let mut silent_since = Instant::now();
         let mut timer = AnswerTimer::default();
@@ -141,16 +140,7 @@ impl Pipeline {
                 silent_since = now;
             }
             if self.route.returns() == returns {
-                let mut is_offered = Ok(());
-                outbox.send(
-                    std::iter::from_fn(|| {
-                        let request = timer.send_next(&mut self.batcher, now)?;
-                        is_offered = services.require(request.level());
-                        is_offered.is_ok().then_some(request)
-                    })
-                    .fuse(),
-                );
-                is_offered?;
+                outbox.send(std::iter::from_fn(|| timer.send_next(&mut self.batcher, now)).fuse());
             } else if self.batcher.oldest_in_flight().is_none() {
                 // The client has switched back to its home replica, and every request on this
                 // stream has been answered, so the stream can be closed without resending anything.
@@ -276,7 +266,6 @@ impl Pipeline {
 /// Completes if another replica answers `request` well before `slow` does.
 async fn hedge_transfers(route: &Route, slow: &Arc<Link>, request: Arc<Request>) {
     let copy = |rival: Arc<Services>| async move {
-        rival.require(request.level())?;
         rival
             .ledger
             .create_transfers(request.transfers_to_wire())
@@ -298,16 +287,23 @@ fn spawn_unary(route: Arc<Route>, numbering: Arc<Numbering>, mut inflight: Infli
             let soonest = inflight.deadline().unwrap_or(deadline);
             tokio::select! {
                 biased;
-                answer = &mut write => break answer.map_err(|gave_up| gave_up.error),
+                answer = &mut write => break answer,
                 () = sleep_until(soonest), if soonest < deadline => {
                     let cause = Error::Unavailable("no replica answered in time".to_owned());
                     inflight.expire(soonest, &cause);
                 }
             }
         };
-        if matches!(answer, Err(Error::Invalid(_))) {
-            // The server has a rule that this client lacks. Send each caller's transfers alone, so
-            // that only the faulty one fails.
+        inflight.may_have_run |= answer.as_ref().is_err_and(|it| it.may_have_run);
+        let answer = answer.map_err(|gave_up| gave_up.error);
+        let never_runs = match answer {
+            Err(Error::Invalid(_)) => true,
+            Err(Error::Precondition(_)) => !inflight.may_have_run,
+            _ => false,
+        };
+        if never_runs {
+            // One transfer can break a rule that this client lacks, or need a higher level. Send each
+            // caller's transfers alone, so that only that one fails.
             for alone in inflight.split_off_shared(&numbering) {
                 spawn_unary(route.clone(), numbering.clone(), alone);
             }

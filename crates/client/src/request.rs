@@ -9,12 +9,8 @@ use mendlog_api as api;
 
 use uuid::Uuid;
 
-use crate::level::FINALITY;
 use crate::transfer::id_to_wire;
-use crate::{Account, Change, Control, Proposal, Receipts, Transfer, TransferKind};
-
-/// The longest reference that every level takes.
-const SHORT_REFERENCE_BYTES: usize = 35;
+use crate::{Account, Change, Control, Proposal, Receipts, Transfer};
 
 /// Assigns a client's request numbers. The client ID is random, so an ID and number are never
 /// reused, even after a crash.
@@ -96,14 +92,9 @@ impl Request {
         }
     }
 
-    /// The level that the request's fields need, or 0 if every release knows them.
-    pub fn level(&self) -> u32 {
-        match &self.items {
-            Items::Transfers(transfers) => level_of(transfers),
-            Items::Proposal(_) | Items::Approval(_) => FINALITY,
-            // Every release refuses a kind of control that it does not know.
-            Items::Accounts(_) | Items::Controls(_) => 0,
-        }
+    /// Decodes the answer to this request. `None` if it makes no sense.
+    pub fn receipts(&self, wire: &api::WriteResponseView) -> Option<Receipts> {
+        Receipts::from_wire(wire, self.len(), self.transfers().is_some())
     }
 
     /// Encodes a request of transfers. Panics for any other kind.
@@ -136,21 +127,5 @@ impl Request {
             accounts: accounts.iter().map(Account::to_wire).collect(),
             ..Default::default()
         }
-    }
-}
-
-/// Like [`Request::level`], for some transfers.
-pub(crate) fn level_of(transfers: &[Transfer]) -> u32 {
-    let is_newer = |it: &Transfer| {
-        it.firm
-            || it.funding
-            || it.kind == TransferKind::Note
-            || !it.attachment.is_empty()
-            || it.reference.len() > SHORT_REFERENCE_BYTES
-    };
-    if transfers.iter().any(is_newer) {
-        FINALITY
-    } else {
-        0
     }
 }

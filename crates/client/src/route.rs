@@ -13,6 +13,7 @@
 //! Otherwise each restart would leave one replica idle and the others busier.
 
 use std::future::pending;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -401,6 +402,30 @@ impl Route {
 
     /// Sends `request` as a unary call, and retries until it is answered or `deadline` passes.
     pub async fn write(&self, request: &Request, deadline: Instant) -> Result<Receipts, GaveUp> {
+        self.write_until(request, deadline, Ok).await
+    }
+
+    /// Sends `request` to one replica after another, until one knows the true outcomes of its `items`.
+    pub async fn resolve(
+        &self,
+        request: &Request,
+        items: &Range<usize>,
+        deadline: Instant,
+    ) -> Result<Receipts, GaveUp> {
+        let known = |receipts: Receipts| {
+            let why = "a transfer did not run now, and this replica cannot say what became of it before: its archive is slow or out of reach, or it runs release 0.5";
+            let receipts = Some(receipts.slice(items.clone())).filter(Receipts::are_known);
+            receipts.ok_or_else(|| Failure::Unavailable(why.to_owned()))
+        };
+        self.write_until(request, deadline, known).await
+    }
+
+    async fn write_until(
+        &self,
+        request: &Request,
+        deadline: Instant,
+        accept: impl Fn(Receipts) -> Result<Receipts, Failure> + Copy,
+    ) -> Result<Receipts, GaveUp> {
         let permit = timeout_at(deadline, self.write_permits.acquire()).await;
         if permit.is_err() || Instant::now() >= deadline {
             let error = Error::Unavailable(
@@ -412,7 +437,6 @@ impl Route {
             });
         }
         let attempt = |services: Arc<Services>| async move {
-            services.require(request.level())?;
             let answer = match &request.items {
                 Items::Accounts(all) => {
                     services
@@ -445,7 +469,11 @@ impl Route {
                         .await?
                 }
             };
-            Receipts::from_wire(answer.view(), request.len()).ok_or_else(Failure::bad_answer)
+            accept(
+                request
+                    .receipts(answer.view())
+                    .ok_or_else(Failure::bad_answer)?,
+            )
         };
         // Box the call, to keep small the many futures that may be waiting for a permit.
         Box::pin(self.call(CallKind::Write, request.len(), deadline, attempt)).await

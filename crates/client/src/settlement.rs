@@ -4,7 +4,6 @@
 use mendlog_api as api;
 use serde::Serialize;
 
-use crate::level::FINALITY;
 use crate::link::Failure;
 use crate::{AccountId, BankStatus, Client, Original, Result, Transfer, TransferKind};
 
@@ -156,15 +155,7 @@ impl Client {
                 payment_position,
                 ..Default::default()
             };
-            let answer = services.ledger.get_returnable(request).await;
-            if answer
-                .as_ref()
-                .is_err_and(|it| it.code == connectrpc::ErrorCode::NotFound)
-            {
-                // An older release says that of a hold that has been posted.
-                services.require(FINALITY)?;
-            }
-            let answer = answer?;
+            let answer = services.ledger.get_returnable(request).await?;
             let wire = answer.view();
             Ok(Returnable {
                 original: Original::from_wire(&wire.original).ok_or_else(Failure::bad_answer)?,

@@ -309,17 +309,6 @@ impl Transfer {
         }
     }
 
-    /// Whether this is the same payment as `other`. `created_at` is ignored, since a retry may not
-    /// know the original date.
-    pub(crate) fn is_repeat_of(&self, other: &Self) -> bool {
-        *other
-            == Self {
-                created_at: other.created_at,
-                named_by_date: other.named_by_date,
-                ..self.clone()
-            }
-    }
-
     pub(crate) fn to_wire(&self) -> api::Transfer {
         let (kind, timeout_seconds) = match self.kind {
             TransferKind::Immediate => (api::TransferKind::Immediate, 0),

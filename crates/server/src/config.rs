@@ -417,6 +417,9 @@ pub const COALESCE_MIN_CALLS: usize = 25;
 // Feeds
 // -------------------------------------------------------------------------------------------------
 
+/// How long a `GetLogPage` call goes on looking for an entry before it answers with none.
+pub const PAGE_WAIT: Duration = Duration::from_secs(2);
+
 /// The most `ReadLog` calls with `follow` that one bank may have open. Each costs a client thread
 /// one write per page.
 pub const MAX_BANK_SUBSCRIPTIONS: usize = 32;

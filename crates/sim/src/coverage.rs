@@ -288,6 +288,12 @@ pub enum Mark {
     FeedFellBack,
     /// A retry of an acknowledged write was answered.
     RetryAnswered,
+    /// A transfer that was sent again in a new request was given its first outcome.
+    RepeatGotFirstOutcome,
+    /// A transfer was told that a different one had used its ID.
+    RepeatWasConflict,
+    /// A transfer that was too old was told that it had never run.
+    RepeatNeverRan,
     /// A retried request was logged a second time, as placeholder entries that have no effect.
     RetryReachedLog,
     /// A transfer ran whose attachment is larger than a block.

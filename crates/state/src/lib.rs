@@ -26,6 +26,7 @@ mod entry;
 mod epoch;
 pub mod feed;
 mod feed_pages;
+mod first_use;
 mod id_hashes;
 pub mod index;
 mod kept_ids;
@@ -50,6 +51,7 @@ pub use checkpoint::Checkpoint;
 pub use cycles::CycleSpan;
 pub use entry::Entry;
 pub use epoch::Epoch;
+pub use first_use::{FirstOutcomes, FirstUse, Repeat, Stage};
 pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
 pub use payload::{

@@ -11,7 +11,7 @@ use mendlog_ledger::{
 };
 use mendlog_receipt::{Consistency, Receipt};
 
-use crate::Entry;
+use crate::{Entry, FirstOutcomes, Repeat};
 
 /// The most entries that a receipt or a consistency proof reads. They are read to recompute the
 /// lowest nodes of the receipt tree, which are not stored.
@@ -49,6 +49,8 @@ pub enum Query {
         /// The inclusive range of log times to search, by the cluster's clock.
         times: RangeInclusive<Timestamp>,
     },
+    /// Whether some transfers were paid before, at any age.
+    FirstOutcomes(Box<FirstOutcomes>),
     /// One page of an account's accepted transfers, newest first.
     Statement {
         /// The account whose statement is wanted.
@@ -208,6 +210,10 @@ impl Query {
             | Self::TransfersFrom(_, ids)
             | Self::TransfersOrKept { ids, .. }
             | Self::TransfersDuring { ids, .. } => ids.len(),
+            Self::FirstOutcomes(question) => match &question.stage {
+                crate::Stage::Logged(_, outcomes) => crate::first_use::repeats(outcomes).count(),
+                crate::Stage::Unsent { .. } => question.request.count(),
+            },
             Self::Holds(positions) => positions.len(),
             Self::Statement {
                 before: Some(_),
@@ -259,6 +265,14 @@ pub enum Found {
     Transfers(Vec<Entry>, Horizon),
     /// The answer to [`Query::TransfersOrKept`].
     TransfersOrKept(Vec<Entry>, Horizon, ForgottenIds),
+    /// The answer to [`Query::FirstOutcomes`].
+    FirstOutcomes {
+        /// In the order of the request.
+        repeats: Vec<Repeat>,
+        /// If the query could not wait, the size of the longest search of the archive that it left
+        /// out and that no date limits, as IDs times epochs.
+        unsearched: u64,
+    },
     /// A search of the archive has found more than [`MAX_SEARCH_ENTRIES`](crate::MAX_SEARCH_ENTRIES)
     /// entries, and was given up.
     TooMany,

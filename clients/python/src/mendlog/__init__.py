@@ -1,5 +1,6 @@
 """The Python client of mendlog. Start with `Client`."""
 
+from mendlog._answers import Receipt
 from mendlog._client import Client
 from mendlog._controls import (
     accept_archive_loss,
@@ -31,7 +32,6 @@ from mendlog._errors import (
     TooOld,
     Unavailable,
 )
-from mendlog._idempotency import Receipt
 from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
 from mendlog._transfers import (

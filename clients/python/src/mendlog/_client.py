@@ -8,6 +8,7 @@ from time import monotonic
 from typing import Literal
 from uuid import uuid4
 
+from mendlog._answers import Receipt, explains_every_repeat, receipts_of
 from mendlog._errors import (
     Error,
     IdConflict,
@@ -23,16 +24,13 @@ from mendlog._errors import (
 )
 from mendlog._feed import read_log
 from mendlog._first_id import accepted_positions, why_not_open
-from mendlog._idempotency import Receipt, duplicate_ids, hidden_ids, ids_of_late_rivals, with_first_outcomes
-from mendlog._look_up import get_holds, get_transfers, with_references
+from mendlog._look_up import get_holds, get_transfers
 from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
-from mendlog._transfers import EARLIEST_DATE, Id, Time, nanoseconds, transfer_or_note
+from mendlog._transfers import EARLIEST_DATE, Id, Time, nanoseconds
 from mendlog.v1 import ledger_pb2 as api
 
-# How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
-MAX_DATE_LEAD = 3600 * 10**9
 # The most returns that one call lists.
 RETURNS_PER_PAGE = 100
 # The most bytes of transfers in one request, and what each counts besides its reference and attachment.
@@ -107,8 +105,8 @@ class Client:
         """Makes one transfer, and returns its position. A refusal raises `Refused`.
 
         If you have sent the same transfer before under its ID, even from another process, this gives its first
-        outcome. If you have sent a different one, it raises `IdConflict`. If its date is before the ID window, so
-        that the ledger cannot tell, it raises `TooOld`.
+        outcome. If you have sent a different one, it raises `IdConflict`. If it has never run, and its date is
+        outside the ID window, it raises `TooOld`.
         """
         due = monotonic() + self._route.deadline
         [receipt] = self.submit([transfer])
@@ -231,8 +229,7 @@ class Client:
             request.after_deadline = after.deadline
             request.after_position = after.position
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
-        holds = attempts.call("ListOpenHolds", request, api.ListOpenHoldsResponse).holds
-        return with_references(self._route, holds) if references else list(holds)
+        return list(attempts.call("ListOpenHolds", request, api.ListOpenHoldsResponse).holds)
 
     def why_not_open(self, closing: api.Transfer, position: int) -> NotOpen | None:
         """Why the post or void at a position got `OUTCOME_HOLD_NOT_OPEN`. `pay` finds this out by itself.
@@ -434,6 +431,16 @@ class Client:
         )
         return read_log(self._route, request, on_progress, on_incarnation)
 
+    def last_kept_position(self, incarnation: int) -> int | None:
+        """The last position that the log is known to share with an earlier incarnation.
+
+        After `StaleCursor`, undo what you read after it, and resume from there. It is `None` if the ledger does not
+        know that incarnation: read those entries again, and reconcile from the first that differs.
+        """
+        request = api.GetIncarnationRequest(incarnation=incarnation)
+        answer = Attempts(self._route, 1).call("GetIncarnation", request, api.GetIncarnationResponse)
+        return answer.last_kept_position if answer.HasField("last_kept_position") else None
+
     def _next(self) -> int:
         with self._lock:
             self._number += 1
@@ -453,8 +460,9 @@ class Client:
             # An attachment takes about as long as the transfers that have as many bytes.
             items = max(len(request.transfers), request.ByteSize() // 256)
             method, attempts = "CreateTransfers", Attempts(self._route, items)
+        is_transfers = isinstance(request, api.CreateTransfersRequest)
         try:
-            answer = attempts.call(method, request, api.WriteResponse)
+            answer = attempts.call(method, request, api.WriteResponse, explains_every_repeat if is_transfers else None)
         except Invalid:
             # An invalid request is rejected on every attempt, so no earlier one can have run either.
             raise
@@ -463,46 +471,4 @@ class Client:
             if sent_before or attempts.may_have_run:
                 raise OutcomeUnknown(request, error) from error
             raise
-        numbered = enumerate(answer.outcomes, answer.first_position)
-        receipts = [Receipt(position, outcome) for position, outcome in numbered]
-        if isinstance(request, api.CreateTransfersRequest) and api.OUTCOME_DUPLICATE_ID in answer.outcomes:
-            try:
-                owners = self._owners(request, receipts, attempts.due)
-            except Error as error:
-                # The look-up failed, but the first transfer with this ID may have moved money.
-                raise OutcomeUnknown(request, error) from error
-            return with_first_outcomes(request.transfers, receipts, owners)
-        return receipts
-
-    def _owners(
-        self, write: api.CreateTransfersRequest, receipts: list[Receipt], due: float
-    ) -> dict[str, list[api.Entry]]:
-        """The caller's own earlier entries for each ID that the ledger reported as a duplicate.
-
-        The answer to a request may be fetched long after it ran. By then the owners may have left the ID window,
-        and later entries may have taken their IDs. So the archive is searched for those that are missing: first
-        from the transfers' earliest date, and then from the start.
-
-        A search may outlast the deadline. The replica goes on with it when the next `resolve` sends the same query,
-        so the query has no end time: the start of the window would change.
-        """
-        missing = duplicate_ids(write.transfers, receipts)
-        earliest = min(transfer.created_at for transfer in write.transfers if transfer.id.lower() in missing)
-        owners: dict[str, list[api.Entry]] = {}
-        for since in (None, max(0, earliest - MAX_DATE_LEAD), 0):
-            request = api.GetTransfersRequest(
-                ids=sorted(missing), own_only=True, since=since, include_kept=since is None
-            )
-            found = get_transfers(self._route, request, due)
-            for entry in found.entries:
-                if entry.position <= receipts[-1].position:
-                    owners.setdefault(transfer_or_note(entry).id, []).append(entry)
-            hidden = hidden_ids(write.transfers, owners, found)
-            if since is None and found.window_start:
-                hidden |= ids_of_late_rivals(write.transfers, owners)
-            missing -= owners.keys() - hidden
-            if not missing:
-                return owners
-            if not found.window_start:
-                break
-        raise Error(f"the ID {min(missing)} is used, but its first transfer was not found")
+        return receipts_of(answer, first_outcomes=is_transfers)

@@ -58,18 +58,15 @@ class IdConflict(Error):
 
 
 class TooOld(Error):
-    """The transfer's date is outside the ID window. It did not run now, but may have when it was first sent.
-
-    Look it up with `Client.search_transfers([id], sender="own", since=...)` before you pay again.
-    """
+    """The transfer's date is outside the ID window, and it has never run. Send it again with a new ID and date."""
 
     def __init__(self, id: str) -> None:
-        super().__init__(f"transfer {id} is dated outside the ID window, so it may have run before")
+        super().__init__(f"transfer {id} is dated outside the ID window, and has never run")
         self.id = id
 
 
 class OutcomeUnknown(Error):
-    """The write may have run, and may yet: no answer came, or its ID was used and the look-up failed.
+    """The write may have run, and may yet: no answer came, or no replica could say what became of a repeat.
 
     Do not send it again with new IDs. Pass this to `Client.resolve` to find out.
     """
@@ -96,7 +93,7 @@ class NotFound(Error):
 
 
 class StaleCursor(Error):
-    """The ledger has been restored to a point before a feed's cursor. The message says from where to resume."""
+    """The ledger has been restored to a point before a feed's cursor. See `Client.last_kept_position`."""
 
 
 class Precondition(Error):

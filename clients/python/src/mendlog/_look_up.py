@@ -51,15 +51,4 @@ def get_holds(route: Route, positions: Sequence[int]) -> list[api.Hold]:
         some = partial[start : start + 256]
         for hold, whole in zip(some, call([hold.position for hold in some]), strict=True):
             hold.CopyFrom(whole)
-    return with_references(route, holds)
-
-
-def with_references(route: Route, holds: Sequence[api.Hold]) -> list[api.Hold]:
-    """Looks up the references of open holds, which a replica of the level 4 release leaves out."""
-    lacking = {it.position: it for it in holds if it.state == api.HOLD_STATE_OPEN and not it.HasField("reference")}
-    for sender in {hold.sender_bank for hold in lacking.values()}:
-        ids = [hold.id for hold in lacking.values() if hold.sender_bank == sender]
-        for entry in get_transfers(route, api.GetTransfersRequest(ids=ids, sender_bank=sender)).entries:
-            if entry.position in lacking:
-                lacking[entry.position].reference = entry.transfer.reference
     return list(holds)

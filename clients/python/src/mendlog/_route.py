@@ -9,7 +9,7 @@ slowly, is found out by a `Hedge`.
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from typing import TypeVar
@@ -20,7 +20,6 @@ from grpc import StatusCode
 
 from mendlog._errors import Denied, Error, Invalid, NotFound, Precondition, Unavailable
 from mendlog._hedge import HedgeBudget
-from mendlog._levels import FINALITY, needs_finality, require_finality
 from mendlog._tls import Credentials, Tls
 from mendlog.v1 import ledger_pb2 as api
 
@@ -46,6 +45,10 @@ MAX_QUEUED = 1.75
 MAX_ANSWER_BYTES = 64 << 20
 # A hedge wins if its answer leads by this share of the attempt timeout.
 HEDGE_LEAD = 0.25
+UNEXPLAINED = (
+    "a transfer did not run now, and this replica cannot say what became of it before: "
+    "its archive is slow or out of reach, or it runs release 0.5"
+)
 # The errors that every replica would give, and after which nothing ran. They are not retried.
 FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
@@ -84,8 +87,6 @@ class Link:
         self.has_answered = False
         # The problem that the replica reported in its last status, if any.
         self.trouble = ""
-        # The ledger's level in that status.
-        self._level = 0
         # Use a private pool. In gRPC's shared one, a new channel would inherit an old one's reconnection
         # back-off.
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", MAX_ANSWER_BYTES)]
@@ -116,21 +117,12 @@ class Link:
             self.status(timeout)
             self.has_answered = True
 
-    def check_release(self, request: Message | None, timeout: float) -> None:
-        """Raises if the replica's release is too old for `request`, or without one, for level 4.
-
-        Until the ledger is at that level, the replica may be upgraded or rolled back, so it is asked each time.
-        """
-        if self._level < FINALITY and (request is None or needs_finality(request)):
-            require_finality(self.status(timeout))
-
     def status(self, timeout: float) -> api.GetStatusResponse:
-        """Fetches the replica's status, and stores its `trouble` text and level."""
+        """Fetches the replica's status, and stores its `trouble` text."""
         status = self.call(
             "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
         )
         self.trouble = status.trouble
-        self._level = status.level
         return status
 
     def is_serving(self, timeout: float) -> bool:
@@ -250,13 +242,12 @@ class Hedge:
 
     def _run(self, rival: Link, ended: "Future[bytes]", won: "Future[bytes]") -> None:
         # A channel that has been closed raises ValueError.
-        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, Precondition, ValueError):
+        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, ValueError):
             # During a change of primary, every replica is slow.
             if not self._slow.is_serving(MAX_QUEUED):
                 return
             rival.check_certificates(MAX_QUEUED)
             rival.check_status(MAX_QUEUED)
-            rival.check_release(self._request, MAX_QUEUED)
             if ended.done():
                 return
             copy = rival.send(self._method, self._request.SerializeToString(), MAX_ATTEMPT_TIMEOUT)
@@ -288,7 +279,10 @@ class Attempts:
         timeout = max(self.least_timeout, 4 * self.route.latency) * 1.5 ** min(self.silences, 16)
         return min(max(min(timeout, MAX_ATTEMPT_TIMEOUT), self.least_timeout), self.due - time.monotonic())
 
-    def call(self, method: str, request: Message, answer: type[Answer]) -> Answer:
+    def call(
+        self, method: str, request: Message, answer: type[Answer], is_whole: Callable[[Answer], bool] | None = None
+    ) -> Answer:
+        """Tries one replica after another. An answer that fails `is_whole` is treated as none."""
         while True:
             link, sent, hedge = self.route.link, False, None
             if self.route.closed:
@@ -296,7 +290,6 @@ class Attempts:
             try:
                 link.check_certificates(self.timeout())
                 link.check_status(self.timeout())
-                link.check_release(request, self.timeout())
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
                     encoded = request.SerializeToString()
@@ -306,19 +299,15 @@ class Attempts:
                     answered = link.call(LEDGER + method, request, answer, self.timeout())
                 if self.records_latency:
                     self.route.latency += (time.monotonic() - began - self.route.latency) / 8
-                return answered
+                if is_whole is None or is_whole(answered):
+                    return answered
+                code, details = StatusCode.UNAVAILABLE, UNEXPLAINED
             except (grpc.RpcError, Silent, Untrusted) as error:
                 code, details = status_of(error)
             except ValueError as closed:
                 # The channel may have been closed after the request went out, while its answer was awaited.
                 self.may_have_run |= sent
                 raise Unavailable("the client is closed") from closed
-            if code == StatusCode.NOT_FOUND and method == "GetReturnable":
-                # An older release says that of a hold that has been posted.
-                try:
-                    link.check_release(None, self.timeout())
-                except grpc.RpcError as error:
-                    code, details = status_of(error)
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
             self.may_have_run |= hedge is not None and hedge.may_have_run
             self.failed(link, code, details)

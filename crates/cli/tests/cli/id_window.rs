@@ -109,10 +109,7 @@ async fn run_commands_again_after_the_window(cluster: Cluster) {
     }
     let other = format!("pay --from 1 --to 2 --amount 2 --id {undated}");
     cluster.run(&other).assert_fails(6, "already used");
-    assert!(matches!(
-        client.pay(minted.clone()).await,
-        Err(Error::TooOld(_))
-    ));
+    client.pay(minted.clone()).await.unwrap();
     assert!(
         client.resubmit(&[minted]).await.unwrap()[0]
             .accepted()
@@ -207,11 +204,16 @@ async fn pay_each_kind_of_id_under_a_new_date(cluster: Cluster) {
         .assert_ok();
     forget(&cluster).await;
 
-    // The ledger itself stops these, with no search of the archive.
+    // The ledger itself stops these, and the replica then finds their first outcomes.
     let again =
         |id| Transfer::new(AccountId(1), AccountId(2), 1).with_id_and_date(id, SystemTime::now());
     for id in [made, printed] {
-        assert!(matches!(client.pay(again(id)).await, Err(Error::TooOld(_))));
+        let receipts = client.submit(vec![again(id)]).await.unwrap();
+        assert!(
+            receipts
+                .iter()
+                .all(|it| it.earlier && it.accepted().is_ok())
+        );
     }
     for transfer in [again(undated), again(undated).with_id(undated)] {
         let receipts = client.submit(vec![transfer]).await.unwrap();
@@ -555,7 +557,7 @@ async fn a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_windo
     assert_eq!(resolve().await, position);
 
     // A later entry now has the ID in the window, and is not the one that the request met.
-    assert!(matches!(client.pay(payment).await, Err(Error::TooOld(_))));
+    assert_eq!(client.pay(payment).await.unwrap(), position);
     assert_eq!(resolve().await, position);
     cluster.assert_no_last_resort();
 }

@@ -52,6 +52,7 @@ mod recover_examples;
 mod reference;
 mod removed_members;
 mod renewals;
+mod repeats;
 mod restore;
 mod restore_stores;
 mod roles;

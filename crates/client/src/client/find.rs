@@ -25,7 +25,7 @@ const ALLOWED_LEAD_NANOS: u64 = 24 * MAX_DATE_LEAD_NANOS;
 
 /// The time allowed for looking for one ID in one epoch of the archive. A replica makes 32 such
 /// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
-const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
+pub(super) const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
 
 /// How many calls for the attachments that an answer left out are made at once.
 const PARALLEL_CALLS: usize = 4;
@@ -50,8 +50,6 @@ pub(crate) type Wanted = (Uuid, Option<u64>);
 /// The answer to one call to `GetTransfers`.
 pub(crate) struct LookUp {
     pub found: Found,
-    /// Whether the ledger keeps new undated IDs for good.
-    pub keeps_undated: bool,
     /// When random IDs were logged that have been forgotten, and how many epochs that covers.
     pub forgotten: Option<(RangeInclusive<u64>, u32)>,
 }
@@ -408,11 +406,8 @@ impl LookUp {
     fn from_wire(wire: &api::GetTransfersResponseView) -> Option<Self> {
         let window_start = wire.window_start;
         let kept_since = wire.forgotten.kept_since;
-        let forgotten = match wire.forgotten.as_option() {
-            Some(it) => (it.epochs > 0).then_some((it.since..=it.until, it.epochs)),
-            // A replica of the previous release does not say, so any old ID may be forgotten.
-            None => (window_start > 0).then_some((0..=window_start, 0)),
-        };
+        let old = &wire.forgotten;
+        let forgotten = (old.epochs > 0).then_some((old.since..=old.until, old.epochs));
         let not_in_window = wire.not_in_window.iter().map(|id| id_from_wire(id));
         Some(Self {
             found: Found {
@@ -422,7 +417,6 @@ impl LookUp {
                 kept_since: kept_since.map_or(window_start, |time| time.min(window_start)),
                 level_4_since: kept_since,
             },
-            keeps_undated: kept_since.is_some(),
             forgotten,
         })
     }
@@ -481,7 +475,6 @@ mod tests {
                 kept_since,
                 level_4_since: Some(kept_since),
             },
-            keeps_undated: false,
             forgotten: Some((0..=window_start, 1)),
         };
         let id = Uuid::from_u64_pair((date / 1_000_000) << 16 | 0x7000, 1 << 63);

@@ -1,24 +1,16 @@
 //! Sends transfers whose IDs the caller has chosen, and may have used at any time before.
 //!
-//! The ledger refuses only the IDs that it remembers. So everything that sends or proposes such a
-//! transfer first asks [`Client::judge`] what history says about its ID, from either sender that
-//! can debit its account.
+//! The ledger refuses only the IDs that it remembers, and logs each duplicate. So whatever sends or
+//! proposes such a transfer first asks a replica, with `CheckTransfers`, whether it has run.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::SystemTime;
 
-use super::find::Wanted;
-use crate::idempotency::{Owners, chains};
-use crate::transfer::date_now;
+use mendlog_api as api;
+
+use super::find::TIME_PER_EPOCH;
+use crate::transfer::nanos_since_1970;
 use crate::validation::check_transfers;
-use crate::{Client, Entry, Found, Outcome, Period, Receipt, Result, Sender, Transfer};
-
-/// What history says about some transfers that are about to be sent.
-struct Verdict {
-    /// For each transfer, its receipt if it must not be sent. A chain has all or none.
-    receipts: Vec<Option<Receipt>>,
-    /// Whether the ledger keeps new undated IDs for good.
-    keeps_undated: bool,
-}
+use crate::{Client, Error, Found, Outcome, Period, Receipt, Result, Sender, Transfer};
 
 impl Client {
     /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks
@@ -31,65 +23,81 @@ impl Client {
     /// (the recent history in which IDs are remembered), the archive is searched from its date on.
     /// A transfer with no date is looked for as by [`find_transfers`](Self::find_transfers).
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
-        self.send_unless_found(transfers, &ids_and_dates(transfers))
-            .await
+        let request = api::CheckTransfersRequest {
+            trust_dates: true,
+            ..Default::default()
+        };
+        self.send_unless_found(transfers, request).await
     }
 
     /// Like [`resubmit`](Self::resubmit), but does not trust `created_at`: an ID that has been used
     /// with any date, by the debit account's bank or by the operator, is not paid again.
     /// This may fail with [`Error::SearchTooLong`].
     pub async fn resubmit_by_id(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
-        self.send_unless_found(transfers, &ids_alone(transfers))
-            .await
+        self.send_unless_found(transfers, Default::default()).await
     }
 
     /// Makes the search of [`resubmit_by_id`](Self::resubmit_by_id), and sends nothing. A transfer
     /// gets `None` if it is safe to send, propose or approve. Otherwise it gets its original receipt,
-    /// or [`DuplicateId`](Outcome::DuplicateId) if a different transfer has used its ID and the
-    /// ledger has forgotten that, or has paid it from the same account.
+    /// or [`DuplicateId`](Outcome::DuplicateId) if a different transfer has used its ID.
     pub async fn earlier_receipts(&self, transfers: &[Transfer]) -> Result<Vec<Option<Receipt>>> {
-        Ok(self.judge(transfers, &ids_alone(transfers)).await?.receipts)
+        self.check(transfers, Default::default()).await
     }
 
-    async fn judge(&self, transfers: &[Transfer], wanted: &[Wanted]) -> Result<Verdict> {
-        check_transfers(transfers)?;
-        let mut uses = self
-            .find(Some(Sender::Own), Period::default(), wanted)
-            .await?;
-        if self.has_tls {
-            let own = Owners::new([&uses.in_use.found.entries[..], &uses.archived].concat());
-            // A date that the caller vouches for makes the ledger refuse a late repeat by itself.
-            let unpaid = transfers.iter().zip(wanted).filter(|&(it, &(_, date))| {
-                date.is_none() && it.kind.hold_id().is_none() && !own.has_paid_leg(it)
-            });
-            let unpaid = Vec::from_iter(unpaid.map(|(it, _)| it));
-            uses.archived.extend(self.uses_by_others(&unpaid).await?);
-            uses.archived.sort_by_key(|it| it.position);
-        }
-        let keeps_undated = uses.in_use.keeps_undated;
-        let mut archived = Owners::new(uses.archived.clone());
-        archived.extend(unguarded(&uses.in_use.found, transfers, wanted));
-        let owners = Owners::new(uses.whole().entries);
+    /// Like [`earlier_receipts`](Self::earlier_receipts), for transfers that cannot have been logged
+    /// before `since`. That shortens any search of the archive.
+    pub async fn earlier_receipts_since(
+        &self,
+        transfers: &[Transfer],
+        since: SystemTime,
+    ) -> Result<Vec<Option<Receipt>>> {
+        let request = api::CheckTransfersRequest {
+            since: nanos_since_1970(since),
+            ..Default::default()
+        };
+        self.check(transfers, request).await
+    }
 
-        let mut receipts = Vec::with_capacity(transfers.len());
-        for chain in chains(transfers) {
-            let members = &transfers[chain];
-            let found = owners.first_receipts(members);
-            if !found.contains(&None) {
-                receipts.extend(found);
-                continue;
-            }
-            // The ledger would not detect the reuse of an ID that has left the ID window, so
-            // detect it here. The chain's other IDs may have owners in the window.
-            match archived.conflict(members).and(owners.conflict(members)) {
-                Some(conflict) => receipts.extend(conflict.into_iter().map(Some)),
-                None => receipts.extend(members.iter().map(|_| None)),
-            }
+    /// Asks first without the archive, so that a search that would outlast the deadline is not begun.
+    async fn check(
+        &self,
+        transfers: &[Transfer],
+        mut request: api::CheckTransfersRequest,
+    ) -> Result<Vec<Option<Receipt>>> {
+        check_transfers(transfers)?;
+        request.transfers = transfers.iter().map(Transfer::to_wire).collect();
+        request.skip_archive = true;
+        let unsearched = match self.call_check(transfers, &request).await? {
+            Ok(receipts) => return Ok(receipts),
+            Err(unsearched) => unsearched,
+        };
+        let needs = TIME_PER_EPOCH.saturating_mul(unsearched.try_into().unwrap_or(u32::MAX));
+        if needs > self.deadline {
+            return Err(Error::SearchTooLong { needs });
         }
-        Ok(Verdict {
-            receipts,
-            keeps_undated,
+        request.skip_archive = false;
+        let cause = match self.call_check(transfers, &request).await {
+            Ok(Ok(receipts)) => return Ok(receipts),
+            Ok(Err(_)) => "the replica could not tell".to_owned(),
+            Err(Error::Unavailable(cause)) => cause,
+            Err(error) => return Err(error),
+        };
+        Err(Error::Unavailable(format!(
+            "the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}"
+        )))
+    }
+
+    /// Makes one call. If that leaves anything unknown, the inner error is its `unsearched`.
+    async fn call_check(
+        &self,
+        transfers: &[Transfer],
+        request: &api::CheckTransfersRequest,
+    ) -> Result<Result<Vec<Option<Receipt>>, u64>> {
+        self.read(transfers.len(), |services| async move {
+            let answer = services.ledger.check_transfers(request.clone()).await?;
+            Ok(receipts_in(answer.view(), transfers).ok_or(answer.view().unsearched))
         })
+        .await
     }
 
     /// Asks the cluster whether the caller is a bank.
@@ -99,71 +107,22 @@ impl Client {
         Ok(limits.iter().all(|it| it.bank.is_some()))
     }
 
-    /// An account can be debited by its bank and by the operator. Finds the entries in which the one that
-    /// is not the caller used a transfer's ID and debit account. Those that the ledger remembers count
-    /// too, since it may forget them before the write arrives.
-    async fn uses_by_others(&self, transfers: &[&Transfer]) -> Result<Vec<Entry>> {
-        if transfers.is_empty() {
-            return Ok(Vec::new());
-        }
-        let is_bank = self.is_bank().await?;
-        let debited = BTreeSet::from_iter(transfers.iter().map(|it| it.debit));
-        let accounts = self.accounts(&Vec::from_iter(debited)).await?;
-        let banks: HashMap<_, _> = accounts
-            .iter()
-            .map(|it| (it.account.id, it.account.bank))
-            .collect();
-        let mut by_bank = BTreeMap::<u32, Vec<Wanted>>::new();
-        for transfer in transfers {
-            if let Some(&bank) = banks.get(&transfer.debit) {
-                by_bank.entry(bank).or_default().push((transfer.id, None));
-            }
-        }
-        let mut entries = Vec::new();
-        for (bank, wanted) in by_bank {
-            let other = match is_bank {
-                true => Sender::Operator,
-                false => Sender::Bank(bank),
-            };
-            let uses = self.find(Some(other), Period::default(), &wanted).await?;
-            entries.extend(uses.whole().entries);
-        }
-        // A payment that is passed on keeps its UETR, but debits another account.
-        let debits: HashSet<_> = transfers.iter().map(|it| (it.id, it.debit)).collect();
-        let is_shared = |it: &Transfer| debits.contains(&(it.id, it.debit));
-        entries.retain(|it| it.transfer().is_some_and(is_shared));
-        Ok(entries)
-    }
-
     async fn send_unless_found(
         &self,
         transfers: &[Transfer],
-        wanted: &[Wanted],
+        request: api::CheckTransfersRequest,
     ) -> Result<Vec<Receipt>> {
-        // Read the clock before searching. If the searches do not find an ID, the ID is then known
-        // to have been unused at the time `searched_at`.
-        let searched_at = date_now();
-        let Verdict {
-            mut receipts,
-            keeps_undated,
-        } = self.judge(transfers, wanted).await?;
-        // A date would let the ledger forget an ID that it would otherwise keep for good.
-        let default_date = (!keeps_undated).then_some(searched_at);
-        let unsent = Vec::from_iter((0..receipts.len()).filter(|&it| receipts[it].is_none()));
+        let earlier = self.check(transfers, request).await?;
+        let unsent = transfers.iter().zip(&earlier).filter(|it| it.1.is_none());
+        let unsent = Vec::from_iter(unsent.map(|it| it.0.clone()));
+        let mut sent = Vec::new();
         if !unsent.is_empty() {
-            let dated = |&index: &usize| Transfer {
-                created_at: transfers[index].created_at.or(default_date),
-                ..transfers[index].clone()
-            };
-            let sent = self.submit(unsent.iter().map(dated).collect()).await?;
-            unsent
-                .into_iter()
-                .zip(sent.iter())
-                .for_each(|(index, receipt)| receipts[index] = Some(receipt));
+            sent.extend(self.submit(unsent).await?.iter());
         }
+        let mut sent = sent.into_iter();
+        let receipts = earlier.into_iter().map(|it| it.or_else(|| sent.next()));
         Ok(receipts
-            .into_iter()
-            .map(|receipt| receipt.expect("each transfer was found or sent"))
+            .map(|it| it.expect("each transfer was found or sent"))
             .collect())
     }
 
@@ -171,7 +130,7 @@ impl Client {
     /// and sends nothing. It searches as [`resubmit`](Self::resubmit) does, and reads only each
     /// transfer's ID and date. An ID that was used again after the ID window has several entries.
     pub async fn earlier_uses(&self, transfers: &[Transfer]) -> Result<Found> {
-        let wanted = ids_and_dates(transfers);
+        let wanted = Vec::from_iter(transfers.iter().map(|it| (it.id, it.created_at)));
         Ok(self
             .find(Some(Sender::Own), Period::default(), &wanted)
             .await?
@@ -179,23 +138,31 @@ impl Client {
     }
 }
 
-/// The uses among `in_use` for which the ledger may not refuse `transfers`. The replicas give
-/// forgotten uses beside a remembered leg, and may forget a payment before the write arrives.
-fn unguarded(in_use: &Found, transfers: &[Transfer], wanted: &[Wanted]) -> Vec<Entry> {
-    let by_id_alone = transfers.iter().zip(wanted).filter(|it| it.1.1.is_none());
-    let legs: HashSet<_> = by_id_alone.map(|(it, _)| (it.id, it.debit)).collect();
-    let is_unguarded = |entry: &&Entry| {
-        let leg = entry.transfer().map(|it| (it.id, it.debit));
-        leg.is_some_and(|it| legs.contains(&it))
-            && (entry.time <= in_use.window_start || entry.outcome == Some(Outcome::Accepted))
-    };
-    Vec::from_iter(in_use.entries.iter().filter(is_unguarded).cloned())
-}
-
-fn ids_and_dates(transfers: &[Transfer]) -> Vec<Wanted> {
-    transfers.iter().map(|it| (it.id, it.created_at)).collect()
-}
-
-fn ids_alone(transfers: &[Transfer]) -> Vec<Wanted> {
-    transfers.iter().map(|it| (it.id, None)).collect()
+/// The receipt of each transfer that must not be sent, unless any is unknown. The rest of a chain with a
+/// conflict gets [`Outcome::ChainFailed`], as it would from the ledger.
+fn receipts_in(
+    answer: &api::CheckTransfersResponseView,
+    transfers: &[Transfer],
+) -> Option<Vec<Option<Receipt>>> {
+    let mut receipts = vec![None; transfers.len()];
+    for repeat in answer.repeats.iter() {
+        let mut receipt = Receipt::of_repeat(repeat, Outcome::TooOld)?;
+        if receipt.position == 0 {
+            receipt.position = answer.position;
+        }
+        *receipts.get_mut(repeat.index as usize)? = Some(receipt);
+    }
+    let mut rest = &mut receipts[..];
+    for chain in transfers.split_inclusive(|it| !it.linked) {
+        let members = rest.split_off_mut(..chain.len())?;
+        if let Some(conflict) = members.iter().find_map(|it| *it) {
+            for member in members {
+                member.get_or_insert(Receipt {
+                    outcome: Outcome::ChainFailed,
+                    ..conflict
+                });
+            }
+        }
+    }
+    Some(receipts)
 }

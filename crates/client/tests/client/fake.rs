@@ -29,8 +29,11 @@ pub const TOO_MUCH: u64 = 999;
 /// it does send the transfer.
 pub const INVALID: u64 = 666;
 
-/// A transfer of this amount is reported as a duplicate ID, and no look-up finds the original.
+/// A transfer of this amount is reported as a duplicate ID. See [`Fake::set_repeat`].
 pub const SENT_BEFORE: u64 = 555;
+
+/// The position at which a fake replica says that a repeat's ID was first used.
+pub const FIRST_POSITION: u64 = 77;
 
 /// One step of a replica's script: how it handles the next write, look-up, statement or feed
 /// message.
@@ -62,6 +65,8 @@ pub struct Shared {
     pub window_start: Mutex<u64>,
     /// What look-ups say has been forgotten.
     pub forgotten: Mutex<Option<ForgottenIds>>,
+    /// The size of the search of the archive that a check of transfers needs.
+    pub unsearched: Mutex<u64>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
     /// If set, every feed is refused after this long, while all other calls are answered.
@@ -88,11 +93,8 @@ impl Fake {
                 shared: shared.clone(),
                 script,
                 frozen: Mutex::new(false),
-                status: Mutex::new(GetStatusResponse {
-                    offered_level: 4,
-                    level: 4,
-                    ..Default::default()
-                }),
+                status: Mutex::default(),
+                repeat: Mutex::default(),
             };
             let replica = Arc::new(Replica(Arc::new(state)));
             replicas.push(Replica::clone(&replica));
@@ -109,11 +111,15 @@ impl Fake {
         }
     }
 
-    /// Sets the level that a replica offers, and the ledger's, in its status.
-    pub fn set_levels(&self, replica: usize, offered: u32, level: u32) {
-        let mut status = self.replicas[replica].0.status.lock();
-        status.offered_level = offered;
-        status.level = level;
+    /// Sets what a replica says of each duplicate, and of each transfer that it is asked to check. Until
+    /// then it is of release 0.5, which says nothing and has no such call.
+    pub fn set_repeat(&self, replica: usize, kind: RepeatKind) {
+        *self.replicas[replica].0.repeat.lock() = Some(Repeat {
+            kind: kind.into(),
+            first_outcome: Outcome::Accepted.into(),
+            first_position: FIRST_POSITION,
+            ..Default::default()
+        });
     }
 
     /// Freezes or thaws a replica. Calls that arrive while it is frozen are never answered.
@@ -189,6 +195,7 @@ struct State {
     script: Mutex<VecDeque<Step>>,
     frozen: Mutex<bool>,
     status: Mutex<GetStatusResponse>,
+    repeat: Mutex<Option<Repeat>>,
 }
 
 impl Replica {
@@ -231,7 +238,18 @@ impl Replica {
             .received
             .lock()
             .push((self.0.index, request.clone()));
-        self.run_step(|| self.0.shared.run(request)).await
+        let mut answer = self.run_step(|| self.0.shared.run(request)).await?;
+        let duplicates = (0..).zip(&answer.outcomes);
+        let duplicates = duplicates.filter(|it| *it.1 == Outcome::DuplicateId);
+        let repeat = self.0.repeat.lock().clone();
+        let repeats = duplicates.filter_map(|(index, _)| {
+            Some(Repeat {
+                index,
+                ..repeat.clone()?
+            })
+        });
+        answer.repeats = repeats.collect();
+        Ok(answer)
     }
 
     /// Waits for the entry after `position`. The script's next step then decides whether the entry
@@ -333,6 +351,8 @@ impl LedgerService for Replica {
         list_open_holds(ListOpenHoldsRequest) -> ListOpenHoldsResponse;
         list_accounts(ListAccountsRequest) -> ListAccountsResponse;
         get_log_position(GetLogPositionRequest) -> GetLogPositionResponse;
+        get_log_page(ReadLogRequest) -> ReadLogResponse;
+        get_incarnation(GetIncarnationRequest) -> GetIncarnationResponse;
         get_receipt(GetReceiptRequest) -> GetReceiptResponse;
         get_consistency(GetConsistencyRequest) -> GetConsistencyResponse;
     }
@@ -350,6 +370,24 @@ impl LedgerService for Replica {
             ..Default::default()
         };
         self.run_step(|| Ok(found)).await.map(Response::new)
+    }
+
+    async fn check_transfers(
+        &self,
+        _: RequestContext,
+        request: ServiceRequest<'_, CheckTransfersRequest>,
+    ) -> ServiceResult<CheckTransfersResponse> {
+        let repeat = self.0.repeat.lock().clone();
+        let mut repeat = repeat.ok_or_else(|| ConnectError::unimplemented("method not found"))?;
+        let unsearched = *self.0.shared.unsearched.lock();
+        if request.view().skip_archive && unsearched > 0 {
+            repeat.kind = RepeatKind::Unknown.into();
+        }
+        Response::ok(CheckTransfersResponse {
+            repeats: vec![repeat],
+            unsearched,
+            ..Default::default()
+        })
     }
 
     async fn get_statement(

@@ -4,18 +4,19 @@
 mod fake;
 mod outage;
 mod overload;
+mod repeats;
 mod upgrades;
 
 use std::time::Duration;
 
-use connectrpc::ErrorCode::{InvalidArgument, PermissionDenied, ResourceExhausted, Unavailable};
+use connectrpc::ErrorCode::{PermissionDenied, ResourceExhausted, Unavailable};
 use futures::future::join_all;
 use mendlog_client::{
     Account, AccountId, Client, Error, MAX_ITEMS, Options, Original, Outcome, Receipt, Transfer,
     TransferKind,
 };
 
-use crate::fake::{Fake, INVALID, SENT_BEFORE, Step, TOO_MUCH};
+use crate::fake::{Fake, INVALID, Step, TOO_MUCH};
 
 const SOON: Duration = Duration::from_millis(600);
 
@@ -60,42 +61,6 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
     );
 }
 
-#[tokio::test]
-async fn a_duplicate_whose_owner_cannot_be_looked_up_is_unknown() {
-    for look_up in [
-        Step::Fail(PermissionDenied),
-        Step::Fail(InvalidArgument),
-        Step::Swallow,
-        Step::Answer,
-    ] {
-        let fake = Fake::start(&[&[Step::Answer, look_up]]).await;
-        let paid = fake
-            .client(long_timeouts())
-            .with_deadline(SOON)
-            .pay(of(SENT_BEFORE))
-            .await;
-        assert!(matches!(paid, Err(Error::Unknown(_))), "{paid:?}");
-    }
-}
-
-/// A replica goes on with an unfinished search of the archive only if it gets the same query.
-#[tokio::test]
-async fn each_resolve_repeats_the_same_search_although_the_id_window_moves() {
-    let fake = Fake::start(&[&[]]).await;
-    let client = fake.client(long_timeouts());
-    *fake.shared.window_start.lock() = 1_000;
-    let paid = client.pay(of(SENT_BEFORE)).await;
-    let Err(Error::Unknown(write)) = paid else {
-        panic!("{paid:?}")
-    };
-    let first = std::mem::take(&mut *fake.shared.look_ups.lock());
-    assert_eq!(first.last().unwrap().since, Some(0));
-
-    *fake.shared.window_start.lock() = 2_000;
-    client.resolve(&write).await.unwrap_err();
-    assert_eq!(*fake.shared.look_ups.lock(), first);
-}
-
 /// An `AllowDates` entry lets an ID be logged up to a day before its date, and then be forgotten.
 #[tokio::test]
 async fn an_old_id_is_absent_only_if_the_day_before_its_date_has_been_searched() {
@@ -121,48 +86,20 @@ async fn an_old_id_is_absent_only_if_the_day_before_its_date_has_been_searched()
 async fn an_old_id_is_absent_only_if_all_history_below_level_4_has_been_searched() {
     let id = of(1).id;
     let fake = Fake::start(&[&[]]).await;
-    *fake.shared.window_start.lock() = (id.as_u128() >> 80) as u64 * 1_000_000;
+    let date = (id.as_u128() >> 80) as u64 * 1_000_000;
+    *fake.shared.window_start.lock() = date;
+    *fake.shared.forgotten.lock() = Some(mendlog_client::api::ForgottenIds {
+        until: date,
+        epochs: 1,
+        kept_since: Some(date),
+        ..Default::default()
+    });
 
     let client = fake.client(long_timeouts());
     client.find_transfers(None, &[id]).await.unwrap();
 
     let look_ups = fake.shared.look_ups.lock();
     assert_eq!(look_ups.iter().filter_map(|it| it.since).min(), Some(0));
-}
-
-#[tokio::test]
-async fn an_id_dated_today_is_sought_in_all_history_below_level_4_or_is_not_sent() {
-    const DAY: u64 = 24 * 3600 * 1_000_000_000;
-    let transfers = [of(1)];
-    let today = transfers[0].created_at.unwrap();
-    let raised = today - 100 * DAY;
-    let fake = Fake::start(&[&[]]).await;
-    *fake.shared.window_start.lock() = today - DAY;
-    *fake.shared.forgotten.lock() = Some(mendlog_client::api::ForgottenIds {
-        until: raised,
-        epochs: 6500,
-        kept_since: Some(raised),
-        ..Default::default()
-    });
-    let client = fake
-        .client(long_timeouts())
-        .with_deadline(Duration::from_secs(10));
-
-    let refused = client.resubmit_by_id(&transfers).await;
-    let Err(Error::SearchTooLong { needs }) = refused else {
-        panic!("{refused:?}")
-    };
-    assert!(fake.amounts().is_empty());
-
-    client
-        .with_deadline(needs)
-        .resubmit_by_id(&transfers)
-        .await
-        .unwrap();
-    let last = fake.shared.look_ups.lock().pop().unwrap();
-    assert_eq!((last.since, last.until), (Some(0), Some(raised)));
-    // A caller that has just made the ID vouches for its date.
-    client.resubmit(&[of(2)]).await.unwrap();
 }
 
 #[tokio::test]

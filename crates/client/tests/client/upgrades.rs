@@ -1,4 +1,4 @@
-//! Replicas of an older release, and ledgers whose level has not been raised.
+//! Requests that a ledger refuses as a whole, as when its level has not been raised.
 
 use connectrpc::ErrorCode::{FailedPrecondition, Unavailable};
 use mendlog_client::{Error, Transfer};
@@ -11,33 +11,20 @@ fn with_attachment() -> Transfer {
 }
 
 #[tokio::test]
-async fn an_older_release_is_sent_no_field_that_it_would_drop() {
-    let fake = Fake::start(&[&[]]).await;
-    fake.set_levels(0, 3, 3);
+async fn a_payment_that_the_ledger_is_not_ready_for_does_not_fail_those_merged_with_it() {
+    let refuse = Step::Fail(FailedPrecondition);
+    // The merged request is refused on the stream and as a call, and then one of its halves is.
+    let fake = Fake::start(&[&[refuse, refuse, refuse]]).await;
     let client = fake.client(long_timeouts());
 
-    let (before, newer, after) =
-        tokio::join!(biased; client.pay(of(1)), client.pay(with_attachment()), client.pay(of(2)));
-    assert!(matches!(newer, Err(Error::Precondition(_))), "{newer:?}");
-    before.and(after).unwrap();
-    assert_eq!(fake.shared.log.borrow().len(), 2);
+    let (first, second) = tokio::join!(biased; client.pay(of(1)), client.pay(of(2)));
 
-    let incoming = client.incoming_holds(Some(1), None, 10).await;
+    let refusals = Vec::from_iter([first, second].into_iter().filter_map(Result::err));
     assert!(
-        matches!(incoming, Err(Error::Precondition(_))),
-        "{incoming:?}"
+        matches!(refusals[..], [Error::Precondition(_)]),
+        "{refusals:?}"
     );
-}
-
-#[tokio::test]
-async fn payments_that_need_a_level_share_a_request_with_others_only_once_the_ledger_has_it() {
-    for (level, requests) in [(3, 2), (4, 1)] {
-        let fake = Fake::start(&[&[]]).await;
-        fake.set_levels(0, 4, level);
-        let client = fake.client(long_timeouts());
-        tokio::try_join!(biased; client.pay(of(1)), client.pay(with_attachment())).unwrap();
-        assert_eq!(fake.received().len(), requests);
-    }
+    assert_eq!(fake.amounts().len(), 1);
 }
 
 #[tokio::test]

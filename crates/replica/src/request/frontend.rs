@@ -10,6 +10,9 @@
 //! A write with returns is forwarded only once the payments that they quote have been read. Other
 //! writes pass it meanwhile, since that read may need the archive.
 //!
+//! A write with a duplicate or a transfer that is too old stays open after its answer has come, while
+//! its [first outcomes](super::repeats) are read.
+//!
 //! Only the frontend knows a call's certificate, so it enforces the log's denials. It tells the
 //! primary which revision of them it has applied, and the primary ignores it while that is old.
 
@@ -23,6 +26,7 @@ use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
 use super::batch_slots::BatchSlots;
+use super::repeats::{Next, Repeats};
 use super::timeline::Timeline;
 use super::{Lookup, Origin};
 use crate::apply::Applied;
@@ -50,6 +54,10 @@ pub(crate) struct Frontend {
     resend_at: Instant,
     /// Refused writes that must be looked up, and have yet to ask for a read index.
     refused: Vec<(CallId, Request, Rejection)>,
+    /// Questions about answered writes' first outcomes, which have yet to ask for a read index.
+    questions: Vec<(CallId, Lookup)>,
+    /// When to stop waiting for the first outcomes of requests that have new payments too, in order.
+    hurried: VecDeque<(Instant, CallId)>,
     /// Reads that are waiting for a read index (rule 12).
     ungranted: VecDeque<(ReadId, CallId, Read)>,
     /// Reads that have a read index, in blocks, and are waiting for the state machine to apply the log that
@@ -73,6 +81,8 @@ struct Open {
     source: CallSource,
     arrived_at: Instant,
     write: Option<Write>,
+    /// The request of a write that is not being forwarded.
+    held: Option<Box<Repeats>>,
     /// Whether the caller has disconnected or given up on the call.
     is_cancelled: bool,
     /// Whether the call has read some of the archive that another call need not read again.
@@ -155,7 +165,7 @@ impl Frontend {
             // An older primary could not decode the request, so it must not be forwarded. But this
             // replica may only be behind, and another copy may have run. So read the level before
             // saying that nothing ran.
-            let call = self.open(cx, source, None);
+            let call = self.hold(cx, source, &request);
             self.ungranted
                 .push_back((node.begin_query(), call, Read::Level(request)));
             return None;
@@ -163,7 +173,7 @@ impl Frontend {
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
             if request.has_returns() {
                 // A payment may be later than this replica's state, so it needs a read index.
-                let call = self.open(cx, source, None);
+                let call = self.hold(cx, source, &request);
                 let read = Read::Query(Lookup::Returns(call, request));
                 self.ungranted.push_back((node.begin_query(), call, read));
             } else {
@@ -171,7 +181,7 @@ impl Frontend {
             }
             return None;
         }
-        let origin = Origin::local(cx, self.open(cx, source, None));
+        let origin = Origin::local(cx, self.hold(cx, source, &request));
         Some(Lookup::Retry(origin, request))
     }
 
@@ -191,7 +201,7 @@ impl Frontend {
 
     /// Registers a look-up of a request's first answer, and asks the protocol for a read index.
     pub fn look_up(&mut self, cx: &Context, source: CallSource, request: Request, node: &mut Node) {
-        let call = self.open(cx, source, None);
+        let call = self.hold(cx, source, &request);
         let read = Read::Query(Lookup::FirstAnswer(call, request));
         self.ungranted.push_back((node.begin_query(), call, read));
     }
@@ -223,8 +233,34 @@ impl Frontend {
     }
 
     /// Answers a call, and releases its share of the admission limit. Does nothing if the call has
-    /// already been answered.
+    /// already been answered. A write's reply may first have to wait for its first outcomes.
     pub fn answer(&mut self, cx: &mut Context, call: CallId, reply: Result<Reply, Rejection>) {
+        let Some(Some(open)) = self.slot(call) else {
+            return;
+        };
+        let has_repeats = matches!(&reply, Ok(Reply::Written(it)) if it.repeats().next().is_some());
+        if !has_repeats && open.held.is_none() {
+            return self.end_call(cx, call, reply);
+        }
+        let was_forwarded = self.stop_forwarding(cx, call, true).is_some();
+        let held = self.slot(call).and_then(|it| it.as_mut()?.held.as_mut());
+        let held = held.expect("a write has its request");
+        match held.on_reply(reply) {
+            Next::Reply(reply) => self.end_call(cx, call, reply),
+            Next::Ask(caller, query) => {
+                if was_forwarded && held.delays_others() {
+                    let limit = cx.now + cx.tuning.max_queue_delay;
+                    self.hurried.push_back((limit, call));
+                }
+                self.questions
+                    .push((call, Lookup::Query(call, caller, query)));
+                cx.wake = cx.now;
+            }
+            Next::Wait => {}
+        }
+    }
+
+    fn end_call(&mut self, cx: &mut Context, call: CallId, reply: Result<Reply, Rejection>) {
         let Some(open) = self.slot(call).and_then(Option::take) else {
             return;
         };
@@ -267,6 +303,10 @@ impl Frontend {
         call: CallId,
         answer: Result<Receipt, Rejection>,
     ) {
+        // A write that was sent twice is answered twice.
+        if matches!(self.slot(call), Some(Some(Open { held: Some(it), .. })) if it.is_answered()) {
+            return;
+        }
         if let Err(refusal) = answer
             && refusal.needs_look_up()
         {
@@ -285,23 +325,26 @@ impl Frontend {
     fn refuse(&mut self, cx: &mut Context, call: CallId, refusal: Rejection) {
         if !refusal.needs_look_up() {
             self.answer(cx, call, Err(refusal));
-        } else if let Some(request) = self.stop_forwarding(cx, call) {
+        } else if let Some(request) = self.stop_forwarding(cx, call, false) {
             self.refused.push((call, request, refusal));
             cx.wake = cx.now;
         }
     }
 
     /// Takes a call's write, unless the call has ended or is already being looked up.
-    fn stop_forwarding(&mut self, cx: &Context, call: CallId) -> Option<Request> {
-        let write = self.slot(call)?.as_mut()?.write.take()?;
+    fn stop_forwarding(&mut self, cx: &Context, call: CallId, has_run: bool) -> Option<Request> {
+        let open = self.slot(call)?.as_mut()?;
+        let write = open.write.take()?;
+        open.held = Some(Repeats::of(&write.request));
         if let Some((admitted, _)) = write.in_flight {
-            self.admission.finish(cx.now, &cx.tuning, admitted, false);
+            self.admission.finish(cx.now, &cx.tuning, admitted, has_run);
         }
         Some(write.request)
     }
 
-    /// Asks for read indexes for the writes that have been refused. If writes are halted, those that
-    /// the primary has not answered are refused too, while there is still time to look them up.
+    /// Asks for read indexes for the writes that have been refused, or have repeats. If writes are
+    /// halted, those that the primary has not answered are refused too, while there is still time to
+    /// look them up.
     pub fn look_up_refused(&mut self, cx: &mut Context, halt: Option<Rejection>, node: &mut Node) {
         if let Some(halt) = halt.filter(|it| it.needs_look_up()) {
             for call in (self.first..self.end()).map(CallId) {
@@ -315,6 +358,11 @@ impl Frontend {
         }
         for (call, request, refusal) in self.refused.drain(..) {
             let read = Read::Query(Lookup::Refused(call, request, refusal));
+            self.ungranted.push_back((node.begin_query(), call, read));
+            cx.wake = cx.now;
+        }
+        for (call, question) in self.questions.drain(..) {
+            let read = Read::Query(question);
             self.ungranted.push_back((node.begin_query(), call, read));
             cx.wake = cx.now;
         }
@@ -332,7 +380,7 @@ impl Frontend {
         call: CallId,
         refusal: Rejection,
     ) -> Option<Lookup> {
-        let request = self.stop_forwarding(cx, call)?;
+        let request = self.stop_forwarding(cx, call, false)?;
         let origin = Origin::local(cx, call);
         Some(Lookup::OverLimit(origin, request, refusal))
     }
@@ -386,6 +434,9 @@ impl Frontend {
                 CallId(self.first),
                 Err(reason.unwrap_or(Rejection::Unavailable(cause))),
             );
+        }
+        while let Some((_, call)) = self.hurried.pop_front_if(|it| cx.due(it.0)) {
+            self.answer(cx, call, Err(Rejection::Unavailable(cause)));
         }
         while self
             .ungranted
@@ -503,6 +554,7 @@ impl Frontend {
     /// Has a write forwarded that was held back for a check, unless its call has ended.
     pub fn release(&mut self, cx: &mut Context, call: CallId, request: Request) {
         if let Some(Some(open)) = self.slot(call) {
+            open.held = None;
             open.write = Some(Write {
                 request,
                 in_flight: None,
@@ -524,6 +576,15 @@ impl Frontend {
             .get_mut(usize::try_from(call.0.checked_sub(self.first)?).ok()?)
     }
 
+    /// Opens a call for a write that is not forwarded yet.
+    fn hold(&mut self, cx: &Context, source: CallSource, request: &Request) -> CallId {
+        let call = self.open(cx, source, None);
+        if let Some(Some(open)) = self.slot(call) {
+            open.held = Some(Repeats::of(request));
+        }
+        call
+    }
+
     fn open(&mut self, cx: &Context, source: CallSource, request: Option<Request>) -> CallId {
         let write = request.map(|request| Write {
             request,
@@ -533,6 +594,7 @@ impl Frontend {
             source,
             arrived_at: cx.now,
             write,
+            held: None,
             is_cancelled: false,
             has_progressed: false,
         }));

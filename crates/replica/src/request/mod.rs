@@ -26,6 +26,7 @@ mod own_raise;
 mod page_limits;
 mod queries;
 mod rate_limits;
+mod repeats;
 mod screening;
 mod searches;
 mod sequencer;

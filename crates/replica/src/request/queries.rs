@@ -90,6 +90,7 @@ impl Kind {
             | Query::TransfersFrom(..)
             | Query::TransfersOrKept { .. }
             | Query::TransfersDuring { .. }
+            | Query::FirstOutcomes(_)
             | Query::Holds(_)
             | Query::Returnable(_) => Self::Entries,
             _ => Self::Point,

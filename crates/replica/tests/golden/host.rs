@@ -148,7 +148,7 @@ impl Host {
     /// Sends a write, and returns its answer.
     pub fn write(&mut self, request: Request) -> Receipt {
         match self.call(Call::Write(request)) {
-            Reply::Written(receipt) => receipt,
+            Reply::Written(receipt) | Reply::Repeated(receipt, _) => receipt,
             other => panic!("a write got {other:?}"),
         }
     }

@@ -119,7 +119,7 @@ impl CallerMetrics {
     /// Counts a successful reply, and the entries in it if it answers a write.
     pub fn answered(&self, reply: &Reply) {
         self.answers.fetch_add(1, Relaxed);
-        if let Reply::Written(receipt) = reply {
+        if let Some(receipt) = reply.receipt() {
             let accepted = receipt
                 .outcomes
                 .iter()

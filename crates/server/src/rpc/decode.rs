@@ -13,7 +13,7 @@ use mendlog_ledger::{
     Account, AccountId, Annex, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Original,
     Reason, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
-use mendlog_state::Query;
+use mendlog_state::{FirstOutcomes, Query, Stage};
 
 /// The number of entries in a statement when the request gives no limit.
 const DEFAULT_STATEMENT: usize = 100;
@@ -67,6 +67,23 @@ fn write_transfers(
         .map(|it| Annex::new(it.reference, it.attachment));
     Request::with_annexes(id, &operations, annexes)
         .map_err(|invalid| ConnectError::invalid_argument(invalid.0))
+}
+
+/// Decodes a `CheckTransfers` request.
+pub fn check_transfers(caller: Caller, request: &api::CheckTransfersRequestView) -> Result<Query> {
+    let unused_id = RequestId {
+        caller,
+        client: ClientId(1),
+        number: 1,
+    };
+    Ok(Query::FirstOutcomes(Box::new(FirstOutcomes {
+        request: write_transfers(unused_id, &request.transfers, true)?,
+        stage: Stage::Unsent {
+            trusts_dates: request.trust_dates,
+            since: Timestamp(request.since),
+        },
+        may_wait: !request.skip_archive,
+    })))
 }
 
 /// Decodes the items of a `Propose` request.

@@ -348,6 +348,10 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::Statement { limit, .. } | Query::StatementDuring { limit, .. }) => {
             (CallKind::Read, entries(*limit) + limit * size_of::<i64>())
         }
+        Call::Read(_, query @ Query::FirstOutcomes(question)) => (
+            CallKind::Read,
+            question.request.size() + entries(query.items()),
+        ),
         Call::Read(_, Query::Holds(positions)) => {
             (CallKind::Read, positions.len() * size_of::<HoldStatus>())
         }

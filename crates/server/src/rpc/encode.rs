@@ -11,8 +11,8 @@ use mendlog_ledger::{
     Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
-use mendlog_state::Entry;
 use mendlog_state::feed::Page;
+use mendlog_state::{Entry, FirstUse, Repeat};
 
 /// The gRPC error for a call that the replica rejected.
 pub fn refusal(refusal: Rejection) -> ConnectError {
@@ -43,16 +43,43 @@ pub fn written(
     id: RequestId,
     reply: Result<Reply, Rejection>,
 ) -> Result<api::WriteResponse, ConnectError> {
-    let Reply::Written(receipt) = reply.map_err(refusal)? else {
-        return Err(mismatch());
+    let (receipt, repeats) = match reply.map_err(refusal)? {
+        Reply::Written(receipt) => (receipt, Vec::new()),
+        Reply::Repeated(receipt, found) => (receipt, repeats(found)),
+        _ => return Err(mismatch()),
     };
     Ok(api::WriteResponse {
         client_id: api::id::format(id.client.0),
         request_number: id.number,
         first_position: receipt.first.0,
         outcomes: receipt.outcomes.iter().copied().map(outcome).collect(),
+        repeats,
         ..Default::default()
     })
+}
+
+/// Encodes the first uses of a request's IDs.
+pub fn repeats(repeats: Vec<Repeat>) -> Vec<api::Repeat> {
+    use api::RepeatKind::*;
+    let encode = |(index, first_use): Repeat| {
+        let (kind, first) = match first_use {
+            FirstUse::Same(position, outcome) => (REPEAT_KIND_SAME, Some((position, outcome))),
+            FirstUse::Conflict(other) => (REPEAT_KIND_CONFLICT, other),
+            FirstUse::NeverRan(attempt) => (
+                REPEAT_KIND_NEVER_RAN,
+                attempt.map(|position| (position, Outcome::TooOld)),
+            ),
+            FirstUse::Unknown => (REPEAT_KIND_UNKNOWN, None),
+        };
+        api::Repeat {
+            index: index as u32,
+            kind: kind.into(),
+            first_outcome: first.map(|it| outcome(it.1)).unwrap_or_default(),
+            first_position: first.map_or(0, |it| it.0.0),
+            ..Default::default()
+        }
+    };
+    repeats.into_iter().map(encode).collect()
 }
 
 /// Encodes an account with its balance.

@@ -17,7 +17,7 @@ use mendlog_ledger::{BankId, Caller, StaleCursor};
 use mendlog_replica::{Call, Overload, Rejection, Reply};
 use mendlog_state::feed::{Cursor, Page};
 use mendlog_state::{Answer, Found, Query};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::dispatch::Dispatcher;
 use super::offload_thread::OffloadThread;
@@ -26,6 +26,7 @@ use super::subscribers::{Subscribers, Subscription};
 use super::{CallerContext, decode, encode};
 use crate::config::{
     FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS, OFFLOAD_PAGE_ENTRIES,
+    PAGE_WAIT,
 };
 use crate::metrics::PageSource;
 use crate::quota::Reservation;
@@ -128,14 +129,7 @@ impl Feed {
             feed.check_cursor().await?;
             feed.resolve_times().await?;
             while !feed.cursor.is_finished() {
-                let page = feed.next_page().await.map_err(|refusal| {
-                    feed.subscribers
-                        .metrics
-                        .feeds
-                        .cut_off(feed.caller_context.caller, refusal);
-                    encode::refusal(refusal)
-                })?;
-                feed.check_start()?;
+                let page = feed.next_checked_page().await?;
                 // Send an empty page only for a bank's feed, where it reports progress past other
                 // banks' entries. The operator's feed has an entry at every position, so its empty
                 // pages report nothing.
@@ -145,6 +139,42 @@ impl Feed {
             }
             Ok(None)
         })
+    }
+
+    /// The one response to a `GetLogPage` call: the first page that has entries, or else how far the
+    /// feed has got at its end, or after [`PAGE_WAIT`].
+    pub async fn into_page(mut self) -> Result<PreEncoded<api::ReadLogResponse>, ConnectError> {
+        let give_up_at = Instant::now() + PAGE_WAIT;
+        self.check_cursor().await?;
+        self.resolve_times().await?;
+        let mut page = Page {
+            entries: Vec::new(),
+            through: self.start,
+        };
+        while !self.cursor.is_finished() {
+            // A follower that has caught up may otherwise wait for as long as nothing is logged.
+            page = match self.cursor.is_caught_up() {
+                true => match timeout_at(give_up_at, self.next_checked_page()).await {
+                    Ok(next) => next?,
+                    Err(_) => break,
+                },
+                false => self.next_checked_page().await?,
+            };
+            if !page.entries.is_empty() || Instant::now() >= give_up_at {
+                break;
+            }
+        }
+        Ok(self.encode(page).await)
+    }
+
+    async fn next_checked_page(&mut self) -> Result<Page, ConnectError> {
+        let page = self.next_page().await.map_err(|refusal| {
+            let metrics = &self.subscribers.metrics.feeds;
+            metrics.cut_off(self.caller_context.caller, refusal);
+            encode::refusal(refusal)
+        })?;
+        self.check_start()?;
+        Ok(page)
     }
 
     /// Encodes a page, on the offload thread if it is large.

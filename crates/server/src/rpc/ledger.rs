@@ -168,6 +168,23 @@ impl Ledger {
         read(&self.dispatcher, CallerContext::of(context)?, query).await
     }
 
+    fn open_feed(
+        &self,
+        context: &RequestContext,
+        request: &api::ReadLogRequestView,
+    ) -> Result<Feed, ConnectError> {
+        decode::check_known(request)?;
+        let offload_thread = context.extensions().get::<OffloadThread>();
+        Feed::open(
+            self.dispatcher.clone(),
+            self.pacer.clone(),
+            offload_thread.expect("the session has added it").clone(),
+            &self.subscribers,
+            CallerContext::of(context)?.clone(),
+            request,
+        )
+    }
+
     /// The response to `request`, unless it is known not to have run.
     async fn first_answer(
         &self,
@@ -492,6 +509,29 @@ impl api::LedgerService for Ledger {
         })
     }
 
+    async fn check_transfers(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::CheckTransfersRequest>,
+    ) -> ServiceResult<api::CheckTransfersResponse> {
+        decode::check_known(request.view())?;
+        let query = decode::check_transfers(CallerContext::of(&context)?.caller, request.view())?;
+        let answer = self.read(&context, query).await?;
+        let Found::FirstOutcomes {
+            repeats,
+            unsearched,
+        } = answer.found
+        else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::CheckTransfersResponse {
+            position: answer.position.0,
+            repeats: encode::repeats(repeats),
+            unsearched,
+            ..Default::default()
+        })
+    }
+
     async fn get_holds(
         &self,
         context: RequestContext,
@@ -605,17 +645,37 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ReadLogRequest>,
     ) -> ServiceResult<ServiceStream<PreEncoded<api::ReadLogResponse>>> {
+        Response::stream_ok(self.open_feed(&context, request.view())?.into_stream())
+    }
+
+    async fn get_log_page(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ReadLogRequest>,
+    ) -> ServiceResult<PreEncoded<api::ReadLogResponse>> {
+        let feed = self.open_feed(&context, request.view())?;
+        Response::ok(feed.into_page().await?)
+    }
+
+    async fn get_incarnation(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetIncarnationRequest>,
+    ) -> ServiceResult<api::GetIncarnationResponse> {
         decode::check_known(request.view())?;
-        let caller_context = CallerContext::of(&context)?.clone();
-        let offload_thread = context.extensions().get::<OffloadThread>();
-        let feed = Feed::open(
-            self.dispatcher.clone(),
-            self.pacer.clone(),
-            offload_thread.expect("the session has added it").clone(),
-            &self.subscribers,
-            caller_context,
-            request.view(),
-        )?;
-        Response::stream_ok(feed.into_stream())
+        let answer = self.read(&context, Query::Restores).await?;
+        let Found::Restores(restores) = answer.found else {
+            return Err(encode::mismatch());
+        };
+        let last_kept = match restores.check_cursor(request.view().incarnation, answer.position) {
+            Ok(()) => Some(answer.position),
+            Err(stale) => stale.shared_through,
+        };
+        Response::ok(api::GetIncarnationResponse {
+            position: answer.position.0,
+            incarnation: restores.incarnation(),
+            last_kept_position: last_kept.map(|it| it.0),
+            ..Default::default()
+        })
     }
 }

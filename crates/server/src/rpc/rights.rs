@@ -23,6 +23,7 @@ const ROUTES: &[(&str, Right)] = &[
 
     ("/mendlog.v1.LedgerService/GetAccounts", Right::Read),
     ("/mendlog.v1.LedgerService/GetTransfers", Right::Read),
+    ("/mendlog.v1.LedgerService/CheckTransfers", Right::Read),
     ("/mendlog.v1.LedgerService/GetHolds", Right::Read),
     ("/mendlog.v1.LedgerService/ListOpenHolds", Right::Read),
     ("/mendlog.v1.LedgerService/ListAccounts", Right::Read),
@@ -33,6 +34,8 @@ const ROUTES: &[(&str, Right)] = &[
     ("/mendlog.v1.LedgerService/GetCycle", Right::Read),
     ("/mendlog.v1.LedgerService/GetReturnable", Right::Read),
     ("/mendlog.v1.LedgerService/ReadLog", Right::Read),
+    ("/mendlog.v1.LedgerService/GetLogPage", Right::Read),
+    ("/mendlog.v1.LedgerService/GetIncarnation", Right::Read),
     ("/mendlog.v1.LedgerService/GetReceipt", Right::Read),
     ("/mendlog.v1.LedgerService/GetConsistency", Right::Read),
     ("/mendlog.v1.LedgerService/ListProposals", Right::Audit),

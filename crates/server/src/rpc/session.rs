@@ -130,6 +130,9 @@ impl Session {
             content_type.as_ref().map_or(b"", HeaderValue::as_bytes),
         );
         let mut request = request.map(|body| account.watch(body, &self.caller_context));
+        if let Some(unary) = unary_form(&request) {
+            *request.uri_mut() = Uri::from_static(unary);
+        }
         request.extensions_mut().insert(self.caller_context.clone());
         request.extensions_mut().insert(account.clone());
         request.extensions_mut().insert(self.offload_thread.clone());
@@ -152,6 +155,19 @@ impl Session {
         }
         response
     }
+}
+
+/// The unary call with the same messages, if `request` calls a stream as plain JSON, which has no framing.
+fn unary_form<B>(request: &Request<B>) -> Option<&'static str> {
+    let unary = match request.uri().path() {
+        "/mendlog.v1.LedgerService/ReadLog" => "/mendlog.v1.LedgerService/GetLogPage",
+        "/mendlog.v1.LedgerService/StreamTransfers" => "/mendlog.v1.LedgerService/CreateTransfers",
+        _ => return None,
+    };
+    let content_type = request.headers().get(CONTENT_TYPE)?.as_bytes();
+    content_type
+        .starts_with(b"application/json")
+        .then_some(unary)
 }
 
 /// Reads a refused request to its end, unless it is a stream. An answer that comes sooner resets the

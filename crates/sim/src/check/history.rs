@@ -12,11 +12,11 @@ use mendlog_base::{Hash, Level, Position, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, Control, Operation, Outcome, Request, RequestId, TransferKind};
 use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::feed::Page;
-use mendlog_state::{Answer, Entry, Query, Receipt};
+use mendlog_state::{Answer, Entry, Found, Query, Receipt, Repeat};
 
 use super::model::Model;
 use super::receipts::SignedTrees;
-use super::{Brief, Guarantee, caps, ensure, reads};
+use super::{Brief, Guarantee, caps, ensure, first_uses, reads};
 use crate::{Coverage, Mark, Response};
 
 /// A record of all clients' calls and responses, which checks them as they arrive.
@@ -25,6 +25,8 @@ pub struct History {
     calls: Vec<Begun>,
     writes: BTreeMap<RequestId, Write>,
     reads: Vec<(CallToken, Answer)>,
+    /// For each write with repeats: its first position, and what it was told of them.
+    repeats: BTreeMap<CallToken, (Position, Vec<Repeat>)>,
     hashes: BTreeMap<Position, Hash>,
     /// For each feed subscriber: the caller whose feed it reads, and all the pages that it has
     /// received, joined into one.
@@ -64,6 +66,11 @@ impl History {
     /// The highest log position that any client has been told of so far.
     pub fn seen(&self) -> Position {
         self.seen
+    }
+
+    /// What the answer to a write said of its duplicates, and of its transfers that were too old.
+    pub fn repeats(&self, write: CallToken) -> &[Repeat] {
+        self.repeats.get(&write).map_or(&[], |it| &it.1)
     }
 
     /// Records the start of a call, and returns its token.
@@ -144,8 +151,17 @@ impl History {
             (Call::WriteAtRevision(..), Ok(Reply::DenialsChanged)) => {}
             (
                 Call::Write(request) | Call::WriteAtRevision(request, _),
-                Ok(Reply::Written(receipt)),
+                Ok(reply @ (Reply::Written(receipt) | Reply::Repeated(receipt, _))),
             ) => {
+                let repeats = match reply {
+                    Reply::Repeated(_, repeats) => &repeats[..],
+                    _ => &[],
+                };
+                first_uses::check_complete(request, receipt, repeats, coverage);
+                if !repeats.is_empty() {
+                    self.repeats
+                        .insert(token, (receipt.first, repeats.to_vec()));
+                }
                 let write = self.writes.get_mut(&request.id()).expect("it was sent");
                 coverage.reach(if write.acknowledged.is_some() {
                     Mark::RetryAnswered
@@ -221,6 +237,7 @@ impl History {
         let last = Position(lost.0 - 1);
         self.seen = self.seen.min(last);
         self.reads.retain(|(_, answer)| answer.position <= last);
+        self.repeats.retain(|_, (first, _)| *first <= last);
         self.hashes.split_off(&lost);
 
         self.signed_trees.forget_from(lost);
@@ -285,6 +302,9 @@ impl History {
             replay.check_read(*token, (*caller, query), answer);
         }
         replay.run_to(end, coverage);
+        for (first, repeats) in self.repeats.values() {
+            first_uses::check_logged(&replay.model, log, *first, repeats);
+        }
         caps::check(level, log);
         self.check_proofs(log, &replay.model, coverage);
         for (feed, Page { entries, through }) in &self.feeds {
@@ -680,8 +700,15 @@ impl Replay<'_> {
             Guarantee::Ordered,
             "call {call} saw half a request, at {position}"
         );
+        let (model, log) = (&self.model, &self.log[..self.done]);
+        let is_right = match (query, found) {
+            (Query::FirstOutcomes(question), Found::FirstOutcomes { repeats, .. }) => {
+                first_uses::is_right_before_sending(model, log, caller, question, repeats)
+            }
+            _ => reads::is_right(model, log, caller, query, found),
+        };
         ensure!(
-            reads::is_right(&self.model, &self.log[..self.done], caller, query, found),
+            is_right,
             Guarantee::Verified,
             "call {call}, {query:?} by {caller:?}, got an answer that the log does not bear out: {answer:?}"
         );

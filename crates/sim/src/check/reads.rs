@@ -339,7 +339,7 @@ fn covers_forgotten_uses(
 }
 
 /// Whether, from level 5, the operator's `entry` shares its ID with `bank`.
-fn is_sent_for(model: &Model, entry: &Entry, bank: Caller) -> bool {
+pub(super) fn is_sent_for(model: &Model, entry: &Entry, bank: Caller) -> bool {
     let transfer = entry.result.and_then(|it| it.0.as_transfer().copied());
     model.level() >= mendlog_base::Level::EVIDENCE
         && entry.sender() == Some(Caller::Operator)
@@ -349,7 +349,7 @@ fn is_sent_for(model: &Model, entry: &Entry, bank: Caller) -> bool {
 
 /// An entry as a look-up shows it. Of what the operator sent for it, a bank sees the attachment, and
 /// the outcome that it would have been told itself. That never has another bank's standing in it.
-fn looked_up(model: &Model, caller: Caller, entry: &Entry) -> Entry {
+pub(super) fn looked_up(model: &Model, caller: Caller, entry: &Entry) -> Entry {
     let mut shown = shown_to(caller, entry);
     if let Some((operation @ Operation::Transfer(transfer), outcome)) = entry.result
         && is_sent_for(model, entry, caller)

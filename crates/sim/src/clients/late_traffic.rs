@@ -7,7 +7,7 @@ use mendlog_ledger::{
     BankId, Caller, ClientId, Control, IdWindow, Limit, Operation, Request, RequestId, SetLimit,
     Transfer, TransferId,
 };
-use mendlog_state::Query;
+use mendlog_state::{FirstOutcomes, Query, Stage};
 
 use crate::{Rng, Setup, millis, seconds};
 
@@ -123,15 +123,26 @@ impl LateTraffic {
 
     /// With probability 1/2, returns a query that looks transfers up within a random time range,
     /// or among the kept IDs too. It asks for `ids`, and for a few transfer IDs from earlier requests.
+    /// Or it asks whether an earlier request's transfers have been sent.
     pub fn search(&mut self, sender: Caller, ids: &[TransferId]) -> Option<Query> {
         if self.rng.one_in(2) {
             return None;
         }
-        let old = self
-            .rng
-            .pick(self.sent.iter())
-            .into_iter()
-            .flat_map(Request::operations);
+        let old = self.rng.pick(self.sent.iter());
+        if let Some(request) = old
+            && request.operations().all(|it| it.as_transfer().is_some())
+            && self.rng.one_in(3)
+        {
+            return Some(Query::FirstOutcomes(Box::new(FirstOutcomes {
+                request: request.clone(),
+                stage: Stage::Unsent {
+                    trusts_dates: false,
+                    since: Timestamp(0),
+                },
+                may_wait: self.rng.one_in(2),
+            })));
+        }
+        let old = old.into_iter().flat_map(Request::operations);
         let old = old.filter_map(|it| Some(it.as_transfer()?.id)).take(3);
         if self.rng.one_in(3) {
             return Some(Query::TransfersOrKept {

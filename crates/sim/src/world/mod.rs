@@ -528,6 +528,13 @@ impl World {
         self.trace(format_args!("call {} gets {}", token.0, Brief(&response)));
         self.tracer.absorb(token.0);
         self.history.end(token, &response, &mut self.coverage);
+        // The history has checked the first outcomes, and keeps them for the tests that want them.
+        let response = response.map(|reply| match reply {
+            mendlog_replica::Reply::Repeated(receipt, _) => {
+                mendlog_replica::Reply::Written(receipt)
+            }
+            other => other,
+        });
         self.responses.insert(token, response);
     }
 

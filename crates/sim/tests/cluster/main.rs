@@ -47,6 +47,7 @@ mod recompute;
 mod recovery;
 mod relays;
 mod repair;
+mod repeats;
 mod restore;
 mod restore_holes;
 mod restore_losses;

@@ -171,11 +171,16 @@ fn old_reads_that_hang_delay_no_payment_and_no_other_read() {
     ] {
         assert!(cluster.ask(A, Call::Read(Caller::Operator, query)).is_ok());
     }
-    // A pruned payment's ID is still taken. The local ID index is enough to show that, without the
-    // archive.
-    let duplicate = Request::new(cluster.request(old).id(), &[Operation::Transfer(old)]).unwrap();
-    assert_eq!(*cluster.write(&duplicate).outcomes, [Outcome::DuplicateId]);
     assert!(cluster.world.now() - began < millis(100));
+
+    // A pruned payment's ID is still taken. The local ID index is enough to show that, but its first
+    // outcome is in the archive. A new payment in the same request waits only briefly for that.
+    let mixed = cluster.request_all([old, transfer(1, 2, 1)].map(Operation::Transfer));
+    let Ok(Reply::Written(receipt)) = cluster.ask(A, Call::Write(mixed)) else {
+        panic!("the request was refused");
+    };
+    assert_eq!(*receipt.outcomes, [Outcome::DuplicateId, Outcome::Accepted]);
+    assert!(cluster.world.now() - began < seconds(1));
 }
 
 #[test]

@@ -28,6 +28,7 @@ impl Found {
                 attached(holds.iter_mut().flat_map(|it| &mut it.closed_by)).collect()
             }
             Self::Accounts(_)
+            | Self::FirstOutcomes { .. }
             | Self::TooMany
             | Self::NoAccount
             | Self::OpenHolds(_)

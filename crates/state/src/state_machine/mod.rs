@@ -21,6 +21,7 @@ mod balances;
 mod deadlines;
 mod decode;
 mod duplicates;
+mod first_outcomes;
 mod forged_returns;
 mod holds;
 mod id_window;

@@ -22,6 +22,14 @@ pub struct Receipt {
     pub outcomes: Few<Outcome, 8>,
 }
 
+impl Receipt {
+    /// The indexes of the outcomes that leave open whether the transfer was paid before.
+    #[inline]
+    pub fn repeats(&self) -> impl Iterator<Item = usize> {
+        crate::first_use::repeats(&self.outcomes)
+    }
+}
+
 /// The result of applying one request in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestResult {

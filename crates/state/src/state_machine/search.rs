@@ -136,6 +136,11 @@ impl Query {
                 let halves = ids.iter().flat_map(|id| [id.0 as u64, (id.0 >> 64) as u64]);
                 return memo_key(&Vec::from_iter(halves));
             }
+            // The key leaves out the request's ID, so a new request goes on with the same search.
+            Self::FirstOutcomes(question) => {
+                let items = Vec::from_iter(question.request.items().flatten().copied());
+                return memo_key(&[Hash::of(&items).short()]);
+            }
             Self::Statement {
                 account,
                 before,

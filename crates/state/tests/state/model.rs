@@ -225,6 +225,7 @@ impl Model {
                 Found::Transfers(found, self.horizon())
             }
             Query::TransfersOrKept { .. }
+            | Query::FirstOutcomes(_)
             | Query::Positions(_)
             | Query::Cycle { .. }
             | Query::Returns { .. }

@@ -219,13 +219,7 @@ async fn write_transfers(
 ) -> Written {
     let mut lines = Vec::from_iter(range.clone().map(|index| file.to_send(index)));
     hold_references::fill(client, uses, &mut lines).await;
-    let mut earlier = Vec::new();
-    for chain in lines.split_inclusive(|it| !it.linked) {
-        match uses.receipts(chain) {
-            Some(receipts) => earlier.extend(receipts.into_iter().map(Some)),
-            None => earlier.extend(chain.iter().map(|_| None)),
-        }
-    }
+    let earlier = uses.receipts(&lines).await?;
     let unsent = lines
         .into_iter()
         .zip(&earlier)

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    AccountId, Client, Entry, Error, Found, Outcome, Owners, Period, Receipt, Sender, Transfer,
-    Uuid,
+    AccountId, Client, Entry, Error, Found, Outcome, Period, Receipt, Sender, Transfer, Uuid,
 };
 
 use super::LINES_PER_REQUEST;
@@ -151,12 +150,29 @@ impl Uses {
         entries.flatten().map(|it| it.time).min()
     }
 
-    /// The answers for a chain, unless it is still to be sent.
-    pub fn receipts(&self, chain: &[Transfer]) -> Option<Vec<Receipt>> {
-        let entries = chain.iter().filter_map(|it| self.entries.get(&it.id));
-        let owners = Owners::new(entries.flatten().cloned().collect());
-        let first: Option<_> = owners.first_receipts(chain).into_iter().collect();
-        first.or_else(|| owners.conflict(chain))
+    /// The answer for each of `lines`, unless its chain is still to be sent. The replicas are asked only
+    /// about the chains with an ID that is known to be used.
+    pub async fn receipts(&self, lines: &[Transfer]) -> Result<Vec<Option<Receipt>>> {
+        let is_used = |chain: &[Transfer]| chain.iter().any(|it| self.entries.contains_key(&it.id));
+        let chains = || lines.split_inclusive(|it| !it.linked);
+        let used = Vec::from_iter(chains().filter(|it| is_used(it)).flatten().cloned());
+        let mut found = match self.earliest(&used) {
+            Some(first) => {
+                self.client
+                    .earlier_receipts_since(&used, time(first))
+                    .await?
+            }
+            None => Vec::new(),
+        }
+        .into_iter();
+        let mut receipts = Vec::with_capacity(lines.len());
+        for chain in chains() {
+            match is_used(chain) {
+                true => receipts.extend(found.by_ref().take(chain.len())),
+                false => receipts.extend(chain.iter().map(|_| None)),
+            }
+        }
+        Ok(receipts)
     }
 
     /// Finds the uses of the IDs of `lines` that the ledger remembers, and those that the archive

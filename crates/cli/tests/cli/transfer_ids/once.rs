@@ -274,7 +274,7 @@ async fn an_upgrade_forgets_no_id_before_the_raise_or_after_it() {
         for _ in 0..2 {
             forget(&cluster).await;
             pay_all(&payer, vec![undated.clone(), dated_now(&dated)]).await;
-            assert_eq!(outcome(&payer, version_7.clone()).await, Outcome::TooOld);
+            assert_eq!(outcome(&payer, version_7.clone()).await, Outcome::Accepted);
             assert_eq!(balance(&cluster, 2).await, 975, "level {level}");
             cluster.kill([0]).start([0]).settle().await;
         }
@@ -301,7 +301,7 @@ async fn the_commands_say_what_became_of_a_payment_from_before_the_window() {
     payer.pay(dated_now(&reused)).await.unwrap();
     run(format!("return {}", reused.id)).assert_fails(2, "more than once");
 
-    assert_eq!(outcome(&payer, retried.clone()).await, Outcome::TooOld);
+    assert_eq!(outcome(&payer, retried.clone()).await, Outcome::Accepted);
     run(format!("receipt get {}", retried.id)).assert_fails(4, "--position");
 
     let posted = payee.pay(held.post(100)).await.unwrap();
@@ -391,7 +391,7 @@ async fn a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
         .find_transfers(Some(mendlog_client::Sender::Own), &[dated.id])
         .await;
     assert_eq!(found.unwrap().entries[0].position, first);
-    assert_eq!(outcome(&payer, dated).await, Outcome::TooOld);
+    assert_eq!(payer.pay(dated).await.unwrap(), first);
     assert_eq!(payer.pay(random.clone()).await.unwrap(), second);
     let changed = payer.pay(pay(1, 2, 6).with_id(random.id)).await;
     assert!(matches!(changed, Err(Error::IdConflict(_))), "{changed:?}");
@@ -493,10 +493,10 @@ async fn a_hold_that_is_open_at_the_raise_keeps_its_id() {
 async fn the_operators_own_look_up_finds_a_shared_id_after_the_window() {
     let cluster = at_level(5).await;
     let payment = pay(1, 2, 5);
-    banks(&cluster)[0].pay(payment.clone()).await.unwrap();
+    let paid = banks(&cluster)[0].pay(payment.clone()).await.unwrap();
     forget(&cluster).await;
     let operator = cluster.client();
-    assert_eq!(outcome(&operator, payment.clone()).await, Outcome::TooOld);
+    assert_eq!(operator.pay(payment.clone()).await.unwrap(), paid);
     let found = operator
         .find_transfers(Some(mendlog_client::Sender::Own), &[payment.id])
         .await

@@ -118,10 +118,10 @@ async fn the_operators_late_repeat_of_a_second_leg_is_no_conflict() {
     let [payer, payee, _] = banks(&cluster);
     let first = pay(1, 2, 5);
     let second = pay(2, 3, 5).with_id(first.id);
-    payer.pay(first.clone()).await.unwrap();
+    let paid = payer.pay(first.clone()).await.unwrap();
     let position = payee.pay(second.clone()).await.unwrap();
     forget(&cluster).await;
-    assert_eq!(outcome(&cluster.client(), first).await, Outcome::TooOld);
+    assert_eq!(cluster.client().pay(first).await.unwrap(), paid);
     assert_eq!(cluster.client().pay(second).await.unwrap(), position);
 }
 

@@ -2,15 +2,12 @@ package io.mendlog.client;
 
 import com.google.protobuf.Message;
 import io.mendlog.v1.GetStatusRequest;
-import io.mendlog.v1.GetTransfersRequest;
-import io.mendlog.v1.LedgerServiceGrpc;
 import io.mendlog.v1.ReplicaServiceGrpc;
 import io.mendlog.v1.WriteResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -95,16 +92,8 @@ final class Batcher {
       due = System.nanoTime() + deadline;
     }
 
-    private boolean needsFinality() {
-      return items.stream().anyMatch(Levels::needsFinality);
-    }
-
     private boolean isResolving() {
       return items.isEmpty();
-    }
-
-    private <T> List<T> slice(List<T> all) {
-      return all.isEmpty() ? all : all.subList(offset, offset + count);
     }
 
     private void failUnknown(String cause) {
@@ -118,7 +107,6 @@ final class Batcher {
     final Request request;
     final Set<Write> waiting = new LinkedHashSet<>();
 
-    /** The request's own call, and then the look-up of its duplicate IDs if it has any. */
     Call<?, ?> call;
 
     Batch(Request request) {
@@ -274,7 +262,7 @@ final class Batcher {
         connect(link);
         return;
       }
-      send(nextBatch(link.hasFinality()), link);
+      send(nextBatch(), link);
     }
     if (queue.isEmpty() && connecting != null) {
       connecting.answer.cancel(false);
@@ -328,10 +316,8 @@ final class Batcher {
 
   /**
    * Takes the write at the head of the queue, and as many of those behind it as fit in one request.
-   * Unless the ledger has level 4, a write that needs it is merged only with others that do,
-   * because the whole request would be refused.
    */
-  private Batch nextBatch(boolean hasFinality) {
+  private Batch nextBatch() {
     List<Message> items = new ArrayList<>();
     List<Write> writes = new ArrayList<>();
     long size = 0;
@@ -345,7 +331,6 @@ final class Batcher {
     } while (write.mayMerge
         && hasSendable()
         && queue.peek().mayMerge
-        && (hasFinality || queue.peek().needsFinality() == write.needsFinality())
         && items.size() + queue.peek().count <= Config.MAX_ITEMS
         && size + queue.peek().size <= Request.MAX_SIZE);
 
@@ -363,12 +348,12 @@ final class Batcher {
     itemsInFlight += batch.request.load();
     Call<?, WriteResponse> call =
         batch.request.newCall(route).asWrite(() -> window = Math.max(1, window / 2));
-    batch.call = call;
+    batch.call = call.until(answer -> isWhole(batch, new Answer(batch.request, answer)));
     call.answer.whenComplete(
         (answer, error) -> {
           if (error == null) {
             window = Math.min(maxInFlight, window + 1);
-            answered(batch, answer);
+            finish(batch, new Answer(batch.request, answer));
           } else if (error instanceof MendlogException failure) {
             rejected(batch, failure, call.mayHaveRun());
           }
@@ -379,13 +364,14 @@ final class Batcher {
   private void rejected(Batch batch, MendlogException error, boolean mayHaveRun) {
     // Validation is deterministic, so no earlier attempt of an invalid request can have run either.
     boolean isInvalid = error instanceof MendlogException.Invalid;
+    boolean mayBeOnesFault = isInvalid || error instanceof MendlogException.Precondition;
     for (Write write : List.copyOf(batch.waiting)) {
       if (!isInvalid && (write.isResolving() || mayHaveRun)) {
         // Permission, for example, may have been withdrawn after an attempt that ran.
         write.failUnknown(error.getMessage());
-      } else if (isInvalid && !write.isResolving() && write.count < batch.request.items()) {
-        // The server has a rule that this client lacks. Send each write alone, so that only the
-        // faulty one fails.
+      } else if (mayBeOnesFault && !write.isResolving() && write.count < batch.request.items()) {
+        // One transfer can break a rule that this client lacks, or need a higher level. Send each
+        // write alone, so that only that one fails.
         batch.waiting.remove(write);
         write.batch = null;
         write.mayMerge = false;
@@ -400,99 +386,36 @@ final class Batcher {
     }
   }
 
-  private void answered(Batch batch, WriteResponse answer) {
-    if (answer.getOutcomesCount() != batch.request.items()) {
+  /**
+   * Whether an answer has the true outcomes of every waiting write. If not, the others are finished,
+   * and the request goes to another replica.
+   */
+  private static boolean isWhole(Batch batch, Answer answer) {
+    if (answer.size() != batch.request.items()
+        || batch.waiting.stream().allMatch(it -> answer.receipts(it.offset, it.count).isPresent())) {
+      return true;
+    }
+    finish(batch, answer);
+    return false;
+  }
+
+  /** Gives their receipts to the waiting writes whose true outcomes are known. */
+  private static void finish(Batch batch, Answer answer) {
+    if (answer.size() != batch.request.items()) {
       failUnknown(batch, "the answer has the wrong number of outcomes");
       return;
     }
-    List<Receipt> receipts = new ArrayList<>();
-    for (var outcome : answer.getOutcomesList()) {
-      receipts.add(
-          new Receipt(answer.getFirstPosition() + receipts.size(), Wire.decode(outcome), false));
-    }
-    finish(batch, receipts, Map.of());
-    if (!batch.waiting.isEmpty()) {
-      lookUpOwners(batch, receipts, new HashMap<>(), List.of(), GetTransfersRequest.newBuilder());
-    }
-  }
-
-  /**
-   * Makes one look-up for all the duplicate IDs of a request. The request keeps its place in the
-   * window meanwhile.
-   *
-   * <p>The answer to a request may be fetched long after it ran. By then the owners may have left
-   * the ID window, and later entries may have taken their IDs. So the archive is searched for those
-   * that are missing: first from the transfers' earliest date, and then from the start.
-   *
-   * <p>A search may outlast the deadline. The replica goes on with it when the next {@code resolve}
-   * sends the same query, so the query has no end time: the start of the window would change.
-   */
-  private void lookUpOwners(
-      Batch batch,
-      List<Receipt> receipts,
-      Map<String, List<io.mendlog.v1.Entry>> owners,
-      List<io.mendlog.v1.Entry> laterUses,
-      GetTransfersRequest.Builder times) {
-    Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
-    ids.removeAll(owners.keySet());
-    var request = times.addAllIds(ids).setOwnOnly(true).setIncludeKept(!times.hasSince()).build();
-    var answer =
-        LookUp.run(
-            route,
-            request,
-            call -> {
-              batch.call = call;
-              call.start(route.link());
-            });
-    answer.whenComplete(
-        (found, error) -> {
-          if (error != null) {
-            failUnknown(
-                batch,
-                "an ID is used, and its first transfer could not be looked up: "
-                    + error.getMessage());
-            return;
-          }
-          Idempotency.addOwners(owners, laterUses, receipts);
-          Idempotency.addOwners(owners, found.getEntriesList(), receipts);
-          var later =
-              Idempotency.takeLaterUses(
-                  owners, batch.request.transfers(), found, request.hasSince());
-          finish(batch, receipts, owners);
-          boolean hasSearchedAll = request.hasSince() && request.getSince() == 0;
-          if (batch.waiting.isEmpty() || found.getWindowStart() == 0 || hasSearchedAll) {
-            failUnknown(batch, "an ID is used, but its first transfer was not found");
-            return;
-          }
-          long since = request.hasSince() ? 0 : Idempotency.searchFrom(batch.request.transfers(), ids);
-          lookUpOwners(
-              batch, receipts, owners, later, GetTransfersRequest.newBuilder().setSince(since));
-        });
-  }
-
-  /**
-   * Gives their receipts to the waiting writes, except those that have a duplicate ID whose owner
-   * is not known.
-   */
-  private void finish(
-      Batch batch, List<Receipt> all, Map<String, List<io.mendlog.v1.Entry>> owners) {
     for (Write write : List.copyOf(batch.waiting)) {
-      List<io.mendlog.v1.Transfer> transfers = write.slice(batch.request.transfers());
-      List<Receipt> receipts = write.slice(all);
-      Set<String> duplicates = Idempotency.duplicateIds(transfers, receipts);
-      if (!owners.keySet().containsAll(duplicates)) {
-        continue;
-      }
-      if (!duplicates.isEmpty()) {
-        receipts = Idempotency.withFirstOutcomes(transfers, receipts, owners);
-      }
-      if (receipts.stream().anyMatch(receipt -> receipt.outcome() == Outcome.UNRECOGNIZED)) {
-        // It cannot be reported as a refusal: like TOO_OLD, a new outcome might not mean that no
-        // money has moved.
-        write.failUnknown("the ledger gave an outcome that is newer than this client");
-      } else {
-        write.receipts.complete(List.copyOf(receipts));
-      }
+      answer.receipts(write.offset, write.count).ifPresent(receipts -> finish(write, receipts));
+    }
+  }
+
+  private static void finish(Write write, List<Receipt> receipts) {
+    if (receipts.stream().anyMatch(receipt -> receipt.outcome() == Outcome.UNRECOGNIZED)) {
+      // It cannot be reported as a refusal: a new outcome might not mean that no money has moved.
+      write.failUnknown("the ledger gave an outcome that is newer than this client");
+    } else {
+      write.receipts.complete(receipts);
     }
   }
 

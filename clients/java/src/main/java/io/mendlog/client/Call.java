@@ -2,10 +2,12 @@ package io.mendlog.client;
 
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.Predicate;
 
 /**
  * Sends one request, unchanged, to one replica after another until it is answered. It has no
@@ -33,6 +35,7 @@ final class Call<Q, A> {
   private boolean isWrite;
   private boolean isProof;
   private Runnable onOverload = () -> {};
+  private Predicate<A> isWhole = message -> true;
 
   /** The attempt that the call is waiting for, or null during a pause. */
   private Attempt current;
@@ -60,6 +63,12 @@ final class Call<Q, A> {
   Call<Q, A> asWrite(Runnable onOverload) {
     isWrite = true;
     this.onOverload = onOverload;
+    return this;
+  }
+
+  /** Treats a write's answer as none, unless it explains the repeats that {@code isWhole} needs. */
+  Call<Q, A> until(Predicate<A> isWhole) {
+    this.isWhole = isWhole;
     return this;
   }
 
@@ -131,6 +140,9 @@ final class Call<Q, A> {
   }
 
   private void overtake(Attempt attempt, Link rival, A message) {
+    if (!isWhole.test(message)) {
+      return;
+    }
     if (current == attempt) {
       route.prefer(rival, attempt.link);
     }
@@ -148,6 +160,10 @@ final class Call<Q, A> {
     }
     sent.whenCompleteAsync(
         (message, error) -> {
+          if (error == null && !isWhole.test(message)) {
+            failed(attempt, Failure.of(Status.UNAVAILABLE.withDescription(Answer.UNEXPLAINED)));
+            return;
+          }
           if (error == null) {
             // The wait for signatures must not lengthen other calls' timeouts.
             if (!isProof) {

@@ -10,6 +10,7 @@ import io.mendlog.v1.GetConsistencyRequest;
 import io.mendlog.v1.GetConsistencyResponse;
 import io.mendlog.v1.GetCycleRequest;
 import io.mendlog.v1.GetHoldsRequest;
+import io.mendlog.v1.GetIncarnationRequest;
 import io.mendlog.v1.GetLimitsRequest;
 import io.mendlog.v1.GetLogPositionRequest;
 import io.mendlog.v1.GetLogPositionResponse;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -296,7 +298,7 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<List<Hold>> holds(Collection<Long> positions) {
     var found = wholeHolds(List.copyOf(positions));
-    return unwrapped(found.thenCompose(holds -> HoldReferences.decode(this, holds)));
+    return unwrapped(found.thenApply(holds -> Wire.map(holds, Wire::decode)));
   }
 
   /** Calls GetHolds. If its answer leaves attachments out, asks for each half by itself. */
@@ -331,10 +333,7 @@ public final class Client implements AutoCloseable {
             query.request,
             Config.ITEMS_PER_ENTRY * query.request.getLimit(),
             answer -> answer.getHoldsList());
-    if (!query.request.getWithReferences()) {
-      return unwrapped(found.thenApply(holds -> Wire.map(holds, Wire::decode)));
-    }
-    return unwrapped(found.thenCompose(holds -> HoldReferences.decode(this, holds)));
+    return unwrapped(found.thenApply(holds -> Wire.map(holds, Wire::decode)));
   }
 
   /** Finds the position of the last entry that was logged at or before a time, or 0 if none was. */
@@ -344,6 +343,22 @@ public final class Client implements AutoCloseable {
         GetLogPositionRequest.newBuilder().setTime(Wire.nanos(time)).build(),
         Config.ITEMS_PER_ENTRY,
         GetLogPositionResponse::getPositionAtTime);
+  }
+
+  /**
+   * Finds the last position that the log is known to share with an earlier incarnation. After {@code
+   * StaleCursor}, undo what you read after it, and resume from there. It is empty if the ledger does
+   * not know that incarnation: read those entries again, and reconcile from the first that differs.
+   */
+  public CompletableFuture<OptionalLong> lastKeptPosition(long incarnation) {
+    return read(
+        LedgerServiceGrpc.getGetIncarnationMethod(),
+        GetIncarnationRequest.newBuilder().setIncarnation(incarnation).build(),
+        1,
+        answer ->
+            answer.hasLastKeptPosition()
+                ? OptionalLong.of(answer.getLastKeptPosition())
+                : OptionalLong.empty());
   }
 
   /** Looks up transfers by ID. */

@@ -6,7 +6,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.mendlog.v1.GetReturnableRequest;
 import io.mendlog.v1.GetStatusRequest;
 import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
@@ -32,9 +31,6 @@ final class Link {
   /** The problem that the replica reported in its last status, if any. */
   private volatile String trouble = "";
 
-  /** Whether the ledger is known to have reached level 4. */
-  private volatile boolean hasFinality;
-
   private CompletableFuture<?> opening;
 
   Link(String address, ManagedChannel channel) {
@@ -58,10 +54,6 @@ final class Link {
     return trouble;
   }
 
-  boolean hasFinality() {
-    return hasFinality;
-  }
-
   /** Asks whether the replica is a primary or a backup that reports no problem. */
   CompletableFuture<Boolean> isServing(long timeout) {
     return status(timeout)
@@ -73,14 +65,13 @@ final class Link {
   }
 
   private CompletableFuture<GetStatusResponse> status(long timeout) {
-    return send(
+    return call(
             ReplicaServiceGrpc.getGetStatusMethod(),
             GetStatusRequest.getDefaultInstance(),
             within(timeout))
         .thenApply(
             status -> {
               trouble = status.getTrouble();
-              hasFinality = status.getLevel() >= Levels.FINALITY;
               return status;
             });
   }
@@ -94,43 +85,8 @@ final class Link {
     return call(LedgerServiceGrpc.getGetTransfersMethod(), request, within(timeout));
   }
 
-  /**
-   * Sends one request, unless the replica's release is too old for it. Cancelling the future
-   * cancels the gRPC call.
-   *
-   * <p>Until the ledger is at the level, the replica may be upgraded or rolled back, so it is asked
-   * each time.
-   */
+  /** Sends one request. Cancelling the future cancels the gRPC call. */
   <Q, A> CompletableFuture<A> call(MethodDescriptor<Q, A> method, Q request, CallOptions options) {
-    if (!hasFinality && request instanceof GetReturnableRequest) {
-      // An older release says that a hold that has been posted is not found.
-      return send(method, request, options)
-          .exceptionallyCompose(
-              error ->
-                  Status.fromThrowable(error).getCode() == Status.Code.NOT_FOUND
-                      ? requireFinality().thenCompose(ok -> CompletableFuture.failedFuture(error))
-                      : CompletableFuture.failedFuture(error));
-    }
-    if (hasFinality || !Levels.needsFinality(request)) {
-      return send(method, request, options);
-    }
-    var sent = requireFinality().thenApply(ok -> send(method, request, options));
-    CompletableFuture<A> answer = sent.thenCompose(call -> call);
-    answer.whenComplete(
-        (ignored, error) -> {
-          if (answer.isCancelled() && !sent.cancel(false)) {
-            sent.thenAccept(call -> call.cancel(false));
-          }
-        });
-    return answer;
-  }
-
-  private CompletableFuture<Void> requireFinality() {
-    return status(Config.MAX_ATTEMPT_TIMEOUT).thenAccept(Levels::requireFinality);
-  }
-
-  private <Q, A> CompletableFuture<A> send(
-      MethodDescriptor<Q, A> method, Q request, CallOptions options) {
     var answer = new CompletableFuture<A>();
     ClientCall<Q, A> call = newCall(method, options);
     var listener =

@@ -19,7 +19,7 @@ public abstract sealed class MendlogException extends RuntimeException {
    * pay again until you have found out. If not, this call moved no money.
    */
   public boolean mayHaveRun() {
-    return this instanceof OutcomeUnknown || this instanceof IdConflict || this instanceof TooOld;
+    return this instanceof OutcomeUnknown || this instanceof IdConflict;
   }
 
   /**
@@ -76,14 +76,13 @@ public abstract sealed class MendlogException extends RuntimeException {
   }
 
   /**
-   * The transfer's date is outside the ID window. It did not run now, but may have when it was
-   * first sent. Look it up with {@link Search#since}, from an hour before its date, before you pay
-   * again.
+   * The transfer's date is outside the ID window, and it has never run. Send it again with a new ID
+   * and date.
    */
   public static final class TooOld extends MendlogException {
     TooOld(Receipt receipt) {
       super(
-          "the transfer's date is outside the ID window, so it may have run before (logged at"
+          "the transfer's date is outside the ID window, and it has never run (logged at"
               + " position "
               + receipt.position()
               + ")");

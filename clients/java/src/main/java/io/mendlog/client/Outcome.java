@@ -32,8 +32,8 @@ public enum Outcome {
   /** A limit on open holds has been reached. */
   TOO_MANY_HOLDS,
   /**
-   * Its date is outside the ID window, so the ledger cannot tell whether it was sent, and paid,
-   * before.
+   * Its date is outside the ID window. In a receipt, it has never run. An entry with this outcome may
+   * be the late repeat of a payment.
    */
   TOO_OLD,
   /** Another sender has an open hold with this ID between these accounts. */

@@ -203,15 +203,6 @@ public record Transfer(
   }
 
   /**
-   * Whether this is the same payment as {@code first}. Dates are left out, since a repeat may not
-   * know the first one.
-   */
-  boolean isRepeatOf(Transfer first) {
-    return copy(id, first.createdAt, first.namedByDate, linked, reference, reason, attachment)
-        .equals(first);
-  }
-
-  /**
    * A transfer with a new ID. It is dated in whole seconds, which take the least room in the log.
    */
   static Transfer create(

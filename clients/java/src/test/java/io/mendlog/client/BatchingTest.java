@@ -234,12 +234,9 @@ class BatchingTest {
   void anAnswerThatMayHideAPaymentIsNeverReportedAsARefusal() throws Exception {
     try (Client client = patient().build()) {
       int newerThanThisClient = 999;
-      for (int outcome :
-          new int[] {io.mendlog.v1.Outcome.OUTCOME_DUPLICATE_ID_VALUE, newerThanThisClient}) {
-        var payment = pay(client, 1);
-        first.next().answer(outcome);
-        failure(MendlogException.OutcomeUnknown.class, payment);
-      }
+      var payment = pay(client, 1);
+      first.next().answer(newerThanThisClient);
+      failure(MendlogException.OutcomeUnknown.class, payment);
     }
   }
 

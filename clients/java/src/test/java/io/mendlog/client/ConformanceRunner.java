@@ -219,6 +219,7 @@ public final class ConformanceRunner {
                 (it, last) -> it.after(Client.await(client.hold(last.number())).orElseThrow()));
         yield client.openHolds(with.flag("incoming") ? query.incoming() : query);
       }
+      case "last_kept_position" -> client.lastKeptPosition(with.number());
       case "position_at" -> client.positionAt(with.time());
       case "transfers" -> client.transfers(search(with));
       case "statement" -> client.statement(statementQuery(with));

@@ -5,8 +5,6 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.mendlog.v1.CreateTransfersRequest;
-import io.mendlog.v1.GetReturnableRequest;
-import io.mendlog.v1.GetReturnableResponse;
 import io.mendlog.v1.GetStatusRequest;
 import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
@@ -42,11 +40,15 @@ final class FakeReplica implements AutoCloseable {
     }
 
     void answer(int outcome) {
-      reply.onNext(
+      answer(
           WriteResponse.newBuilder()
               .setFirstPosition(request.getTransfers(0).getAmount())
               .addAllOutcomesValue(Collections.nCopies(request.getTransfersCount(), outcome))
               .build());
+    }
+
+    void answer(WriteResponse response) {
+      reply.onNext(response);
       reply.onCompleted();
     }
 
@@ -60,9 +62,6 @@ final class FakeReplica implements AutoCloseable {
   }
 
   final BlockingQueue<Pending> writes = new LinkedBlockingQueue<>();
-
-  /** The level that it offers, and the ledger's. */
-  volatile int level = 4;
 
   /** How look-ups of transfers end. */
   volatile Status lookUps = Status.OK;
@@ -83,7 +82,7 @@ final class FakeReplica implements AutoCloseable {
           @Override
           public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
             var answer = GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP);
-            reply.onNext(answer.setOfferedLevel(level).setLevel(level).build());
+            reply.onNext(answer.build());
             reply.onCompleted();
           }
         };
@@ -93,12 +92,6 @@ final class FakeReplica implements AutoCloseable {
           public void createTransfers(
               CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
             writes.add(new Pending(request, reply));
-          }
-
-          @Override
-          public void getReturnable(
-              GetReturnableRequest request, StreamObserver<GetReturnableResponse> reply) {
-            reply.onError(Status.NOT_FOUND.asException());
           }
 
           @Override

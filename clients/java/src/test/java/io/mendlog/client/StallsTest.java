@@ -1,16 +1,12 @@
 package io.mendlog.client;
 
 import static io.mendlog.client.Client.await;
-import static io.mendlog.v1.Outcome.OUTCOME_ACCEPTED;
-import static io.mendlog.v1.Outcome.OUTCOME_DUPLICATE_ID_VALUE;
-import static io.mendlog.v1.Outcome.OUTCOME_TOO_OLD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.Status;
-import io.mendlog.v1.GetTransfersResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,37 +83,5 @@ class StallsTest {
   void anAddressThatCannotBeDialedIsRefusedAtOnce(String mistyped) {
     var builder = Client.builder("127.0.0.1:1", mistyped).inOrder();
     assertThrows(MendlogException.Invalid.class, builder::build);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow(boolean isIdUsedAgain)
-      throws Exception {
-    try (var replica = new FakeReplica();
-        var client =
-            Client.builder(replica.address())
-                .deadline(Duration.ofSeconds(60))
-                .attemptTimeout(Duration.ofSeconds(60))
-                .build()) {
-      var paid = client.pay(Transfer.of(1, 2, 7));
-      var write = replica.next();
-      var transfer = write.request().getTransfers(0);
-      long date = transfer.getCreatedAt();
-      replica.found =
-          request -> {
-            var found = GetTransfersResponse.newBuilder().setWindowStart(date + 1_000);
-            var entry = io.mendlog.v1.Entry.newBuilder().setTransfer(transfer);
-            // A search that ends at the window's start would begin again whenever that moves.
-            if (request.hasSince() && request.getSince() <= date && !request.hasUntil()) {
-              found.addEntries(entry.setPosition(3).setOutcome(OUTCOME_ACCEPTED));
-            }
-            if (isIdUsedAgain) {
-              found.addEntries(entry.setPosition(900).setOutcome(OUTCOME_TOO_OLD));
-            }
-            return found.build();
-          };
-      write.answer(OUTCOME_DUPLICATE_ID_VALUE);
-      assertEquals(new Receipt(3, Outcome.ACCEPTED, true), await(paid));
-    }
   }
 }

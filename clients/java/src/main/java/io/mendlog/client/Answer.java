@@ -1,0 +1,67 @@
+package io.mendlog.client;
+
+import io.mendlog.v1.Repeat;
+import io.mendlog.v1.WriteResponse;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The answer to a write. A transfer that is sent again with the same ID gets its original outcome.
+ *
+ * <p>After a crash a payment goes in a new request. If it ran before, its outcome is only that it
+ * is a duplicate or too old, and the replica says beside that what became of it. This class reports
+ * what the replica says, and decides nothing.
+ */
+final class Answer {
+  /** Why an answer that leaves a repeat unexplained is no answer. */
+  static final String UNEXPLAINED =
+      "a transfer did not run now, and this replica cannot say what became of it before: its"
+          + " archive is slow or out of reach, or it runs release 0.5";
+
+  private final List<Receipt> receipts = new ArrayList<>();
+  private final BitSet unexplained = new BitSet();
+
+  Answer(Request request, WriteResponse response) {
+    boolean isTransfers = !request.transfers().isEmpty();
+    for (var given : response.getOutcomesList()) {
+      Outcome outcome = Wire.decode(given);
+      boolean hidesFirst = outcome == Outcome.DUPLICATE_ID || outcome == Outcome.TOO_OLD;
+      unexplained.set(receipts.size(), isTransfers && hidesFirst);
+      receipts.add(new Receipt(response.getFirstPosition() + receipts.size(), outcome, false));
+    }
+    response.getRepeatsList().forEach(this::explain);
+  }
+
+  private void explain(Repeat repeat) {
+    int index = repeat.getIndex();
+    if (index < 0 || !unexplained.get(index)) {
+      return;
+    }
+    Receipt given = receipts.get(index);
+    var first = new Receipt(repeat.getFirstPosition(), Wire.decode(repeat.getFirstOutcome()), true);
+    Receipt known =
+        switch (repeat.getKind()) {
+          case REPEAT_KIND_SAME -> first;
+          case REPEAT_KIND_NEVER_RAN -> first.position() == 0 ? given : first;
+          case REPEAT_KIND_CONFLICT -> new Receipt(given.position(), Outcome.DUPLICATE_ID, false);
+          default -> null;
+        };
+    if (known != null) {
+      receipts.set(index, known);
+      unexplained.clear(index);
+    }
+  }
+
+  int size() {
+    return receipts.size();
+  }
+
+  /** The receipts of some items, unless the true outcome of one of them is not known. */
+  Optional<List<Receipt>> receipts(int offset, int count) {
+    return unexplained.get(offset, offset + count).isEmpty()
+        ? Optional.of(List.copyOf(receipts.subList(offset, offset + count)))
+        : Optional.empty();
+  }
+}

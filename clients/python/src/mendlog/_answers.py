@@ -1,0 +1,44 @@
+"""Reads the answer to a write. A transfer that is sent again with the same ID gets its original outcome.
+
+After a crash a payment goes in a new request. If it ran before, its outcome is only that it is a duplicate or too old,
+and the replica says beside that what became of it. This module reports what the replica says, and decides nothing.
+"""
+
+from typing import NamedTuple
+
+from mendlog.v1 import ledger_pb2 as api
+
+
+class Receipt(NamedTuple):
+    """The durable answer for one account or transfer. Refusals have a position too.
+
+    `earlier` says that the same transfer had been sent before under its ID, and that the position and outcome
+    are those of that first time. `OUTCOME_DUPLICATE_ID` means that a different transfer owns the ID.
+    """
+
+    position: int
+    outcome: api.Outcome
+    earlier: bool = False
+
+    @property
+    def accepted(self) -> bool:
+        return self.outcome == api.OUTCOME_ACCEPTED
+
+
+def explains_every_repeat(answer: api.WriteResponse) -> bool:
+    """Whether the answer to some transfers has each one's true outcome. Release 0.5 explains no repeat."""
+    known = (api.REPEAT_KIND_SAME, api.REPEAT_KIND_CONFLICT, api.REPEAT_KIND_NEVER_RAN)
+    explained = {repeat.index for repeat in answer.repeats if repeat.kind in known}
+    hiding = (api.OUTCOME_DUPLICATE_ID, api.OUTCOME_TOO_OLD)
+    return all(index in explained for index, outcome in enumerate(answer.outcomes) if outcome in hiding)
+
+
+def receipts_of(answer: api.WriteResponse, *, first_outcomes: bool) -> list[Receipt]:
+    """The receipt of each item. With `first_outcomes`, the answer must explain every repeat."""
+    receipts = [Receipt(position, outcome) for position, outcome in enumerate(answer.outcomes, answer.first_position)]
+    for repeat in answer.repeats if first_outcomes else ():
+        if repeat.kind == api.REPEAT_KIND_CONFLICT:
+            receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_DUPLICATE_ID)
+        elif repeat.first_position:
+            receipts[repeat.index] = Receipt(repeat.first_position, repeat.first_outcome, earlier=True)
+    return receipts

@@ -1,0 +1,213 @@
+//! Checks what callers were told of their transfers' first uses, against the whole log.
+//!
+//! It knows nothing of the ID window, the index or the archive. It asks only whether each answer is
+//! true of the log, and whether the caller was entitled to it.
+
+use mendlog_base::Position;
+use mendlog_ledger::{Annex, Caller, Outcome, Request, Transfer};
+use mendlog_state::{Entry, FirstOutcomes, FirstUse, Receipt, Repeat};
+
+use super::model::Model;
+use super::reads::{is_sent_for, looked_up};
+use super::{Guarantee, ensure};
+use crate::{Coverage, Mark};
+
+/// Checks that a write's answer explains exactly the outcomes that hide a first one.
+pub(super) fn check_complete(
+    request: &Request,
+    receipt: &Receipt,
+    repeats: &[Repeat],
+    coverage: &mut Coverage,
+) {
+    let items = request
+        .operations()
+        .zip(receipt.outcomes.iter())
+        .enumerate();
+    let hidden = items.filter(|(_, (operation, outcome))| {
+        operation.as_transfer().is_some()
+            && matches!(outcome, Outcome::DuplicateId | Outcome::TooOld)
+    });
+    ensure!(
+        hidden.map(|it| it.0).eq(repeats.iter().map(|it| it.0)),
+        Guarantee::Once,
+        "{receipt:?} came with {repeats:?}"
+    );
+    for (_, first_use) in repeats {
+        match first_use {
+            FirstUse::Same(..) => coverage.reach(Mark::RepeatGotFirstOutcome),
+            FirstUse::Conflict(_) => coverage.reach(Mark::RepeatWasConflict),
+            FirstUse::NeverRan(_) => coverage.reach(Mark::RepeatNeverRan),
+            FirstUse::Unknown => {}
+        }
+    }
+}
+
+/// Checks the repeats of the request that was logged from position `first`.
+pub(super) fn check_logged(model: &Model, log: &[Entry], first: Position, repeats: &[Repeat]) {
+    for &(index, told) in repeats {
+        let (before, rest) = log.split_at(first.0 as usize - 1 + index);
+        let entry = &rest[0];
+        let is_first =
+            index == 0 || !transfer_of(&before[before.len() - 1]).is_some_and(|it| it.linked);
+        let asked = Asked {
+            model,
+            before,
+            caller: entry.sender().expect("a client sent it"),
+            transfer: transfer_of(entry).expect("only transfers are explained"),
+            annex: entry.annex.get(),
+            follows_link: !is_first,
+        };
+        ensure!(
+            asked.is_true(told),
+            Guarantee::Once,
+            "{entry:?} was told {told:?}, although its ID's uses were {:?}",
+            Vec::from_iter(asked.uses())
+        );
+    }
+}
+
+/// Whether `repeats` is a true answer about transfers that have yet to be sent.
+pub(super) fn is_right_before_sending(
+    model: &Model,
+    log: &[Entry],
+    caller: Caller,
+    question: &FirstOutcomes,
+    repeats: &[Repeat],
+) -> bool {
+    let request = &question.request;
+    let mut follows_link = false;
+    let mut items = request
+        .operations()
+        .zip(request.annexed_items())
+        .enumerate();
+    items.all(|(index, (operation, (_, annex)))| {
+        let transfer = *operation.as_transfer().expect("it asks about transfers");
+        let asked = Asked {
+            model,
+            before: log,
+            caller,
+            transfer,
+            annex,
+            follows_link: std::mem::replace(&mut follows_link, transfer.linked),
+        };
+        match repeats.iter().find(|it| it.0 == index) {
+            Some((_, FirstUse::Unknown)) => !question.may_wait,
+            Some(&(_, told)) => asked.is_true(told),
+            None => asked.own_uses().all(|it| !is_decided(it)),
+        }
+    })
+}
+
+/// One transfer, and the log before it.
+struct Asked<'a> {
+    model: &'a Model,
+    before: &'a [Entry],
+    caller: Caller,
+    transfer: Transfer,
+    annex: Annex<'a>,
+    follows_link: bool,
+}
+
+impl Asked<'_> {
+    fn is_true(&self, told: FirstUse) -> bool {
+        let at = |position: Position| self.uses().find(|it| it.position == position);
+        let was_paid = |it: &Entry| outcome_of(it) == Outcome::Accepted;
+        let is_shown = |entry: &Entry, outcome| {
+            outcome_of(&looked_up(self.model, self.caller, entry)) == outcome
+        };
+        match told {
+            FirstUse::Same(position, outcome) => at(position).is_some_and(|first| {
+                let hides_payment =
+                    outcome != Outcome::Accepted && self.remembered_uses().any(was_paid);
+                self.is_same(first)
+                    && is_decided(first)
+                    && is_shown(first, outcome)
+                    && !hides_payment
+            }),
+            FirstUse::Conflict(other) => {
+                // A member of a chain also conflicts with itself, if it was accepted in another chain.
+                let is_alone = !self.transfer.linked && !self.follows_link;
+                let hides_payment = is_alone
+                    && self
+                        .remembered_uses()
+                        .any(|it| self.is_same(it) && was_paid(it));
+                let is_named_rightly = other.is_none_or(|(position, outcome)| {
+                    at(position).is_some_and(|it| {
+                        is_shown(it, outcome) && (!self.is_same(it) || was_paid(it) || !is_alone)
+                    })
+                });
+                is_named_rightly && !hides_payment
+            }
+            FirstUse::NeverRan(attempt) => {
+                let is_attempt = |it: &Entry| self.is_same(it) && outcome_of(it) == Outcome::TooOld;
+                // Such an answer sends the caller to pay under a new ID, so no age excuses a miss.
+                !self.own_uses().any(was_paid)
+                    && self
+                        .own_uses()
+                        .all(|it| !is_decided(it) || !self.is_same(it))
+                    && attempt.is_none_or(|it| at(it).is_some_and(is_attempt))
+            }
+            FirstUse::Unknown => true,
+        }
+    }
+
+    /// The earlier entries with this ID that the caller is entitled to hear of.
+    fn uses(&self) -> impl Iterator<Item = &Entry> {
+        let owners = self.model.owners(self.transfer.id).iter();
+        let entries = owners.filter_map(|it| self.before.get(it.1.0 as usize - 1));
+        entries.filter(|it| {
+            let debits_caller = |it: Transfer| self.model.may_see(self.caller, it.debit);
+            self.caller == Caller::Operator
+                || it.sender() == Some(self.caller)
+                || is_sent_for(self.model, it, self.caller)
+                || it.sender() == Some(Caller::Operator)
+                    && transfer_of(it).is_some_and(debits_caller)
+        })
+    }
+
+    /// Those of [`Self::uses`] that the caller sent itself. A transfer that is named by its date is sought
+    /// only under that date.
+    fn own_uses(&self) -> impl Iterator<Item = &Entry> {
+        let has_date = |it: Transfer| it.created_at == self.transfer.created_at;
+        self.uses().filter(move |it| {
+            it.sender() == Some(self.caller)
+                && (!self.transfer.named_by_date || transfer_of(it).is_some_and(has_date))
+        })
+    }
+
+    /// Leaves out the uses of a random ID that may have been forgotten and used again. The ID then named
+    /// a payment only together with its date.
+    fn remembered_uses(&self) -> impl Iterator<Item = &Entry> {
+        let last = self.own_uses().last().map(|it| it.position);
+        self.own_uses().filter(move |it| {
+            let date = transfer_of(it).and_then(|it| it.created_at);
+            Some(it.position) == last || date.is_some() && date == self.transfer.created_at
+        })
+    }
+
+    fn is_same(&self, entry: &Entry) -> bool {
+        let Transfer {
+            created_at,
+            named_by_date,
+            ..
+        } = self.transfer;
+        transfer_of(entry).map(|it| Transfer {
+            created_at,
+            named_by_date,
+            ..it
+        }) == Some(self.transfer)
+            && entry.annex.get() == self.annex
+    }
+}
+
+fn transfer_of(entry: &Entry) -> Option<Transfer> {
+    entry.result?.0.as_transfer().copied()
+}
+
+fn outcome_of(entry: &Entry) -> Outcome {
+    entry.result.expect("it has run").1
+}
+
+fn is_decided(entry: &Entry) -> bool {
+    !matches!(outcome_of(entry), Outcome::TooOld | Outcome::DuplicateId)
+}

@@ -1,0 +1,62 @@
+//! The question "was this transfer paid before?", and its answers.
+//!
+//! A write's `DuplicateId` or `TooOld` says only that the transfer did not run now. The state machine
+//! alone decides what happened to it earlier, in `state_machine/first_outcomes`. Clients and commands
+//! report that decision, and make none of their own.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Outcome, Request};
+
+/// Asks what became of a request's transfers when their IDs were first used.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FirstOutcomes {
+    /// The transfers. The request's ID is ignored.
+    pub request: Request,
+    /// Whether they have been logged.
+    pub stage: Stage,
+    /// If false, the query never fails, and gives [`FirstUse::Unknown`] wherever it would need the
+    /// archive or a repair.
+    pub may_wait: bool,
+}
+
+/// When the question is asked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The request has run from this position, with these outcomes. Each that
+    /// [hides a first one](crate::Receipt::repeats) is explained.
+    Logged(Position, Vec<Outcome>),
+    /// The transfers are about to be sent. Those that must not be are listed.
+    Unsent {
+        /// Whether each transfer has had the same `created_at` every time, so that the ledger
+        /// refuses a late repeat by itself.
+        trusts_dates: bool,
+        /// The archive is searched only for what was logged at or after this time.
+        since: Timestamp,
+    },
+}
+
+/// What an earlier entry with a transfer's ID says about that transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FirstUse {
+    /// The same transfer ran at this position, with this outcome.
+    Same(Position, Outcome),
+    /// A different transfer has used the ID, or the same one in a different chain. Its position and
+    /// outcome are left out if the caller may not see it.
+    Conflict(Option<(Position, Outcome)>),
+    /// The transfer has never run, and neither has another with its ID. If an earlier attempt was
+    /// too old, this is its position.
+    NeverRan(Option<Position>),
+    /// The entries that would tell cannot be read at present.
+    Unknown,
+}
+
+/// A transfer's index in its request, and the first use of its ID.
+pub type Repeat = (usize, FirstUse);
+
+/// The indexes of the outcomes that leave open whether the transfer was paid before.
+#[inline]
+pub(crate) fn repeats(outcomes: &[Outcome]) -> impl Iterator<Item = usize> {
+    let is_repeat = |it: Outcome| matches!(it, Outcome::DuplicateId | Outcome::TooOld);
+    let outcomes = outcomes.iter().enumerate();
+    outcomes.filter_map(move |(index, &it)| is_repeat(it).then_some(index))
+}

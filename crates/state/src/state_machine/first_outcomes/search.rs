@@ -1,0 +1,322 @@
+//! Finds the earlier uses of transfer IDs at any age, and reads no more of the archive than it must.
+//!
+//! The index has the ID window, and the undated IDs from before it. Any other ID may have been
+//! forgotten. A date says where to look for it. For a random ID, the ledger knows in which stretch of
+//! history the sender has forgotten any, which is usually none. Below level 4 nothing checked the date
+//! in an ID, so that history may have any ID.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Caller, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Outcome, Transfer, TransferId};
+use mendlog_store::Damage;
+
+use super::judge::Asked;
+use crate::state_machine::lookup::{epochs_during, prefetch_candidates};
+use crate::{Entry, Found, StateMachine};
+
+/// Searches that start this close together are made as one. Their first step covers twice as long,
+/// since most transfers run soon after their dates.
+const FIRST_STEP: Duration = Duration::from_secs(2 * 3600);
+/// How many times longer each further step is.
+const STEP_GROWTH: u32 = 8;
+/// How many look-ups of one ID in one epoch fetch their blocks together.
+const PREFETCHED_LOOK_UPS: usize = 32;
+
+/// How long the search for an ID goes on.
+#[derive(Clone, Copy)]
+pub(super) enum Doubt {
+    /// The ledger has refused the transfer, and only the entry that it did so for is wanted.
+    UntilOwnerIsFound,
+    /// The ledger may accept the transfer. A refusal is not enough to stop at, since it may be the
+    /// late retry of a payment.
+    UntilPaid { trusts_dates: bool },
+}
+
+impl Doubt {
+    /// Whether only the history from a transfer's date on is searched.
+    pub fn trusts_date(self, transfer: &Transfer) -> bool {
+        let is_vouched_for = matches!(self, Self::UntilPaid { trusts_dates: true });
+        transfer.named_by_date || is_vouched_for && transfer.created_at.is_some()
+    }
+
+    /// Whether the uses found so far leave the archive to be searched.
+    fn remains(self, asked: &Asked, forgotten: &Forgotten) -> bool {
+        let transfer = &asked.transfer;
+        let mut uses = asked.uses.iter();
+        match self {
+            Self::UntilPaid { .. } => !asked.has_paid_leg(),
+            Self::UntilOwnerIsFound if asked.first_decided().is_none() => true,
+            // Below level 5, the other sender's refusal left the caller free to pay.
+            Self::UntilOwnerIsFound if !asked.is_duplicate && !asked.has_paid_leg() => {
+                !uses.any(|it| it.sender == Some(asked.caller) && it.outcome != Outcome::TooOld)
+            }
+            // The transfer may have run and been forgotten before its ID came with another date.
+            Self::UntilOwnerIsFound => {
+                forgotten.random.is_some()
+                    && transfer.created_at.is_some_and(|it| it <= forgotten.until)
+                    && !uses.any(|it| {
+                        it.transfer.created_at == transfer.created_at
+                            && it.outcome != Outcome::TooOld
+                            || it.is_same && it.outcome == Outcome::Accepted
+                    })
+            }
+        }
+    }
+}
+
+/// Where one sender's forgotten IDs are.
+struct Forgotten {
+    /// The end of the history that has left the ID window.
+    until: Timestamp,
+    /// When random IDs were logged that have been forgotten.
+    random: Option<RangeInclusive<Timestamp>>,
+    /// The end of the history from below level 4, if there is any.
+    unchecked_until: Option<Timestamp>,
+}
+
+/// The state of one question's searches.
+pub(super) struct Search<'a> {
+    pub state_machine: &'a StateMachine,
+    pub caller: Caller,
+    /// See [`FirstOutcomes::may_wait`](crate::FirstOutcomes).
+    pub may_wait: bool,
+    /// The archive is searched from this time on.
+    pub since: Timestamp,
+    /// Without `may_wait`, the size of the longest search that no date limits, as IDs times epochs.
+    pub unsearched: u64,
+}
+
+impl Search<'_> {
+    /// Adds `sender`'s uses of their IDs to `wanted`.
+    pub fn find(
+        &mut self,
+        sender: Caller,
+        doubt: Doubt,
+        mut wanted: Vec<&mut Asked>,
+    ) -> Result<(), Damage> {
+        let forgotten = match self.find_in_use(sender, &mut wanted) {
+            Ok(Some(forgotten)) => forgotten,
+            Ok(None) => return Ok(()),
+            Err(damage) if self.may_wait => return Err(damage),
+            // One entry that cannot be read must not leave the other transfers in doubt.
+            Err(_) if wanted.len() > 1 => {
+                let rest = wanted.split_off(wanted.len() / 2);
+                self.find(sender, doubt, wanted)?;
+                return self.find(sender, doubt, rest);
+            }
+            Err(_) => {
+                wanted.iter_mut().for_each(|it| it.is_in_doubt = true);
+                return Ok(());
+            }
+        };
+        let remains = |it: &Asked| doubt.remains(it, &forgotten);
+        let old_date = |date: Option<Timestamp>| date.filter(|&it| it <= forgotten.until);
+
+        let after_date = |it: &Asked| {
+            let Transfer { id, created_at, .. } = it.transfer;
+            let date = old_date(id.date().into_iter().chain(created_at).min())?;
+            let may_be_forgotten = id.date().is_some() || forgotten.random.is_some();
+            (may_be_forgotten && remains(it)).then(|| before(date, MAX_DATE_LEAD)..=forgotten.until)
+        };
+        self.find_forward(sender, &mut wanted, after_date)?;
+
+        wanted.retain(|it| remains(it) && !doubt.trusts_date(&it.transfer));
+        let before_date = |it: &Asked| {
+            let date = old_date(it.transfer.id.date()).filter(|_| it.first_decided().is_none())?;
+            Some(before(date, MAX_ALLOWED_LEAD)..=date)
+        };
+        self.find_forward(sender, &mut wanted, before_date)?;
+
+        let Some(times) = forgotten.random.clone() else {
+            return Ok(());
+        };
+        wanted.retain(|it| remains(it));
+        let has_date = |it: &&mut Asked| it.transfer.id.date().is_some();
+        let (mut dated, mut random): (Vec<_>, Vec<_>) = wanted.into_iter().partition(has_date);
+        if let Some(until) = forgotten.unchecked_until {
+            let unchecked = *times.start()..=until.min(*times.end());
+            self.find_throughout(sender, &mut dated, unchecked)?;
+        }
+        self.find_throughout(sender, &mut random, times)
+    }
+
+    /// Looks the IDs up in the index. Returns where any others are, unless it has all of history.
+    fn find_in_use(
+        &self,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+    ) -> Result<Option<Forgotten>, Damage> {
+        let ids = ids_of(wanted);
+        let (position, found) =
+            self.state_machine
+                .transfers(self.caller, Some(sender), &ids, true)?;
+        let Found::TransfersOrKept(entries, horizon, forgotten) = found else {
+            unreachable!("a look-up returns its own kind of result");
+        };
+        self.add(position, sender, wanted, entries, |_, _| true)?;
+        let unchecked_until = forgotten.kept_since.unwrap_or(horizon.time);
+        Ok((horizon.epochs > 0).then(|| Forgotten {
+            until: horizon.time,
+            random: forgotten.times,
+            unchecked_until: Some(unchecked_until).filter(|&it| it > Timestamp(0)),
+        }))
+    }
+
+    /// Searches each transfer's `range` from its start, in growing steps, for as long as it has one.
+    fn find_forward(
+        &self,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+        range: impl Fn(&Asked) -> Option<RangeInclusive<Timestamp>>,
+    ) -> Result<(), Damage> {
+        let mut by_start = BTreeMap::<u64, (RangeInclusive<Timestamp>, Vec<&mut Asked>)>::new();
+        for asked in wanted {
+            if let Some(own) = range(asked) {
+                let group = by_start.entry(own.start().0 / nanos(FIRST_STEP));
+                let (times, members) = group.or_insert((own.clone(), Vec::new()));
+                *times = *times.start().min(own.start())..=*times.end().max(own.end());
+                members.push(asked);
+            }
+        }
+        for (times, mut members) in by_start.into_values() {
+            let mut start = self.since.max(*times.start());
+            let mut step = 2 * FIRST_STEP;
+            while start <= *times.end() && !members.is_empty() {
+                let end = Timestamp(start.0.saturating_add(nanos(step))).min(*times.end());
+                self.find_during(sender, &mut members, start..=end)?;
+                members.retain(|it| range(it).is_some());
+                start = Timestamp(end.0 + 1);
+                step = step.saturating_mul(STEP_GROWTH);
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches a stretch of history that no date has narrowed.
+    fn find_throughout(
+        &mut self,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+        times: RangeInclusive<Timestamp>,
+    ) -> Result<(), Damage> {
+        let times = self.since.max(*times.start())..=*times.end();
+        if wanted.is_empty() || times.is_empty() {
+            return Ok(());
+        }
+        if !self.may_wait {
+            let size = self.old_epochs(&times)?.len() * wanted.len();
+            self.unsearched = self.unsearched.max(size as u64);
+        }
+        self.find_during(sender, wanted, times)
+    }
+
+    fn find_during(
+        &self,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+        times: RangeInclusive<Timestamp>,
+    ) -> Result<(), Damage> {
+        if !self.may_wait {
+            wanted.iter_mut().for_each(|it| it.is_in_doubt = true);
+            return Ok(());
+        }
+        let state_machine = self.state_machine;
+        let epochs = self.old_epochs(&times)?;
+        let at_once = (PREFETCHED_LOOK_UPS / epochs.len().max(1)).max(1);
+        for wanted in wanted.chunks_mut(at_once) {
+            let ids = ids_of(wanted);
+            for epochs in epochs.chunks(PREFETCHED_LOOK_UPS) {
+                let position = state_machine.position();
+                state_machine.read(position, |reader| {
+                    let each_id = |&epoch| ids.iter().map(move |&id| (epoch, id));
+                    prefetch_candidates(reader, Some(sender), epochs.iter().flat_map(each_id));
+                    Ok(())
+                })?;
+                // This leaves what was fetched in the memo, before the cache can drop it.
+                for &epoch in epochs {
+                    let who = (self.caller, Some(sender));
+                    state_machine.candidates_during(position, who, epoch..epoch + 1, &ids)?;
+                }
+            }
+            let (position, found) =
+                state_machine.transfers_during(self.caller, Some(sender), &ids, &times)?;
+            let Found::Transfers(entries, _) = found else {
+                unreachable!("a look-up returns its own kind of result");
+            };
+            // A duplicate was refused for an entry in the ID window, whatever its date.
+            let counts =
+                |asked: &Asked, entry: &Entry| asked.is_duplicate || !asked.is_namesake(entry);
+            self.add(position, sender, wanted, entries, counts)?;
+        }
+        Ok(())
+    }
+
+    /// The epochs before the ID window that have entries from `times`.
+    fn old_epochs(&self, times: &RangeInclusive<Timestamp>) -> Result<Vec<u32>, Damage> {
+        let state_machine = self.state_machine;
+        let (position, window) = state_machine.with_ledger(|it| it.window());
+        let horizon = window.horizon.epochs;
+        state_machine.read(position, |reader| {
+            let ranges = epochs_during(reader, horizon, times).into_iter();
+            Ok(Vec::from_iter(
+                ranges.map(|it| it.start).filter(|&it| it < horizon),
+            ))
+        })
+    }
+
+    /// Gives each transfer the `entries` that have its ID. Of another sender's, only the same leg counts.
+    fn add(
+        &self,
+        position: Position,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+        entries: Vec<Entry>,
+        counts: impl Fn(&Asked, &Entry) -> bool,
+    ) -> Result<(), Damage> {
+        let mut by_id = BTreeMap::<TransferId, Vec<Entry>>::new();
+        for entry in entries {
+            if let Some(transfer) = transfer_of(&entry) {
+                by_id.entry(transfer.id).or_default().push(entry);
+            }
+        }
+        for asked in wanted {
+            for entry in by_id.get_mut(&asked.transfer.id).into_iter().flatten() {
+                if !counts(asked, entry) || sender != self.caller && !is_same_leg(asked, entry) {
+                    continue;
+                }
+                if entry.annex.omitted() > 0 && asked.resembles(entry) {
+                    self.state_machine.attach(position, vec![entry])?;
+                }
+                asked.add(entry);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The IDs of `wanted`, each once.
+fn ids_of(wanted: &[&mut Asked]) -> Vec<TransferId> {
+    let mut ids = Vec::from_iter(wanted.iter().map(|it| it.transfer.id));
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+fn transfer_of(entry: &Entry) -> Option<Transfer> {
+    entry.result?.0.as_transfer().copied()
+}
+
+fn is_same_leg(asked: &Asked, entry: &Entry) -> bool {
+    transfer_of(entry).is_some_and(|it| it.debit == asked.transfer.debit)
+}
+
+fn before(time: Timestamp, lead: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(nanos(lead)))
+}
+
+fn nanos(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}
