@@ -113,6 +113,8 @@ impl Outage {
 pub enum OutageCause {
     /// A timeout, a network error, a server error, or a bucket that does not exist.
     Unreachable,
+    /// The bucket asked for fewer calls.
+    Throttled,
     /// The credentials were refused.
     Refused,
     /// The bucket has no room, or is over its quota.
@@ -140,6 +142,7 @@ impl OutageCause {
     pub fn label(self) -> &'static str {
         match self {
             Self::Unreachable => "unreachable",
+            Self::Throttled => "throttled",
             Self::Refused => "refused",
             Self::Full => "full",
             Self::Unreliable => "unreliable",
