@@ -552,6 +552,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
 | [T11](T11.md) | A standby whose disk takes no writes is called whole | fixed |
 | [T12](T12.md) | Nothing checks or mends the notes | open |
+| [Y4](Y4.md) | A store's new CA is never read | fixed |
+| [Y3](Y3.md) | A store that throttles is called damaged | fixed |
 | [T13](T13.md) | A store that has gone read-only is healthy, and lacks payments | fixed |
 | [T14](T14.md) | A failed flush of a store's root is never repeated | fixed |
 | [T15](T15.md) | The retry of a denial that ran is told that nothing was denied | fixed |

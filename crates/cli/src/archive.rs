@@ -197,8 +197,11 @@ pub fn explain(error: RestoreError) -> Error {
     let failure = Error::new(&error);
     match error {
         RestoreError::Unavailable(outage) if outage.cause == OutageCause::Unreadable => {
-            failure.help("put that object back from the other store, or from this one's versions or backups")
+            failure.help("if the store is well and that object keeps failing, check its permissions, or put it back from the other store, or from this one's versions or backups")
         }
+        RestoreError::Unavailable(outage) if outage.cause == OutageCause::Throttled => failure
+            .help("the store is asking for fewer calls, and nothing is known to be damaged; run this again when it is less busy")
+            .exit(Exit::NoAnswer),
         RestoreError::Unavailable(_) => failure
             .help("once it works, run this again; if a store is gone for good, leave it out, and name it to `restore` or `recover` with --gone URL")
             .exit(Exit::NoAnswer),

@@ -141,6 +141,7 @@ impl Bucket for DirectoryBucket {
             files.check_root().map_err(outage)?;
             match result {
                 Err(error) if error.kind() == ErrorKind::NotFound => Err(BucketError::NotFound),
+                Err(error) if is_about_the_machine(&error) => Err(outage(error)),
                 result => {
                     result.map_err(|error| BucketError::Unreadable(outage(error).into_outage()))
                 }
@@ -449,10 +450,31 @@ fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
     Ok(bytes.into())
 }
 
+/// Whether a read failed for lack of a resource or of a connection, and so says nothing of its file.
+fn is_about_the_machine(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    const CAUSES: [Errno; 12] = [
+        Errno::AGAIN,
+        Errno::BUSY,
+        Errno::INTR,
+        Errno::MFILE,
+        Errno::NFILE,
+        Errno::NOMEM,
+        Errno::NOBUFS,
+        Errno::NOTCONN,
+        Errno::CONNABORTED,
+        Errno::CONNRESET,
+        Errno::HOSTDOWN,
+        Errno::HOSTUNREACH,
+    ];
+    Errno::from_io_error(error).is_some_and(|it| CAUSES.contains(&it))
+}
+
 fn outage(error: io::Error) -> BucketError {
     let cause = match error.kind() {
         ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => OutageCause::Refused,
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => OutageCause::Full,
+        ErrorKind::WouldBlock | ErrorKind::ResourceBusy => OutageCause::Throttled,
         _ => OutageCause::Unreachable,
     };
     Outage::new(cause, error.to_string()).into()

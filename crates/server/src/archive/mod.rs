@@ -6,11 +6,13 @@
 
 mod directory;
 mod exclusive;
+mod failure;
 mod helpers;
 mod http;
 mod proxy;
 mod response;
 mod retrying;
+mod roots;
 mod s3;
 mod url;
 

@@ -30,7 +30,8 @@ impl ErrorResponse {
             .and_then(|(_, rest)| rest.split_once("</Code>"))
             .map(|(code, _)| code);
         let is_a_word = |code: &&str| {
-            code.len() <= MAX_CODE_LENGTH && code.chars().all(|c| c.is_ascii_alphabetic())
+            code.len() <= MAX_CODE_LENGTH
+                && code.chars().all(|c| c.is_ascii_alphabetic() || c == '.')
         };
         let code = code.filter(is_a_word).unwrap_or_default().to_owned();
         Self { status, code }

@@ -3,7 +3,6 @@
 //! It needs only `PutObject`, `GetObject` and `ListBucket`. It makes one attempt at each call,
 //! since the replica decides when to try again.
 
-use std::error::Error;
 use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -11,16 +10,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
+use mendlog_archive::{Bucket, BucketError, PutMode, Task};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
-use super::http::{Client, UnusableCa};
+use super::failure::{
+    UnusableCredentials, cause_of, classify, classify_get, classify_get_response,
+};
+use super::http::Client;
 use super::response::{ErrorResponse, is_message};
 use super::url::{S3Location, check_endpoint, leaves_unencrypted};
-use super::{ArchiveUrlError, Call, Caller, unreachable};
+use super::{ArchiveUrlError, Call, Caller};
 use crate::file_reader::{FileReader, read_lazily};
 
 pub(super) struct S3Bucket {
@@ -122,25 +124,18 @@ impl Bucket for S3Bucket {
                 let length = answer.range.end - answer.range.start;
                 Ok((length, answer.bytes().await?))
             };
-            let error = match get.await {
-                Ok(_) if is_empty => return Ok(Bytes::new()),
+            match get.await {
+                Ok(_) if is_empty => Ok(Bytes::new()),
                 Ok((length, body))
                     if length != body.len() as u64 || is_whole && is_message(&body) =>
                 {
-                    unreachable(ErrorResponse::new(StatusCode::OK, &body).to_string())
+                    let response = ErrorResponse::new(StatusCode::OK, &body);
+                    Err(classify_get_response(&response))
                 }
-                Ok((_, body)) => return Ok(body),
-                Err(error) if response_of(&error).is_some_and(starts_past_the_end) => {
-                    return Ok(Bytes::new());
-                }
-                Err(error) => classify(&error),
-            };
-            // A store that finds damage part of the way through an object can only hang up, so even
-            // a broken connection may concern this object alone.
-            Err(match error {
-                BucketError::Unavailable(outage) => BucketError::Unreadable(outage),
-                other => other,
-            })
+                Ok((_, body)) => Ok(body),
+                Err(error) if cause_of(&error).is_some_and(starts_past_the_end) => Ok(Bytes::new()),
+                Err(error) => Err(classify_get(&error)),
+            }
         })
     }
 
@@ -184,40 +179,6 @@ impl Bucket for S3Bucket {
 
 fn starts_past_the_end(response: &ErrorResponse) -> bool {
     response.status == StatusCode::RANGE_NOT_SATISFIABLE
-}
-
-fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
-    std::iter::successors(Some(error), |&error| error.source())
-}
-
-fn response_of(error: &object_store::Error) -> Option<&ErrorResponse> {
-    causes(error).find_map(|cause| cause.downcast_ref())
-}
-
-/// Converts an `object_store` error. A key counts as absent only if S3's error code says so,
-/// because a plain 404 may also come from a proxy, or mean that the bucket is missing.
-fn classify(error: &object_store::Error) -> BucketError {
-    let Some(response) = response_of(error) else {
-        let root_cause = causes(error).last().unwrap_or(error);
-        if root_cause.is::<UnusableCredentials>() || root_cause.is::<UnusableCa>() {
-            return Outage::new(OutageCause::Refused, root_cause.to_string()).into();
-        }
-        return unreachable(root_cause.to_string());
-    };
-    let cause = match (response.status, response.code.as_str()) {
-        (StatusCode::NOT_FOUND, "NoSuchKey") => return BucketError::NotFound,
-        (StatusCode::PRECONDITION_FAILED, _) => return BucketError::AlreadyExists,
-        (StatusCode::INSUFFICIENT_STORAGE, _)
-        | (_, "QuotaExceeded" | "InsufficientCapacity" | "XMinioAdminBucketQuotaExceeded") => {
-            OutageCause::Full
-        }
-        (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, _) => OutageCause::Refused,
-        (_, "ExpiredToken" | "InvalidToken" | "AuthorizationHeaderMalformed") => {
-            OutageCause::Refused
-        }
-        _ => OutageCause::Unreachable,
-    };
-    Outage::new(cause, response.to_string()).into()
 }
 
 /// A file of S3 credentials, which is read for each call so that they can be rotated without a
@@ -266,10 +227,6 @@ impl CredentialsFile {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("its credentials file {0}")]
-struct UnusableCredentials(String);
-
 #[async_trait::async_trait]
 impl CredentialProvider for CredentialsFile {
     type Credential = AwsCredential;
@@ -316,6 +273,8 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
     use std::sync::mpsc;
+
+    use mendlog_archive::{Outage, OutageCause};
 
     use super::*;
     use crate::archive::{ArchiveUrl, IfAbsent};
@@ -454,7 +413,7 @@ mod tests {
 
     fn outage(status: u16, body: &'static str) -> Outage {
         match get_answered_with(status, body) {
-            Err(BucketError::Unreadable(outage)) => outage,
+            Err(BucketError::Unreadable(outage) | BucketError::Unavailable(outage)) => outage,
             other => panic!("{status} gave {other:?}"),
         }
     }
@@ -478,6 +437,22 @@ mod tests {
             OutageCause::Full
         );
         assert_eq!(get_answered_with(416, ""), Ok(Bytes::new()));
+    }
+
+    #[test]
+    fn a_store_that_throttles_is_not_blamed_on_the_object_but_one_that_hangs_up_in_it_may_be() {
+        let throttled = get_answered_with(503, "<Error><Code>SlowDown</Code></Error>");
+        assert!(
+            matches!(&throttled, Err(BucketError::Unavailable(it)) if it.cause == OutageCause::Throttled),
+            "{throttled:?}"
+        );
+        // The answer is no chunked body, so it breaks off.
+        let (store, _) = store_answering("", 200, "transfer-encoding: chunked\r\n", "9\r\nmend");
+        let broken = store.get("key", None);
+        assert!(
+            matches!(broken, Err(BucketError::Unreadable(_))),
+            "{broken:?}"
+        );
     }
 
     #[test]
