@@ -552,6 +552,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
 | [T11](T11.md) | A standby whose disk takes no writes is called whole | fixed |
 | [T12](T12.md) | Nothing checks or mends the notes | open |
+| [Z3](Z3.md) | A start that waits blames a start that never happened | fixed |
 | [Y4](Y4.md) | A store's new CA is never read | fixed |
 | [Y3](Y3.md) | A store that throttles is called damaged | fixed |
 | [T13](T13.md) | A store that has gone read-only is healthy, and lacks payments | fixed |

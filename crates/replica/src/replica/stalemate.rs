@@ -37,6 +37,7 @@ pub(super) fn describe(stalemate: &Stalemate) -> String {
     let is_sound_suspect =
         |it: &Witness| suspects.contains(it.replica) && it.report.trust_level.is_sound();
     let has_sound_suspect = stalemate.witnesses.iter().any(is_sound_suspect);
+    let behind = behind_a_commit(&stalemate.witnesses);
     let cause = match doubt.cause {
         Cause::Conflict => format!(
             "some disk is old or is a copy's, and replicas {suspects:?} may have acknowledged \
@@ -46,11 +47,17 @@ pub(super) fn describe(stalemate: &Stalemate) -> String {
             "replica {} has the latest view but lacks entries that another has committed",
             suspects.iter().next().unwrap_or(ReplicaId(0))
         ),
-        Cause::UnknownStart => format!(
+        // The cause has no variant of its own, since peers and notes at level 5 could not read one.
+        Cause::UnknownStart if !has_denied_start(stalemate) && !behind.is_empty() => format!(
+            "replicas {suspects:?} have committed entries that replicas {behind:?} lack and that no \
+             machine remembers, so either their disks are a copy's, or the others are old or have \
+             lost their last writes"
+        ),
+        Cause::UnknownStart if has_denied_start(stalemate) => format!(
             "replicas {suspects:?} have entries from after a start that the rest know nothing of, \
              so either their disks are a copy's, or others are old"
         ),
-        Cause::OtherEnvironment => format!(
+        Cause::OtherEnvironment | Cause::UnknownStart => format!(
             "the disks of replicas {suspects:?} last ran with other addresses or another CA than \
              the rest know of, and may have entries that the rest lack"
         ),
@@ -82,6 +89,27 @@ pub(super) fn describe(stalemate: &Stalemate) -> String {
     };
     let logs = list_logs(&stalemate.witnesses);
     format!("{cause} ({logs}); start any replica that is down; {STOP_COPIES}; {advice}")
+}
+
+/// Whether a suspect has been through a cold start that at least half of the witnesses lack.
+fn has_denied_start(stalemate: &Stalemate) -> bool {
+    let witnesses = &stalemate.witnesses;
+    let suspects = stalemate.doubt.suspects;
+    let suspects = witnesses.iter().filter(|it| suspects.contains(it.replica));
+    suspects.flat_map(|it| it.lineage.names()).any(|name| {
+        let deniers = witnesses.iter().filter(|it| it.lineage.lacks(name));
+        deniers.count() * 2 >= witnesses.len()
+    })
+}
+
+/// The sound replicas whose logs end before another's commit point.
+fn behind_a_commit(witnesses: &[Witness]) -> ReplicaSet {
+    let committed = witnesses.iter().map(|it| it.report.commit.blocks).max();
+    let sound = witnesses
+        .iter()
+        .filter(|it| it.report.trust_level.is_sound());
+    let behind = sound.filter(|it| Some(it.report.head.blocks) < committed);
+    behind.map(|it| it.replica).collect()
 }
 
 /// Describes each distinct log, and names its holders.

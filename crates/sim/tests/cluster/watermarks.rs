@@ -115,6 +115,11 @@ fn a_clones_disk_that_extends_an_idle_log_does_not_win_a_cold_start() {
     cluster.crash(ALL).world.mount_foreign(ReplicaId(E), &disk);
 
     assert_objects(cluster.start(ALL), A, "either their disks are a copy's");
+    let trouble = cluster.status(A).trouble;
+    assert!(
+        !trouble.contains("after a start"),
+        "there was none: {trouble}"
+    );
 }
 
 #[test]
