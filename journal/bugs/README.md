@@ -551,7 +551,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T9](T9.md) | Objects count as archived although their flush failed | fixed |
 | [T10](T10.md) | A watermark whose write hangs stops with no warning | fixed |
 | [T11](T11.md) | A standby whose disk takes no writes is called whole | fixed |
-| [T12](T12.md) | Nothing checks or mends the notes | open |
+| [T12](T12.md) | Nothing checks or mends the notes | fixed |
+| [S70](S70.md) | Two crashes can destroy both copies of a note | fixed |
+| [Z4](Z4.md) | `scrub` passes a note that cannot be read | fixed |
 | [Z3](Z3.md) | A start that waits blames a start that never happened | fixed |
 | [Y4](Y4.md) | A store's new CA is never read | fixed |
 | [Y3](Y3.md) | A store that throttles is called damaged | fixed |

@@ -4,6 +4,7 @@
 //! A note that is missing or damaged is no evidence of anything, and one that cannot be written holds
 //! nothing up. One that cannot be read is not taken for missing: see [`Notes::load`].
 //! Each note has two copies, which are written one after the other, so a power cut leaves one.
+//! [`examine`] tells the scrubber and `verify` what condition they are in.
 
 use std::io;
 
@@ -72,10 +73,12 @@ pub struct Found {
     pub sequence: u64,
     /// Whether the note is due to be written again.
     pub needs_writing: bool,
+    /// The copy to write first, which is not the only one with the newest contents.
+    pub spare_copy: u8,
 }
 
 /// The sequence number and the contents of one copy of a note.
-type NoteCopy = (u64, Vec<u8>);
+pub type NoteCopy = (u64, Vec<u8>);
 
 /// The intact copies of a disk's notes, read once and for all.
 #[derive(Default)]
@@ -136,10 +139,12 @@ pub fn read<T: BorshDeserialize>(
     let copies = own.find(|it| it.0 == kind).map(|it| it.1.clone());
     let copies = copies.unwrap_or_default();
     let needs_writing = copies[0] != copies[1];
+    let spare_copy = u8::from(copies[1] < copies[0]);
     let newest = copies.into_iter().flatten().max();
     let found = Found {
         sequence: newest.as_ref().map_or(0, |it| it.0),
         needs_writing,
+        spare_copy,
     };
     (found, newest.and_then(|it| borsh::from_slice(&it.1).ok()))
 }
@@ -187,21 +192,38 @@ pub fn read_lineage(
     (found, note.lineage)
 }
 
-/// Writes and flushes both copies of a note, one after the other.
-pub fn write(
-    disk: &dyn Disk,
-    owner: Owner,
-    kind: NoteKind,
-    sequence: u64,
-    contents: &[u8],
-) -> io::Result<()> {
-    let blocks = encode(owner, kind, sequence, contents);
-    for copy in [0, 1] {
-        let file = FileName::Note(kind, copy);
-        disk.write(file, 0, &blocks)?;
-        disk.flush(file)?;
+/// The condition of a note's files.
+#[derive(Debug, Default)]
+pub struct Condition {
+    /// The sequence number and the contents of the newest intact copy, if there is one.
+    pub newest: Option<NoteCopy>,
+    /// The copies that have been written, and are not intact.
+    pub bad: Vec<FileName>,
+}
+
+impl Condition {
+    /// Whether both copies are bad. No crash can cause that, while one can tear a single copy.
+    pub fn is_lost(&self) -> bool {
+        self.bad.len() == 2
     }
-    Ok(())
+}
+
+/// Reads both copies of a note. `files` are those of the disk.
+pub fn examine(disk: &dyn Disk, files: &[FileName], owner: Owner, kind: NoteKind) -> Condition {
+    let mut condition = Condition::default();
+    let exists = |copy| files.contains(&FileName::Note(kind, copy));
+    // Copy 0 is made first, so it has been lost if only copy 1 exists.
+    for copy in [0, 1].into_iter().filter(|&it| exists(it) || exists(1)) {
+        // A read can also return wrong bytes without failing, so read any bad copy twice.
+        let read = |owner| (0..2).find_map(|_| read_copy(disk, owner, kind, copy).ok()?);
+        let intact = read(owner);
+        // A note from before the replica joined its ledger is intact, although it no longer counts.
+        if intact.is_none() && read((owner.0, LedgerId::NONE)).is_none() {
+            condition.bad.push(FileName::Note(kind, copy));
+        }
+        condition.newest = condition.newest.max(intact);
+    }
+    condition
 }
 
 fn checksum(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Hash {

@@ -10,12 +10,13 @@ use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_datadir::superblock::{State, Superblock, first_error, read_own_superblock, resolve};
 use mendlog_datadir::walk::{last_block, walk_back};
 use mendlog_datadir::{Cluster, Founding, OpenError};
-use mendlog_datadir::{ScanRange, tables_of};
+use mendlog_datadir::{ScanRange, note, tables_of};
 use mendlog_ledger::IdWindow;
 use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Reading, Writer};
 use mendlog_store::{
-    Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, RepairOverlay, Store, find_entry,
+    Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, NoteKind, RepairOverlay, Store,
+    find_entry,
 };
 
 /// How many blocks of a table are verified in one read.
@@ -52,13 +53,13 @@ pub fn format(
     Ok(superblock.write(disk, &mut writer, Change::AppendOnly)?)
 }
 
-/// Reads the state that a starting replica would find, without writing.
-fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
+/// Reads the state that a starting replica would find, and whose it is, without writing.
+fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading, ReplicaId), OpenError> {
     let reading = read_own_superblock(&*disk, None)?;
     if let (None, Some(cause)) = (&reading.newest, first_error(&reading)) {
         return Err(io::Error::other(cause).into());
     }
-    let (Superblock { cluster, state, .. }, _) = Superblock::decode(&reading)?;
+    let (Superblock { cluster, state, me }, _) = Superblock::decode(&reading)?;
     let ledger = state.critical.membership.ledger();
     // A starting replica would first finish any repair that a crash had interrupted, and that can
     // change the head. To get the same head without writing, read through an overlay that applies
@@ -72,7 +73,7 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     )?;
     let store = Store::new(disk, ledger, cluster.geometry, CACHE_BLOCKS);
     store.set_floor(found.state.critical.floor);
-    Ok((store, found.state, found.reading))
+    Ok((store, found.state, found.reading, me))
 }
 
 /// The result of [`verify`].
@@ -90,6 +91,8 @@ pub struct Verification {
     pub pruned_blocks: u64,
     /// The damaged blocks, in order of file and offset.
     pub damage: Vec<Finding>,
+    /// The notes' copies that are not intact, but that a crash may have torn. No note is lost by them.
+    pub torn_notes: Vec<FileName>,
 }
 
 /// One damaged block that [`verify`] found.
@@ -114,6 +117,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             ..
         },
         reading,
+        me,
     ) = open(disk)?;
     let founding = critical.membership.founding();
     let mut found = Verification {
@@ -129,6 +133,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             what: "a copy of the superblock is damaged".into(),
         });
     }
+    found.check_notes(&store, me)?;
     let base = critical
         .checkpoint
         .map_or(Head::GENESIS, |checkpoint| checkpoint.head);
@@ -194,6 +199,30 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
 }
 
 impl Verification {
+    fn check_notes(&mut self, store: &Store, me: ReplicaId) -> io::Result<()> {
+        let disk = store.disk();
+        let files = disk.list()?;
+        for kind in NoteKind::ALL {
+            let condition = note::examine(disk, &files, (me, store.ledger()), kind);
+            condition
+                .bad
+                .iter()
+                .try_for_each(|&it| disk.check_access(it))?;
+            if !condition.is_lost() {
+                self.torn_notes.extend(condition.bad);
+                continue;
+            }
+            self.checked_blocks += 2;
+            self.damage
+                .extend(condition.bad.into_iter().map(|file| Finding {
+                    file,
+                    offset: 0,
+                    what: "neither copy of this note is intact".into(),
+                }));
+        }
+        Ok(())
+    }
+
     fn add(&mut self, store: &Store, address: Address, flaw: Flaw) {
         let (file, block) = store.geometry().place(address);
         self.damage.push(Finding {
@@ -264,7 +293,7 @@ pub struct Place {
 
 /// Finds an entry on a stopped replica's disk, whether or not it is intact. It writes nothing.
 pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>, OpenError> {
-    let (store, state, _) = open(disk)?;
+    let (store, state, ..) = open(disk)?;
     if position == Position(0) || position > state.head.position {
         return Ok(None);
     }

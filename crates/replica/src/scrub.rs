@@ -306,8 +306,9 @@ impl Scrubber {
     fn scrub_notes(&mut self, cx: &mut Context) {
         self.note_checks += 1;
         let notes = cx.stored_notes.clone();
+        let owner = (cx.member, cx.store.ledger());
         cx.run(Lane::Background, "scrub notes", move |store| {
-            Finished::NotesScrubbed(notes.scrub(store.disk()))
+            Finished::NotesScrubbed(notes.scrub(store.disk(), owner))
         });
     }
 

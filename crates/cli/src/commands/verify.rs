@@ -51,6 +51,7 @@ pub fn run(Args { data, format }: Args) -> Result {
         "missing_blocks": found.missing_blocks,
         "pruned_blocks": found.pruned_blocks,
         "damage": damage.collect::<Vec<_>>(),
+        "torn_notes": Vec::from_iter(found.torn_notes.iter().map(ToString::to_string)),
     });
     format.print_one(&report, || describe(&found))?;
 
@@ -69,6 +70,7 @@ fn describe(
         missing_blocks,
         pruned_blocks,
         damage,
+        torn_notes,
     }: &Verification,
 ) -> String {
     let mut lines = Vec::new();
@@ -88,6 +90,9 @@ fn describe(
         }
         None => "It has not yet joined a founding, and holds no ledger.".into(),
     });
+    lines.extend(torn_notes.iter().map(|file| {
+        format!("{file} is not intact. A crash can leave one copy of a note so, and the replica mends it.")
+    }));
     if *missing_blocks > 0 {
         lines.push(format!(
             "It has yet to fetch {missing_blocks} more, which is a gap and not damage."

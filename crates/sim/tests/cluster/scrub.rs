@@ -166,17 +166,35 @@ fn both_kinds_of_scrub_mend_notes_even_if_neither_copy_is_intact() {
 }
 
 #[test]
-#[should_panic(expected = "verify finds nothing")]
-fn known_bug_t12_verify_finds_a_note_with_no_intact_copy() {
+fn verify_finds_a_note_with_no_intact_copy_and_does_not_take_a_torn_one_for_damage() {
     use mendlog_store::{FileName, NoteKind};
+    let copies = [0, 1].map(|copy| FileName::Note(NoteKind::Lineage, copy));
     let mut cluster = six();
     cluster.run_for(seconds(3)).stop([F]);
-    for copy in [0, 1] {
-        cluster.damage_block(
-            [F],
-            (FileName::Note(NoteKind::Lineage, copy), 0),
-            Corruption::Zero,
-        );
+    cluster.damage_block([F], (copies[0], 0), Corruption::Zero);
+    let found = cluster.verify(F);
+    assert!(found.damage.is_empty() && found.torn_notes == [copies[0]]);
+
+    cluster.damage_block([F], (copies[1], 0), Corruption::Zero);
+    let found = cluster.verify(F).damage;
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.file)), copies);
+}
+
+#[test]
+fn a_scrub_mends_every_note_that_went_bad_while_its_replica_was_stopped() {
+    use mendlog_store::{FileName, NoteKind};
+    for corruption in [Corruption::Zero, Corruption::Unreadable] {
+        let mut cluster = six();
+        cluster.commit_blocks(3).run_for(seconds(3)).stop([F]);
+        let medium = cluster.disk_image(F).medium;
+        let files = NoteKind::ALL.map(|kind| [0, 1].map(|copy| FileName::Note(kind, copy)));
+        for &file in files.iter().flatten().filter(|&&it| medium.length(it) > 0) {
+            cluster.damage_block([F], (file, 0), corruption);
+        }
+        assert!(cluster.verify(F).damage.len() > 2);
+        cluster.start([F]).run_for(seconds(15)).scrub(F);
+        let found = cluster.stop([F]).verify(F);
+        assert!(found.damage.is_empty(), "{:?}", found.damage);
+        assert_eq!(found.torn_notes, []);
     }
-    assert!(!cluster.verify(F).damage.is_empty(), "verify finds nothing");
 }
