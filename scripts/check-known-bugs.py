@@ -2,7 +2,8 @@
 """Checks that the open bugs are the same in four places. `make known-bugs` runs it.
 
 A bug is open if its page in journal/bugs/ says so. It must then have lines in the README's known issues and in
-docs/limitations.md, and a test that is marked as expected to fail with a stated reason. A fixed bug must have none.
+docs/limitations.md, and a test that is marked as expected to fail with a stated reason. A fixed bug must have none, and
+nor must one whose page shows it to be a limit of the design.
 """
 
 import re
@@ -32,9 +33,9 @@ def problems():
 
     open_bugs = set()
     for page in ROOT.glob("journal/bugs/[A-Z][0-9]*.md"):
-        status = re.search(r"^\*\*Status:\*\* (fixed|open)", page.read_text(encoding="utf-8"), flags=re.M)
+        status = re.search(r"^\*\*Status:\*\* (fixed|open|a limit)", page.read_text(encoding="utf-8"), flags=re.M)
         if not status:
-            yield f"{page.relative_to(ROOT)} does not say whether the bug is fixed or open"
+            yield f"{page.relative_to(ROOT)} does not say whether the bug is fixed, open or a limit"
         elif status[1] == "open":
             open_bugs.add(page.stem)
 
