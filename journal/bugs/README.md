@@ -670,7 +670,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W92](W92.md) | A junk line passes for a current signer | fixed |
 | [W93](W93.md) | An ID that the operator used for other banks before the raise never gets an answer | fixed |
 | [W95](W95.md) | An import that a restore has undone blocks the corrected file | fixed |
-| [W96](W96.md) | An old proof makes a retired key its seat's current one | open |
+| [W96](W96.md) | An old proof makes a retired key its seat's current one | fixed |
 | [W100](W100.md) | A copy that starts on the real archive displaces the real cluster | fixed |
 | [W101](W101.md) | A cluster that is restored onto a copy of its store waits for the original | fixed |
 | [W102](W102.md) | A restored founder whose certificate is denied does not say so | fixed |
@@ -707,7 +707,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | open |
 | [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |
 | [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |
-| [W212](W212.md) | A copy of a data directory has a receipt key that is in use, if 0.4.0 made the raise to level 4 | open |
+| [W212](W212.md) | A copy of a data directory has a receipt key that is in use, if 0.4.0 made the raise to level 4 | fixed |
 | [W132](W132.md) | Three old machines start without the successors that are calling them | fixed |
 | [W160](W160.md) | The runbook's cure for a copy's watermark does not end the wait | fixed |
 | [W161](W161.md) | A restart of a replica that lagged lets a clone's disk win | fixed |

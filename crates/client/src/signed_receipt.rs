@@ -100,13 +100,13 @@ impl fmt::Display for ReceiptKeys {
 
 impl ReceiptKeys {
     /// Verifies the proof that `mendlog member replace` saved for a successor, and returns this list
-    /// with that member's key added. Add proofs in the order of the replacements.
+    /// with that member's key added. An earlier member's key does not displace a later one's.
     pub fn with_member_key(&self, proof: &str) -> Result<Self, VerifyError> {
         self.0.with_proved_key(proof, Self::member_key_in).map(Self)
     }
 
-    /// The seat and the key that a leaf gives to a member.
-    fn member_key_in(leaf: &VerifiedLeaf) -> Result<(u8, [u8; 32]), VerifyError> {
+    /// The key that a leaf gives to a member.
+    fn member_key_in(leaf: &VerifiedLeaf) -> Result<mendlog_receipt::ProvedKey, VerifyError> {
         let entry = decode_entry(leaf).ok_or(VerifyError::UnknownEntry)?;
         let origin = leaf.checkpoint.signed.checkpoint.origin;
         if let Some(Operation::Control(Control::MemberKey {
@@ -117,9 +117,14 @@ impl ReceiptKeys {
         })) = entry.operation
             && entry.outcome == Some(Outcome::Accepted)
             && incarnation == origin.incarnation
-            && let (Ok(replica), Ok(key)) = (replica.try_into(), key.try_into())
+            && let (Ok(replica), Ok(bytes)) = (replica.try_into(), key.try_into())
         {
-            return Ok((replica, key));
+            let position = entry.position;
+            return Ok(mendlog_receipt::ProvedKey {
+                replica,
+                bytes,
+                position,
+            });
         }
         Err(VerifyError::NoMemberKey)
     }

@@ -15,6 +15,7 @@
 mod checkpoint;
 mod error;
 mod key;
+mod key_order;
 mod leaf;
 mod name;
 mod proof;
@@ -34,4 +35,4 @@ pub use tree::{
     CompactRange, Frontier, Subtree, TreeHash, consistency_proof, inclusion_proof, leaf_hash,
     node_hash, root_hash,
 };
-pub use verify::{Keys, VerifiedCheckpoint, VerifiedLeaf};
+pub use verify::{Keys, ProvedKey, VerifiedCheckpoint, VerifiedLeaf};

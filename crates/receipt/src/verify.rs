@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
+use crate::key_order::KeyOrder;
 use crate::leaf::split_leaf;
 use crate::tree::{is_consistent, is_included};
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
 };
 
 /// The public keys that a verifier trusts, all for one ledger. As text, they are one to a line.
-/// Blank lines, and lines that start with `#`, are ignored.
+/// Lines that start with `#` are comments, and only [`Keys::with_proved_key`] reads some of them.
 ///
 /// The list may have several keys for one replica, so that receipts from before the replica was
 /// replaced still verify. The replica still counts once. Its last key in the list is *current*, and
@@ -20,7 +21,17 @@ use crate::{
 /// verifies no receipt of another origin, since that restore may have given its entry up. The key of a cluster of one counts
 /// only in a list that has no larger cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Keys(Vec<PublicKey>);
+pub struct Keys(KeyOrder);
+
+/// What a proof says of a replica's key.
+pub struct ProvedKey {
+    /// The replica's number.
+    pub replica: u8,
+    /// The Ed25519 public key.
+    pub bytes: [u8; 32],
+    /// The position of the entry that has the key.
+    pub position: u64,
+}
 
 /// A checkpoint that a majority of the replicas have signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +65,11 @@ impl Receipt {
 impl Keys {
     /// Checks that the list is not empty, and that its keys agree with each other.
     pub fn new(keys: Vec<PublicKey>) -> Result<Self, Error> {
+        Self::checked(KeyOrder::new(keys, []))
+    }
+
+    fn checked(order: KeyOrder) -> Result<Self, Error> {
+        let keys = &order.keys;
         if keys.is_empty() {
             return Err(Error::BadKeys("is empty"));
         }
@@ -62,21 +78,24 @@ impl Keys {
                 return Err(Error::BadKeys(flaw));
             }
         }
-        Ok(Self(keys))
+        Ok(Self(order))
     }
 
-    /// This list, with the key that the receipt `proof` gives to a replica. `read` finds the replica's
-    /// number and the key in the verified leaf. A key that the list has keeps its place.
+    /// This list, with the key that the receipt `proof` gives to a replica. `read` finds it in the
+    /// verified leaf. It becomes the current key, unless the list shows that the seat has had a later one.
     pub fn with_proved_key(
         &self,
         proof: &str,
-        read: impl FnOnce(&VerifiedLeaf) -> Result<(u8, [u8; 32]), Error>,
+        read: impl FnOnce(&VerifiedLeaf) -> Result<ProvedKey, Error>,
     ) -> Result<Self, Error> {
-        // A proof that was added long ago may be given again, when all its signers have retired.
         let leaf = self.verify_leaf(proof)?;
-        let (replica, bytes) = read(&leaf)?;
+        let ProvedKey {
+            replica,
+            bytes,
+            position,
+        } = read(&leaf)?;
         let origin = leaf.checkpoint.signed.checkpoint.origin;
-        let known = self.0.iter().find(|key| key.name.origin == origin);
+        let known = self.0.keys.iter().find(|key| key.name.origin == origin);
         let name = KeyName {
             replica,
             ..known.ok_or(Error::UnknownOrigin(origin))?.name
@@ -84,11 +103,16 @@ impl Keys {
         if replica >= name.replicas {
             return Err(Error::Malformed("a public key"));
         }
-        let new = Some(PublicKey { name, bytes }).filter(|key| !self.0.contains(key));
-        if new.is_some() {
-            self.require_current_signer(&leaf.checkpoint.signed)?;
+        let key = PublicKey { name, bytes };
+        let mut order = self.0.clone();
+        match self.require_current_signer(&leaf.checkpoint.signed) {
+            Ok(()) => order.insert(key, position),
+            // A proof that was added long ago may be given again, when all its signers have retired.
+            // They may also have forged it, so it must move no key.
+            Err(_) if order.keys.contains(&key) => {}
+            Err(error) => return Err(error),
         }
-        Self::new(self.0.iter().copied().chain(new).collect())
+        Self::checked(order)
     }
 
     /// Verifies the text of a receipt: its inclusion proof, its opening if it has one, and the
@@ -113,7 +137,7 @@ impl Keys {
         let origin = receipt.signed.checkpoint.origin;
         let checkpoint = self.verify_majority(receipt.signed)?;
         // Incarnations have no order, except that 0 is the first.
-        let mut origins = self.0.iter().map(|key| key.name.origin);
+        let mut origins = self.0.keys.iter().map(|key| key.name.origin);
         if let Some(restored) = origins.find(|&it| it != origin && it.incarnation != 0) {
             return Err(Error::MayBeGivenUp(restored));
         }
@@ -163,9 +187,9 @@ impl Keys {
     /// by keys for another log never are.
     fn require_current_signer(&self, signed: &SignedCheckpoint) -> Result<(), Error> {
         let is_current =
-            |key: &&PublicKey| self.0.iter().rfind(|it| it.name == key.name) == Some(key);
+            |key: &&PublicKey| self.0.keys.iter().rfind(|it| it.name == key.name) == Some(key);
         let origin = signed.checkpoint.origin;
-        let own = self.0.iter().filter(|key| key.name.origin == origin);
+        let own = self.0.keys.iter().filter(|key| key.name.origin == origin);
         let mut current = own.filter(is_current);
         let has_signed = current.any(|key| signed.signatures_of(key).next().is_some());
         has_signed.then_some(()).ok_or(Error::RetiredSigners)
@@ -173,10 +197,10 @@ impl Keys {
 
     fn verify_majority(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Error> {
         let origin = signed.checkpoint.origin;
-        let keys = || self.0.iter().filter(|key| key.name.origin == origin);
+        let keys = || self.0.keys.iter().filter(|key| key.name.origin == origin);
         let first = keys().next().ok_or(Error::UnknownOrigin(origin))?;
         // One dishonest replica can call itself a restored cluster of one, and would sign alone.
-        if first.name.replicas == 1 && self.0.iter().any(|key| key.name.replicas > 1) {
+        if first.name.replicas == 1 && self.0.keys.iter().any(|key| key.name.replicas > 1) {
             return Err(Error::LoneSigner(origin));
         }
         let mut signers = BTreeSet::new();
@@ -216,7 +240,7 @@ fn conflict(a: &PublicKey, b: &PublicKey) -> Option<&'static str> {
 
 impl fmt::Display for Keys {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.iter().try_for_each(|key| writeln!(f, "{key}"))
+        self.0.fmt(f)
     }
 }
 
@@ -225,7 +249,9 @@ impl FromStr for Keys {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let lines = text.lines().map(str::trim_ascii);
-        let keys = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
-        Self::new(keys.map(str::parse).collect::<Result<_, _>>()?)
+        let (comments, keys): (Vec<_>, Vec<_>) =
+            lines.partition(|it| it.is_empty() || it.starts_with('#'));
+        let keys = keys.into_iter().map(str::parse).collect::<Result<_, _>>()?;
+        Self::checked(KeyOrder::new(keys, comments))
     }
 }

@@ -10,7 +10,7 @@ use std::{io, thread};
 
 use futures::executor::block_on;
 use mendlog_base::Level;
-use mendlog_replica::Role;
+use mendlog_replica::{Role, Status};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, unlinkat};
 
@@ -23,8 +23,31 @@ use crate::receipt_key::ReceiptKeyFile;
 #[derive(Clone)]
 pub struct DirectoryWatch {
     found: Arc<Mutex<AtPath>>,
-    /// Why the receipt key of the data directory cannot be retired, if it cannot.
-    key_failure: Arc<Mutex<Option<String>>>,
+    /// Why a receipt key that a copy of the data directory may have is still in use, if one is.
+    key_notice: Arc<Mutex<Option<String>>>,
+}
+
+/// Replaces a receipt key that a copy of the data directory may have, and says why if it does not.
+///
+/// A key from release 0.4.0 waits for the raise to level 6, since banks must be given its successor. A
+/// ledger that began at level 5 never ran that release, so such a file there is the operator's own.
+fn retire_exposed_key(key: &ReceiptKeyFile, status: &Status) -> Option<String> {
+    const EXPOSED: &str = "a copy of the data directory may have this replica's receipt key";
+    let is_old_ledger = status
+        .founding
+        .is_some_and(|it| it.ledger.founding_level() < Level::EVIDENCE);
+    let mut result = key.erase_replaced();
+    if is_old_ledger && status.level >= Level::V6 {
+        result = result.and_then(|()| key.replace_exposed());
+    }
+    match result {
+        Err(failure) => Some(format!(
+            "{EXPOSED}, which it cannot replace: {failure}; let it write there, or give it a new --receipt-key"
+        )),
+        Ok(()) => (is_old_ledger && key.may_be_exposed()).then(|| {
+            format!("{EXPOSED}, which release 0.4.0 wrote; the raise to level 6 replaces it, so publish the keys again then")
+        }),
+    }
 }
 
 impl DirectoryWatch {
@@ -37,7 +60,7 @@ impl DirectoryWatch {
     ) -> io::Result<Self> {
         let watch = Self {
             found: Arc::new(Mutex::new(AtPath::Same)),
-            key_failure: Arc::default(),
+            key_notice: Arc::default(),
         };
         let own = watch.clone();
         let directory = disk.directory()?;
@@ -60,8 +83,7 @@ impl DirectoryWatch {
                 unlinkat(&directory, name, AtFlags::empty()).ok();
             }
             if status.level >= Level::FINALITY {
-                *own.key_failure.lock() =
-                    receipt_key.erase_replaced().err().map(|it| it.to_string());
+                *own.key_notice.lock() = retire_exposed_key(&receipt_key, &status);
             }
         };
         thread::Builder::new()
@@ -77,11 +99,7 @@ impl DirectoryWatch {
 
     /// A notice for the operator, if the data directory still has a receipt key that it should not.
     pub fn notice(&self) -> Option<String> {
-        let failure = self.key_failure.lock().clone()?;
-        Some(format!(
-            "a copy of the data directory may have this replica's receipt key, which it cannot replace: {failure}; \
-             let it write there, or give it a new --receipt-key"
-        ))
+        self.key_notice.lock().clone()
     }
 
     /// What the path named at the last check.

@@ -36,6 +36,7 @@ KEY = (
     f"(?P<name>{ORIGIN}/replica-(?P<replica>{NUMBER})-of-(?P<replicas>{NUMBER}))"
     f"[+](?P<id>[0-9a-f]{{8}})[+](?P<key>{BASE64})"
 )
+POSITION_COMMENT = f"# key ([0-9a-f]{{8}}) was current at position ({NUMBER})"
 NOTE = f"(?P<body>{ORIGIN}\n(?P<size>{NUMBER})\n(?P<root>{HASH})\n)\n(?P<signatures>(?:{SIGNATURE})+)"
 RECEIPT = f"c2sp[.]org/tlog-proof@v1\nextra (?P<extra>{BASE64})\nindex (?P<index>{NUMBER})\n{PROOF_AND_NOTE}"
 CONSISTENCY = f"old (?P<old>{NUMBER})\n{PROOF_AND_NOTE}"
@@ -164,6 +165,11 @@ class _Key:
         return bool(own)
 
 
+def _format_list(keys: list[_Key], positions: dict[bytes, int]) -> str:
+    comments = [f"# key {key_id.hex()} was current at position {at}" for key_id, at in sorted(positions.items())]
+    return "".join(f"{line}\n" for line in [key.line for key in keys] + comments)
+
+
 class ReceiptKeys:
     """The replicas' public keys, from the text that `mendlog receipt keys` prints.
 
@@ -173,23 +179,28 @@ class ReceiptKeys:
     """
 
     def __init__(self, text: str) -> None:
-        lines = (line.strip(" \t\r\f") for line in text.split("\n"))
+        lines = [line.strip(" \t\r\f") for line in text.split("\n")]
         self._keys = [_Key(line) for line in lines if line and not line.startswith("#")]
         if not self._keys:
             raise NotVerified("the list of keys is empty")
         for key, other in combinations(self._keys, 2):
             for conflict in key.conflicts(other):
                 raise NotVerified(f"the list of keys {conflict}")
+        # The latest position at which each key is known to have been current, by its ID.
+        self._positions: dict[bytes, int] = {}
+        for found in filter(None, (re.fullmatch(POSITION_COMMENT, line) for line in lines)):
+            key_id, position = bytes.fromhex(found[1]), int(found[2])
+            if position < 2**63 and any(key.id == key_id for key in self._keys):
+                self._positions[key_id] = max(position, self._positions.get(key_id, 0))
 
     def __str__(self) -> str:
-        return "".join(f"{key.line}\n" for key in self._keys)
+        return _format_list(self._keys, self._positions)
 
     def with_member_key(self, proof: str) -> "ReceiptKeys":
         """Verifies the proof that `mendlog member replace` saved, and returns this list with the successor's key.
 
-        Add proofs in the order of the replacements.
+        An earlier member's key does not displace a later one's.
         """
-        # A proof that was added long ago may be given again, when all its signers have retired.
         entry, checkpoint = self._verify_leaf(proof)
         new = entry.control.member_key
         incarnation = int(checkpoint.origin.partition("-")[2] or "0", 16)
@@ -198,11 +209,27 @@ class ReceiptKeys:
         replicas = next(key.replicas for key in self._keys if key.origin == checkpoint.origin)
         name, encoded = f"{checkpoint.origin}/replica-{new.replica}-of-{replicas}", ED25519 + new.key
         key_id = _hash(name.encode(), b"\n", encoded)[:4]
-        line = f"{name}+{key_id.hex()}+{b64encode(encoded).decode()}"
-        if any(key.line == line for key in self._keys):
-            return self
-        self._require_current_signer(checkpoint)
-        return ReceiptKeys(f"{self}{line}")
+        key = _Key(f"{name}+{key_id.hex()}+{b64encode(encoded).decode()}")
+        try:
+            self._require_current_signer(checkpoint)
+        except NotVerified:
+            # A proof that was added long ago may be given again, when all its signers have retired.
+            # They may also have forged it, so it must move no key.
+            if any(listed.line == key.line for listed in self._keys):
+                return self
+            raise
+        return self._with_key(key, max(entry.position, self._positions.get(key.id, 0)))
+
+    def _with_key(self, key: _Key, position: int) -> "ReceiptKeys":
+        """A new key goes before its seat's later keys. A listed key moves only to pass those known to be earlier."""
+        keys = list(self._keys)
+        of_seat = [self._positions.get(other.id, 0) if other.name == key.name else 0 for other in keys]
+        if places := [at for at, other in enumerate(keys) if other.line == key.line]:
+            earlier = [at for at, known in enumerate(of_seat) if 0 < known < position and at not in places]
+            keys.insert(max([*earlier, places[-1]]), keys.pop(places[-1]))
+        else:
+            keys.insert(next((at for at, known in enumerate(of_seat) if known > position), len(keys)), key)
+        return ReceiptKeys(_format_list(keys, self._positions | {key.id: position}))
 
     def verify_receipt(self, receipt: str) -> VerifiedReceipt:
         """Verifies that a receipt proves that money moved, and returns its entry, decoded from the signed bytes.

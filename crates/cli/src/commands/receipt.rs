@@ -365,7 +365,8 @@ async fn keys(args: GetKeys) -> Result {
             "without TLS, give --addresses every replica, or one could answer in another's name",
         ));
     }
-    output::print(list)
+    let comments = ReplicaKey::position_comments(&answers);
+    output::print(Vec::from_iter([list].into_iter().chain(comments)).join("\n"))
 }
 
 /// Formats the keys of one cluster's replicas, one to a line, unless it would be unsafe to append

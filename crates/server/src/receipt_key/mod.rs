@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 pub use data_file::RECEIPT_KEY_FILE;
 use data_file::StoredKey;
+use pem_file::Provenance;
 
 use crate::config::RECEIPT_KEY_READ_RETRIES;
 
@@ -49,9 +50,25 @@ pub struct ReceiptKeyFile {
 #[derive(Default)]
 struct Loaded {
     from_pem: Option<Seed>,
+    /// What the file of `from_pem` said of where that key has been.
+    provenance: Provenance,
     from_data: Option<StoredKey>,
     /// How many loads from the data directory have failed in a row.
     failures: u32,
+}
+
+impl Loaded {
+    fn replace(&mut self, path: &Path) -> io::Result<()> {
+        let seed = random_seed()?;
+        pem_file::write(path, &seed, Provenance::Known).map_err(about(path))?;
+        self.from_pem = Some(seed);
+        self.provenance = Provenance::Known;
+        tracing::warn!(
+            event = "ReceiptKeyReplaced",
+            "copies of the data directory may have the receipt key, so a new key was made; give the banks the new public key"
+        );
+        Ok(())
+    }
 }
 
 impl ReceiptKeyFile {
@@ -83,18 +100,32 @@ impl ReceiptKeyFile {
         if let KeyPlace::Managed(path) = &self.place
             && loaded.from_pem == loaded.from_data.map(|it| it.seed)
         {
-            let seed = random_seed()?;
-            pem_file::write(path, &seed).map_err(about(path))?;
-            loaded.from_pem = Some(seed);
-            tracing::warn!(
-                event = "ReceiptKeyReplaced",
-                "copies of the data directory have the receipt key, so a new key was made; give the banks the new public key"
-            );
+            loaded.replace(path)?;
         }
         if data_file::exists(self.directory())? {
             data_file::erase(self.directory())?;
         }
         Ok(())
+    }
+
+    /// Whether the key in use is one that release 0.4.0 may have moved out of the data directory.
+    /// That release recorded nothing of where a key came from.
+    pub(crate) fn may_be_exposed(&self) -> bool {
+        matches!(self.place, KeyPlace::Managed(_))
+            && self
+                .loaded
+                .try_lock()
+                .is_some_and(|it| it.provenance == Provenance::Unknown)
+    }
+
+    /// Replaces the key if it [may be exposed](Self::may_be_exposed).
+    pub(crate) fn replace_exposed(&self) -> io::Result<()> {
+        match (&self.place, self.loaded.try_lock()) {
+            (KeyPlace::Managed(path), Some(mut it)) if it.provenance == Provenance::Unknown => {
+                it.replace(path)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn directory(&self) -> &File {
@@ -138,19 +169,22 @@ impl ReceiptKeyFile {
             None => self.inherited(loaded),
         };
         let is_managed = matches!(self.place, KeyPlace::Managed(_));
-        let seed = match pem_file::read(path) {
+        let (seed, provenance) = match pem_file::read(path) {
             Err(error) if is_managed && error.kind() == io::ErrorKind::NotFound => {
                 let seed = earlier?.map_or_else(random_seed, Ok)?;
-                pem_file::write(path, &seed).map_err(|error| {
+                pem_file::write(path, &seed, loaded.provenance).map_err(|error| {
                     io::Error::other(format!(
                         "cannot make {}: {error}; let the replica write there, or give it --receipt-key",
                         path.display()
                     ))
                 })?;
-                seed
+                (seed, loaded.provenance)
             }
             read => read.map_err(about(path))?,
         };
+        if loaded.from_pem.is_none() {
+            loaded.provenance = provenance;
+        }
         // Any 32 bytes are a key, so this may be damage. Only a restart takes another.
         if *loaded.from_pem.get_or_insert(seed) != seed {
             let cure = match is_managed {
@@ -304,23 +338,30 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the copy has the key in use")]
-    fn known_bug_w212_a_key_that_the_level_4_release_moved_is_replaced() {
+    fn a_key_that_the_level_4_release_wrote_is_replaced_once_even_if_its_file_was_written_again() {
         let [data, outside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let path = outside.path().join("key.pem");
-        let copied = load_after_restart(data.path());
-        // That release moved the key, and erased the old file at the raise.
-        pem_file::write(&path, &copied).unwrap();
-        std::fs::remove_file(data.path().join(RECEIPT_KEY_FILE)).unwrap();
+        let start = |place: fn(PathBuf) -> KeyPlace| {
+            let keys = started(place(path.clone()), data.path(), HOME);
+            keys.load().unwrap();
+            keys
+        };
+        let copied = [7; 32];
+        pem_file::write(&path, &copied, Provenance::Unknown).unwrap();
+        let running = start(KeyPlace::Managed);
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(running.load().unwrap(), copied);
+        start(KeyPlace::Supplied).replace_exposed().unwrap();
 
-        let upgraded = started(KeyPlace::Managed(path), data.path(), HOME);
-        upgraded.load().unwrap();
-        upgraded.erase_replaced().unwrap();
-        assert_ne!(
-            upgraded.load().unwrap(),
-            copied,
-            "the copy has the key in use"
-        );
+        let upgraded = start(KeyPlace::Managed);
+        assert!(upgraded.may_be_exposed() && upgraded.load().unwrap() == copied);
+        upgraded.replace_exposed().unwrap();
+        let replacement = upgraded.load().unwrap();
+        assert_ne!(replacement, copied);
+        for keys in [upgraded, start(KeyPlace::Managed)] {
+            keys.replace_exposed().unwrap();
+            assert_eq!(keys.load().unwrap(), replacement);
+        }
     }
 
     #[test]
@@ -340,7 +381,7 @@ mod tests {
             }
         }
 
-        pem_file::write(&path, &[7; 32]).unwrap();
+        pem_file::write(&path, &[7; 32], Provenance::Known).unwrap();
         assert!(running.load().is_err());
         assert_eq!(start().load().unwrap(), [7; 32]);
         std::fs::remove_file(&path).unwrap();

@@ -610,6 +610,75 @@ impl Vectors {
         }
     }
 
+    /// Seat 5 went to the key with seed 16, and then to that with seed 17. The receipt's other signers
+    /// have retired, so it verifies only if the key that signs for seat 5 is current.
+    fn add_order_of_proofs(&mut self) {
+        let fifth = |seed| signer(ORIGIN, 5, seed);
+        let successors = || Vec::from_iter((0..4).map(|seat| signer(ORIGIN, seat, 10 + seat)));
+        let proof = |seed, position, signers: &[Signer]| {
+            let operation = Operation::Control(Control::MemberKey(MemberKey {
+                member: ReplicaId(seed - 10),
+                replica: ReplicaId(5),
+                incarnation: 0,
+                key: fifth(seed).public_key().bytes,
+            }));
+            let logged = Entry {
+                position: Position(position),
+                ..entry((Some(operation), 0))
+            };
+            Log::new(&[logged]).receipt(0, 1, signers).to_string()
+        };
+        let earlier = &proof(16, 100, &successors());
+        let later = &proof(17, 200, &successors());
+        let forged = &proof(16, 900, &self.four);
+        let founders = self.keys.clone() + &key_list(&successors());
+        let undated = founders.clone() + &key_list(&[fifth(17)]);
+        let dated = format!(
+            "{undated}{}\r\n",
+            fifth(17).public_key().position_comment(250)
+        );
+        let relisted = dated.clone() + &key_list(&[fifth(18)]);
+        let cases = [
+            ("proofs in order", &founders, vec![earlier, later], 17),
+            (
+                "proofs in reverse order",
+                &founders,
+                vec![later, earlier],
+                17,
+            ),
+            ("an old proof and a dated list", &dated, vec![earlier], 17),
+            (
+                "old proofs and an undated list",
+                &undated,
+                vec![earlier, later],
+                17,
+            ),
+            (
+                "an old proof and a key listed afterwards",
+                &relisted,
+                vec![earlier, later],
+                18,
+            ),
+            (
+                "a far position that only retired keys prove",
+                &founders,
+                vec![earlier, later, forged],
+                17,
+            ),
+        ];
+        for (name, keys, proofs, current) in cases {
+            let accepted = json!({"checkpoint": {"signers": [0, 1, 2, 5]}});
+            for (seed, expect) in [(current, accepted), (16, json!("only retired keys"))] {
+                let mut signers = signers(ORIGIN, 0..3);
+                signers.push(fifth(seed));
+                let paid = self.paid(&signers);
+                let vector = self.receipt(&format!("{name}, signed by key {seed}"), &paid, expect);
+                vector["keys"] = keys.as_str().into();
+                vector["member_keys"] = json!(proofs);
+            }
+        }
+    }
+
     fn add_retired_keys(&mut self) {
         let successor = |seat| signer(ORIGIN, seat, 10 + seat);
         let renewed = self.keys.clone() + &key_list(&[0, 1, 2, 3].map(successor));
@@ -1041,39 +1110,6 @@ fn a_salt_depends_on_the_secret_the_position_and_the_time_alone() {
 }
 
 #[test]
-#[should_panic(expected = "a true receipt is refused: RetiredSigners")]
-fn known_bug_w89_a_true_receipt_verifies_after_all_its_signers_are_replaced() {
-    let receipt = Log::new(&entries()).receipt(PAID, SIZE, &signers(ORIGIN, 0..4));
-    let verify = |list: &str| {
-        let keys: mendlog_receipt::Keys = list.parse().unwrap();
-        keys.verify_receipt(&receipt.to_string())
-    };
-    let first = key_list(&signers(ORIGIN, 0..6));
-    verify(&first).unwrap();
-    let successors = [0, 1, 2, 3].map(|seat| signer(ORIGIN, seat, 10 + seat));
-    verify(&(first + &key_list(&successors))).expect("a true receipt is refused");
-}
-
-#[test]
-#[should_panic(expected = "a retired key has become current")]
-fn known_bug_w96_old_proofs_leave_a_seats_current_key_last() {
-    let proof = Log::new(&entries()).receipt(PAID, SIZE, &signers(ORIGIN, 0..4));
-    let current = key_list(&[signer(ORIGIN, 5, 17)]);
-    let list = key_list(&signers(ORIGIN, 0..5)) + &current;
-    let mut keys: mendlog_receipt::Keys = list.parse().unwrap();
-    let is_current = |keys: &mendlog_receipt::Keys| keys.to_string().ends_with(&current);
-    assert!(is_current(&keys));
-
-    for seed in [16, 17] {
-        let key = signer(ORIGIN, 5, seed).public_key().bytes;
-        let extended = keys.with_proved_key(&proof.to_string(), |_| Ok((5, key)));
-        keys = extended.unwrap();
-    }
-
-    assert!(is_current(&keys), "a retired key has become current");
-}
-
-#[test]
 fn the_vectors_of_receipts_have_not_changed() {
     let mut vectors = Vectors {
         list: Vec::new(),
@@ -1089,6 +1125,7 @@ fn the_vectors_of_receipts_have_not_changed() {
     vectors.add_member_keys();
     vectors.add_retired_keys();
     vectors.add_current_key_of_another_log();
+    vectors.add_order_of_proofs();
     let made = json!({"keys": vectors.keys, "vectors": vectors.list});
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(VECTORS, format!("{made:#}\n")).unwrap();

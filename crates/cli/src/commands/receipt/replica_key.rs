@@ -47,6 +47,24 @@ impl ReplicaKey {
         }))
     }
 
+    /// Says when each successor's key was current, so that the proof of an earlier member's key cannot
+    /// displace it. A founder has no predecessor.
+    ///
+    /// A dishonest member could claim a far position, and so outlast its own successor. A claim is
+    /// therefore cut back to what half of the answers reach.
+    pub fn position_comments(all: &[Self]) -> Vec<String> {
+        let mut positions = Vec::from_iter(all.iter().map(|it| it.status.applied_position));
+        positions.sort_unstable();
+        let reached = positions[(positions.len() - 1) / 2];
+        let successors = all.iter().filter(|it| it.member != it.key.name.replica);
+        successors
+            .map(|it| {
+                it.key
+                    .position_comment(it.status.applied_position.min(reached))
+            })
+            .collect()
+    }
+
     /// Checks that a majority of the cluster give each successor the seat that it claims.
     pub fn check_seats(all: &[Self]) -> Result {
         for claim in all.iter().filter(|it| it.member != it.key.name.replica) {
@@ -118,6 +136,23 @@ mod tests {
                 ..Default::default()
             },
         }
+    }
+
+    #[test]
+    fn a_successor_cannot_date_its_key_ahead_of_the_others() {
+        let mut all = [
+            answer(0, 0, 4),
+            answer(1, 1, 4),
+            answer(2, 2, 4),
+            answer(6, 4, 4),
+        ];
+        for (it, applied) in all.iter_mut().zip([7, 50, 51, u64::MAX]) {
+            it.status.applied_position = applied;
+        }
+        assert_eq!(
+            ReplicaKey::position_comments(&all),
+            [all[3].key.position_comment(50)]
+        );
     }
 
     #[test]

@@ -46,35 +46,39 @@ public final class ReceiptKeys {
   private static final String UNKNOWN = "the entry is of a kind that this version does not know";
 
   private final List<ReplicaKey> keys;
+  private final KeyOrder order;
 
-  private ReceiptKeys(List<ReplicaKey> keys) {
-    this.keys = keys;
+  private ReceiptKeys(KeyOrder order) {
+    this.keys = order.keys();
+    this.order = order;
   }
 
   /** Parses the text that {@code mendlog receipt keys} prints. */
   public static ReceiptKeys parse(String text) {
-    List<ReplicaKey> keys =
+    List<String> lines =
         Arrays.stream(text.split("\n"))
             .map(line -> OUTER_SPACE.matcher(line).replaceAll(""))
+            .toList();
+    List<ReplicaKey> keys =
+        lines.stream()
             .filter(line -> !line.isEmpty() && !line.startsWith("#"))
             .map(ReplicaKey::parse)
             .toList();
     require(!keys.isEmpty(), "the list of keys is empty");
     keys.forEach(key -> keys.forEach(key::checkAgreesWith));
-    return new ReceiptKeys(keys);
+    return new ReceiptKeys(KeyOrder.of(keys, lines));
   }
 
   /** The list as text, which {@link #parse} reads. */
   public String text() {
-    return keys.stream().map(key -> key.line() + "\n").collect(Collectors.joining());
+    return order.text();
   }
 
   /**
    * Verifies the proof that {@code mendlog member replace} saved for a successor, and returns this
-   * list with that member's key added. Add proofs in the order of the replacements.
+   * list with that member's key added. An earlier member's key does not displace a later one's.
    */
   public ReceiptKeys withMemberKey(String proof) {
-    // A proof that was added long ago may be given again, when all its signers have retired.
     VerifiedReceipt verified = verifyLeaf(proof);
     String origin = verified.checkpoint().origin();
     ReplicaKey known = keys.stream().filter(key -> key.origin().equals(origin)).findAny().orElseThrow();
@@ -89,12 +93,18 @@ public final class ReceiptKeys {
             && verified.entry().outcome().equals(Optional.of(Outcome.ACCEPTED))
             && added.getIncarnation() == incarnation,
         "the receipt is authentic, but its entry gives no member a key");
-    String line = known.sibling(added.getReplica(), added.getKey().toByteArray()).line();
-    if (keys.stream().anyMatch(key -> key.line().equals(line))) {
-      return this;
+    ReplicaKey key = known.sibling(added.getReplica(), added.getKey().toByteArray());
+    try {
+      requireCurrentSigner(verified.checkpoint());
+    } catch (MendlogException.NotVerified retired) {
+      // A proof that was added long ago may be given again, when all its signers have retired.
+      // They may also have forged it, so it must move no key.
+      if (order.lastIndexOf(key) >= 0) {
+        return this;
+      }
+      throw retired;
     }
-    requireCurrentSigner(verified.checkpoint());
-    return parse(text() + line);
+    return parse(order.with(key, verified.entry().position()).text());
   }
 
   /**
