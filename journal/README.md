@@ -158,6 +158,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |
 | [denying-replicas.md](denying-replicas.md) | Denying the replicas' own certificates |
+| [limits-of-knowledge.md](limits-of-knowledge.md) | Five things that cannot be known, and what it would take |
 | [retired-keys.md](retired-keys.md) | Retired receipt keys |
 | [loss-notes.md](loss-notes.md) | Consent to a loss names its blocks |
 | [checks-of-waits.md](checks-of-waits.md) | Making the tests of waits strict again |

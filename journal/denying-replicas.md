@@ -16,3 +16,6 @@ A voter that does not answer counts as lost. The handshake ignores the deny list
 The primary already ignored writes from an older revision. The frontend now hands such a request back to be checked again, where it would have resent it, and a batch has at most one.
 
 A denial needs no second person, so approvals are no way round this. A replica of the previous release does not check.
+
+**The decision has since moved into the core.** The server had counted the certificates itself, so the simulator ran only the check of the revision. Now the server only dials,
+and offers the request again with each answer. The replica counts, against the denials and the roster that it has at that moment, which are also the revision that it forwards with.

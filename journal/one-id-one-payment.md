@@ -70,4 +70,3 @@ Each of these has two histories that look the same to whatever must decide, and 
 | K27, `--never-imported` | The word is true | It is false | The statements, which the flag skips only once they have proved too long to read |
 | [W1](bugs/W1.md) | A payee finds a new payment under a random ID | It finds a penny that hides an old payment | Only the archive. Stopping early would bring back [N3](bugs/N3.md), a wrong answer |
 | [K41](bugs/K41.md) | A version 7 ID was paid and forgotten | The same 128 bits were drawn at random | Nothing. A new `created_at` cannot, since a retry may have one |
-| K38 | The replica that cannot read its superblock has the only copy | It has none, or another ledger's | Nothing until it has read its disk, since it does not know its own ledger. It counts as stopped, and `DATA_LOSS` speaks only of replicas in reach |

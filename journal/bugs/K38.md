@@ -1,15 +1,16 @@
 # K38: `DATA_LOSS` shows while the only copy's replica waits for its superblock
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of [the suspicions about disks](../suspicions/disks.md), by a model.
 
 **How it showed.** Five replicas had a damaged copy of an entry. The sixth had an intact one, and could not read its superblock. Writes got `DATA_LOSS` for ten seconds.
 
-**Cause.** A replica sends nothing until it has read or given up its superblock, so it counts as stopped.
+**Cause.** A replica sent nothing until it had read or given up its superblock, so it counted as stopped.
 
-**Fix.** Not built. That replica does not know its own ledger yet: see [the design](../one-id-one-payment.md#what-stays-open). Saying `UNAVAILABLE` whenever a replica is silent would hide a real loss for as long as one is down. Nothing is lost, and clients retry after both.
+**Fix.** It answers gossip with `Opening`. Its peers then say `UNAVAILABLE`, which is true whether it has the entry or not, until it has had time to give the block.
+Putting off the loss itself was rejected, since writes would go on past an entry that may be lost. A replica that is down still counts as out of reach.
 
-**Test.** `known_bug_k38_an_entry_is_not_called_lost_while_its_holder_waits_for_its_superblock` is expected to fail.
+**Test.** `an_entry_is_not_called_lost_while_its_holder_waits_for_its_superblock`
 
-**Cost.** None.
+**Cost.** A real loss reads as `UNAVAILABLE` for as long as some replica cannot read its disk. The status names both.

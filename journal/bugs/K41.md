@@ -1,6 +1,6 @@
 # K41: an ID of 128 random bits can be refused as too old
 
-**Status:** open
+**Status:** a limit of the design
 
 **Found by** the black-box checker, by a model.
 
@@ -8,8 +8,6 @@
 
 **Cause.** About one such ID in 10,000 has the bits of a version 7 UUID with a past date.
 
-**Fix.** None is possible from the ID: see [the design](../one-id-one-payment.md#what-stays-open). Reading dates from before 2024 as random would leave one in 200,000, but would pay again any such ID that a ledger has already forgotten. Nothing is paid, and a UUID library never makes such an ID.
+**Why it stays.** See [the two histories](../limits-of-knowledge.md#a-random-id-that-looks-old). Nothing is paid, and a UUID library never makes such an ID.
 
-**Test.** `known_bug_k41_a_new_id_that_looks_like_an_old_version_7_one_is_paid` is expected to fail.
-
-**Cost.** None.
+**Test.** `a_new_id_that_looks_like_a_forgotten_version_7_one_is_refused`

@@ -1,6 +1,6 @@
 # K45: clients believe a replica's certificate after it is denied
 
-**Status:** open
+**Status:** a limit of the design
 
 **Found by** a review of the known limits, by a model.
 
@@ -12,7 +12,6 @@
 that was outside a view exit as removed. They now take no roster, address or console sample from it, and send it no sample, which has each bank's traffic.
 `crates/cli/tests/cli/removed_members.rs` shows that. Logging a denial at the removal would not do: the serial number of a member that is down is unknown, and it could no longer be told.
 
-**Why the rest is open.** A new client hears only from whoever answers at its address, so no list from the cluster can protect it. A running client could learn the denied serial numbers from the status.
-That has not been built, and Python's gRPC does not show a client the server's certificate. A certificate that names only its own machine's hosts is of no use once those leave the banks' lists.
+**Why the rest stays.** See [the two histories](../limits-of-knowledge.md#a-replicas-stolen-certificate). A short life bounds the harm, and `docs/keys.md` has the steps.
 
-**Test.** `known_bug_k45_a_client_refuses_a_replicas_certificate_that_has_been_denied`.
+**Test.** `a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need_no_restart`

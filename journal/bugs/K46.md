@@ -1,6 +1,6 @@
 # K46: a starting replica knows no logged denial
 
-**Status:** open
+**Status:** a limit of the design
 
 **Found by** a review of the known limits, by a model.
 
@@ -15,11 +15,12 @@ Refusing that call was tried first, and failed two tests of the promise that `Ge
 An earlier copy of the list was removed because it stood in for the file, and went back with the data disk. This one only adds denials, and is on another volume.
 Having peers send their lists was rejected: one stale list could then keep a cold start's replicas apart.
 
-**What no fix can do.** A replica that was down or cut off at a denial cannot know of it. It must admit peers in order to learn, and the operator in order to end a wait.
-Whatever it shows of the ledger meanwhile is from before the denial.
-That part stays open, as `known_bug_k46_a_replica_that_missed_a_denial_shows_that_auditor_no_figures`. A review of the replaced tests, by a model, found that no test showed it any more.
+**A replica that is cut off while it runs** went on showing figures, and auditors and monitors saw them even at a start. Now only an operator sees any,
+unless the replica has applied all that a majority had committed three seconds ago. A monitor keeps the metrics that `--http` shows to anyone, or no alert could describe an outage.
 
-**Test.** `a_replica_that_missed_a_denial_shows_that_bank_no_figures`, `a_replica_that_starts_on_an_empty_disk_keeps_its_denials_until_it_has_caught_up` and
-`a_line_that_is_never_logged_outlasts_a_restart_with_an_unusable_file`.
+**Why the rest stays.** See [the two histories](../limits-of-knowledge.md#a-denial-that-a-replica-has-missed).
 
-**Cost.** One more file beside the founding file, which lags a change by a quarter of a second.
+**Test.** `a_replica_that_may_have_missed_a_denial_knows_it`, `a_replica_that_may_have_missed_a_denial_shows_its_figures_only_to_an_operator`,
+`a_replica_that_starts_on_an_empty_disk_keeps_its_denials_until_it_has_caught_up` and `a_line_that_is_never_logged_outlasts_a_restart_with_an_unusable_file`.
+
+**Cost.** One more file beside the founding file, which lags a change by a quarter of a second. In an outage, `mendlog status` needs an operator's certificate to show more than the trouble.

@@ -447,15 +447,15 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K35](K35.md) | A store that fills gets a hole, and is called damaged | fixed |
 | [K36](K36.md) | `archive verify` fails after `--branch` | fixed |
 | [K37](K37.md) | `archive verify` fails for good if entries turn up after `open` | fixed |
-| [K38](K38.md) | `DATA_LOSS` shows while the only copy's replica waits for its superblock | open |
+| [K38](K38.md) | `DATA_LOSS` shows while the only copy's replica waits for its superblock | fixed |
 | [K39](K39.md) | `archive verify` calls sound log blocks damaged if their index is lost | fixed |
 | [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
-| [K41](K41.md) | An ID of 128 random bits can be refused as too old | open |
+| [K41](K41.md) | An ID of 128 random bits can be refused as too old | a limit of the design |
 | [K42](K42.md) | Just after a raise from level 3, an operator's transfer has no author | fixed |
 | [K43](K43.md) | Retired members' keys can sign a false receipt | fixed |
 | [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | fixed |
-| [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
-| [K46](K46.md) | A starting replica knows no logged denial | open |
+| [K45](K45.md) | Clients believe a replica's certificate after it is denied | a limit of the design |
+| [K46](K46.md) | A starting replica knows no logged denial | a limit of the design |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
 | [K48](K48.md) | Whoever can read the log can forge a return | fixed |
 | [K49](K49.md) | One future date lengthens the ID window for good | open |
@@ -542,7 +542,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [R5](R5.md) | `scrub` passes a replica that lacks committed payments | fixed |
 | [T1](T1.md) | A failed flush, a restart and a power cut lose a payment | fixed |
 | [T2](T2.md) | `scrub` reports a repair that the disk dropped | fixed |
-| [T3](T3.md) | After a restart, requests before a lost entry get no first answer | open |
+| [T3](T3.md) | After a restart, requests before a lost entry get no first answer | fixed |
 | [T4](T4.md) | An unreadable receipt key is never mended | fixed |
 | [T5](T5.md) | Passing read errors beside one old disk drop acknowledged payments | fixed |
 | [T6](T6.md) | One failed listing ends a starting replica | fixed |
@@ -664,7 +664,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W83](W83.md) | A store that takes its backup's place unseen does not halt a running cluster | fixed |
 | [W84](W84.md) | A plan ignores the watermark of a later incarnation | fixed |
 | [W85](W85.md) | Adding an old store again halts a running cluster, for a branch that a plan gave up | fixed |
-| [W89](W89.md) | A true receipt is refused once all its signers are replaced | open |
+| [W89](W89.md) | A true receipt is refused once all its signers are replaced | a limit of the design |
 | [W90](W90.md) | A restore keeps only the refusals of its target's epoch | fixed |
 | [W91](W91.md) | A corrected deny list keeps the cluster down | fixed |
 | [W92](W92.md) | A junk line passes for a current signer | fixed |

@@ -50,9 +50,10 @@ pub struct CallToken(pub u64);
 pub enum Call {
     /// Logs and applies a request, at most once however often it is sent.
     Write(Request),
-    /// Like `Write`, for a request that is safe only while the denials have this revision. Once they
-    /// have another, it is no longer forwarded, and gets [`Reply::DenialsChanged`].
-    WriteAtRevision(Request, u64),
+    /// Like `Write`, for a request that denies certificates. It gets [`Reply::NoQuorum`] unless enough
+    /// voters present others. If the denials change before it is logged, it is no longer forwarded, and
+    /// gets [`Reply::DenialsChanged`].
+    Deny(Request, crate::Presented),
     /// Looks up a request's first answer, linearizably, and logs nothing.
     FirstAnswer(Request),
     /// Runs a linearizable query.
@@ -81,8 +82,10 @@ pub enum Reply {
     /// Like `Written`, for transfers with outcomes that [hide their first ones](Receipt::repeats).
     /// Each of those is explained.
     Repeated(Receipt, Vec<Repeat>),
-    /// An answer to [`Call::WriteAtRevision`]. The request itself may have made the change.
+    /// An answer to [`Call::Deny`]. The request itself may have made the change.
     DenialsChanged,
+    /// An answer to [`Call::Deny`]. This call has logged nothing, but an earlier one may have.
+    NoQuorum(crate::NoQuorum),
     /// The answer to [`Call::FirstAnswer`] if the request had not run when the call began.
     NeverRan,
     /// The result of a query.
@@ -293,6 +296,12 @@ pub enum Unavailability {
     /// will go on from where this one stopped. No replica sends this to another.
     #[error("the read of the archive has not finished, so send it again")]
     Unfinished,
+    /// Committed data is damaged on every replica that has read its disk, and another has yet to. No
+    /// replica sends this to another.
+    #[error(
+        "some committed data is damaged, and a replica that may have a copy has yet to read its disk"
+    )]
+    UnreadDisk,
 }
 
 impl Rejection {
@@ -318,7 +327,7 @@ impl Rejection {
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 30] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -337,6 +346,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Denied),
         Self::Unavailable(Unavailability::Archive),
         Self::Unavailable(Unavailability::Unfinished),
+        Self::Unavailable(Unavailability::UnreadDisk),
         Self::Unavailable(Unavailability::Disconnected),
         Self::Unavailable(Unavailability::Waiting),
         Self::DataLoss,
@@ -365,6 +375,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::CutOff) => "unavailable_cut_off",
             Self::Unavailable(Unavailability::LeftBehind) => "unavailable_left_behind",
             Self::Unavailable(Unavailability::Unfinished) => "unavailable_unfinished",
+            Self::Unavailable(Unavailability::UnreadDisk) => "unavailable_unread_disk",
             Self::Unavailable(Unavailability::Joining) => "unavailable_standby",
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",

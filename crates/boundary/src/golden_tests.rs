@@ -1056,6 +1056,7 @@ fn bodies() -> Vec<Body> {
             is_new_machine: true,
         })),
         Body::CommitRecorded { blocks: 1 },
+        Body::Opening,
         Body::ServingSince { view: VIEW },
         Body::NamedClearance {
             changes: 1,

@@ -12,6 +12,7 @@ mod blocked;
 pub mod config;
 #[allow(missing_docs)]
 pub mod context;
+mod denial_check;
 mod effect;
 #[cfg(test)]
 mod golden_tests;
@@ -37,6 +38,7 @@ pub use blocked::Blocked;
 pub use config::{
     ArchiveConfig, Config, HashSeed, InvalidTuning, Machine, ROLL_CALL_WAIT, Tuning, WatermarkFile,
 };
+pub use denial_check::{NoQuorum, Presented};
 pub use effect::Effect;
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};

@@ -123,9 +123,8 @@ impl Permits {
     /// What to tell a caller whose look-up has waited too long, if look-ups may not start.
     pub fn lookup_refusal(&self) -> Option<Rejection> {
         let blocked = self.retries.as_ref().err()?;
-        let loss = self.halt().filter(|&it| *it == Blocked::EntryLost);
         let passing = Rejection::Unavailable(Unavailability::Reloading);
-        Some(loss.unwrap_or(blocked).rejection().unwrap_or(passing))
+        Some(blocked.rejection().unwrap_or(passing))
     }
 }
 

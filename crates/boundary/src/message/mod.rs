@@ -231,6 +231,9 @@ pub enum Body {
 
     /// What the sender's machine remembers apart from its data disk.
     Watermark(Box<WatermarkClaim>) = 165,
+
+    /// The reply to gossip from a process that has yet to read its disk, and so knows no founding.
+    Opening = 225,
 }
 
 impl Body {
@@ -285,6 +288,7 @@ impl Body {
             }
             Self::Machine(_) => WireVersion::V14,
             Self::PeerStores(_) => WireVersion::EVIDENCE,
+            Self::Opening => WireVersion::V14,
             Self::BucketNews(..) => WireVersion::FINALITY,
             Self::Watermark(_) | Self::NamedClearance { .. } => WireVersion::EVIDENCE,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
@@ -481,8 +485,8 @@ impl Message {
     /// The first wire version that has this message. The message must not be sent on a link that
     /// has negotiated an older version, because the peer could not decode it.
     pub fn since(&self) -> WireVersion {
-        self.stamp
-            .map_or(self.body.since(), |_| WireVersion::FINALITY)
+        let body = self.body.since();
+        self.stamp.map_or(body, |_| body.max(WireVersion::FINALITY))
     }
 
     /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the
@@ -566,6 +570,7 @@ impl Message {
             Body::AcceptedTime(_) => "accepted-time",
             Body::BucketNews(..) => "bucket-news",
             Body::PeerStores(_) => "peer-stores",
+            Body::Opening => "opening",
             Body::WindowCapacity { .. } => "window-capacity",
             Body::WindowDivision { .. } => "window-division",
         }

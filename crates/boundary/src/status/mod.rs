@@ -139,6 +139,9 @@ pub struct Status {
     pub restored_at: Option<Position>,
     /// Whether the operator has yet to open the ledger after a restore.
     pub closed: bool,
+    /// Whether this replica has every denial that was answered until a few seconds ago. If not, any
+    /// caller may have been denied.
+    pub has_fresh_denials: bool,
     /// While the ledger is closed, why this replica may lack one of the cluster's stores, and what to
     /// do about it.
     pub lacked_store: Option<LackedStore>,

@@ -250,21 +250,60 @@ async fn a_replica_that_missed_a_denial_shows_that_bank_no_figures() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a denied auditor sees the figures")]
-async fn known_bug_k46_a_replica_that_missed_a_denial_shows_that_auditor_no_figures() {
+async fn a_replica_that_may_have_missed_a_denial_shows_its_figures_only_to_an_operator() {
     let mut cluster = Cluster::secure(3).await;
-    cluster.certs("--dir certs --issue auditor");
+    cluster.certs("--dir certs --issue auditor,auditor-eve,monitor");
+    let sees_status = |cluster: &Cluster, holder| {
+        status_as(cluster, holder).is_ok_and(|it| it.get("peers").or(it.get("version")).is_some())
+    };
+    let sees_page = |cluster: &Cluster, holder: &str, page: &str| {
+        let [ca, cert, key] = cluster.files_of(&format!("certs/{holder}"));
+        let mut curl = std::process::Command::new("curl");
+        curl.arg("--cacert")
+            .arg(ca)
+            .arg("--cert")
+            .arg(cert)
+            .arg("--key")
+            .arg(key);
+        curl.args(["--fail", &format!("https://{}/{page}", cluster.address(0))]);
+        curl.output().unwrap().status.success()
+    };
+    let sees_hash = |cluster: &Cluster, holder: &str| {
+        let call = "ReplicaService/GetStateHash";
+        cluster
+            .curl(&format!("certs/{holder}"), call, &json!({}))
+            .is_ok()
+    };
+    let sight = |cluster: &Cluster, holder| {
+        let pages =
+            ["metrics", "console.json", "banks.json"].map(|it| sees_page(cluster, holder, it));
+        (sees_status(cluster, holder), pages)
+    };
     cluster.kill([0]).settle().await;
-    operate(&cluster, "access deny auditor");
+    operate(&cluster, "access deny auditor-eve");
     cluster.kill([1, 2]).start([0]);
     eventually(async || status_as(&cluster, "operator")).await;
+    assert_eq!(sight(&cluster, "auditor-eve"), (false, [false; 3]));
+    assert!(!sees_hash(&cluster, "auditor-eve"));
 
-    let status = status_as(&cluster, "auditor");
-
-    assert!(
-        !status.is_ok_and(|it| it.get("peers").or(it.get("version")).is_some()),
-        "a denied auditor sees the figures"
-    );
+    // The same holds for a replica that loses touch while it runs.
+    cluster.start([1, 2]).settle().await;
+    let until = async |cluster: &Cluster, holder, expected| {
+        let seen = || sight(cluster, holder);
+        eventually(async || {
+            (seen() == expected)
+                .then_some(())
+                .ok_or(format!("{holder}: {:?}", seen()))
+        })
+        .await
+    };
+    until(&cluster, "auditor", (true, [true; 3])).await;
+    assert!(sees_hash(&cluster, "auditor"));
+    cluster.kill([1, 2]);
+    until(&cluster, "auditor", (false, [false; 3])).await;
+    assert_eq!(sight(&cluster, "bank-1"), (false, [false; 3]));
+    assert_eq!(sight(&cluster, "monitor"), (false, [true, false, false]));
+    assert_eq!(sight(&cluster, "operator"), (true, [true; 3]));
 }
 
 fn status_as(cluster: &Cluster, holder: &str) -> Result<serde_json::Value, String> {

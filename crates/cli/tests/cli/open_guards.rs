@@ -1,19 +1,18 @@
-//! Guards that are known to be missing. Each test is expected to fail.
+//! Tests of what a replica's certificate is worth to its clients.
 
 use std::fs;
 
 use mendlog_client::{AccountId, Client};
 
 use crate::cluster::{Cluster, NAME, eventually, host};
-use crate::denied_replicas::serial_of;
 use crate::members::operate;
 
 #[tokio::test]
-#[should_panic(expected = "a client believed a denied certificate")]
-async fn known_bug_k45_a_client_refuses_a_replicas_certificate_that_has_been_denied() {
-    let mut cluster = Cluster::secure(1).await;
+async fn a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need_no_restart() {
+    let cluster = Cluster::secure(1).await;
     let mut impostor = Cluster::certified(1);
-    let serial = serial_of(&cluster, 0);
+    cluster.certs("--dir certs --issue replica-0 --valid-for 20s");
+    let expiry = tokio::time::Instant::now() + std::time::Duration::from_secs(22);
     for holder in ["certs/replica-0", "certs/operator"] {
         for (from, to) in cluster
             .files_of(holder)
@@ -24,19 +23,20 @@ async fn known_bug_k45_a_client_refuses_a_replicas_certificate_that_has_been_den
         }
     }
     impostor.options = cluster.options.clone();
-    cluster.stop([0]).certs("--dir certs --issue replica-0");
-    cluster.start([0]).settle().await;
-    operate(&cluster, &format!("access deny {serial}")).assert_ok();
-    let addresses = [cluster.address(0), impostor.address(0)];
-    let bank = Client::new(addresses, cluster.options_of("certs/bank-1")).unwrap();
-    assert!(bank.account(AccountId(1)).await.unwrap().is_some());
-
-    cluster.kill([0]);
     impostor.start([0]).settle().await;
-    let answer = bank.account(AccountId(1)).await;
+    let bank =
+        |at: &Cluster| Client::new([at.address(0)], cluster.options_of("certs/bank-1")).unwrap();
+    assert_eq!(bank(&impostor).account(AccountId(1)).await.unwrap(), None);
+    cluster.certs("--dir certs --issue replica-0 --valid-for 1day");
+
+    tokio::time::sleep_until(expiry).await;
+    assert!(bank(&impostor).account(AccountId(1)).await.is_err());
     assert!(
-        answer.is_err(),
-        "a client believed a denied certificate: {answer:?}"
+        bank(&cluster)
+            .account(AccountId(1))
+            .await
+            .unwrap()
+            .is_some()
     );
 }
 

@@ -129,6 +129,7 @@ impl Replica {
             incarnation: ledger.incarnation,
             restored_at: ledger.restored_at,
             closed: ledger.closed,
+            has_fresh_denials: self.requests.has_fresh_denials(&self.cx),
             lacked_store: ledger.closed.then(lacked_store).flatten(),
             foreign_peers: self.support.fencing.founder().foreign_peers(&self.cx),
             neighbours: self.support.cluster.peers().sites.neighbours(&self.cx),

@@ -71,7 +71,7 @@ impl Replica {
         self.reopener.on_call(token, &call);
         match call {
             Call::Write(_)
-            | Call::WriteAtRevision(..)
+            | Call::Deny(..)
             | Call::FirstAnswer(_)
             | Call::Read(..)
             | Call::Tail(_) => {
@@ -122,7 +122,10 @@ impl Replica {
     pub fn receive(&mut self, now: Now, from: MemberId, message: Message) {
         self.tick(now);
         if let Stage::Opening(unreadable) = &mut self.stage {
-            return unreadable.observe(&self.cx, from, &message);
+            return unreadable.observe(&mut self.cx, from, &message);
+        }
+        if let Body::Opening = message.body {
+            return self.opening_peers.hear(&self.cx, from);
         }
         if !self.support.members.admit(&mut self.cx, from, &message) {
             return;
@@ -197,6 +200,7 @@ impl Replica {
             }
             // `Self::receive` has already handled these.
             Body::Announce(_)
+            | Body::Opening
             | Body::Roster(_)
             | Body::Machine(_)
             | Body::Watermark(_)

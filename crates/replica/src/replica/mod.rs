@@ -24,6 +24,7 @@ mod invariants;
 mod life_cycle;
 mod moving;
 mod open;
+mod opening_peers;
 mod replication;
 mod requests;
 mod roster;
@@ -59,6 +60,7 @@ pub struct Replica {
     /// The calls for a scrub or a state hash that arrived while this replica was joining, each with
     /// its deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
+    opening_peers: opening_peers::OpeningPeers,
     replication: Replication,
     requests: Requests,
     support: Support,
@@ -75,6 +77,7 @@ impl Replica {
             self.poll_owners();
             self.check_invariants();
         }
+        self.opening_peers.soften_refusals(&mut self.cx);
         self.reopener.on_effects(self.cx.boot, &mut self.cx.effects);
         effects.append(&mut self.cx.effects);
         self.cx.wake

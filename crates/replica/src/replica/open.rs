@@ -239,6 +239,7 @@ impl Replica {
             stage: Stage::Joining,
             reopener,
             deferred: VecDeque::new(),
+            opening_peers: Default::default(),
             replication,
             requests,
             support: Support {

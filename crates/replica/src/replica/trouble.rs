@@ -297,7 +297,8 @@ impl Replica {
             .summary()
             .loss
             .map(|_| &Blocked::EntryLost);
-        let halt = match recorded.or(self.support.permits.blocked())? {
+        let blocked = recorded.or(self.support.permits.blocked())?;
+        let halt = match blocked {
             Blocked::EntryLost => self.why_entry_lost(),
             Blocked::ArchiveLost => self.why_archive_lost(),
             Blocked::LogFull => {
@@ -312,6 +313,13 @@ impl Replica {
             }
             Blocked::Waiting(wait) => return Some(wait.to_string()),
             Blocked::Closed | Blocked::Starting | Blocked::Unconfirmed => return None,
+        };
+        let opening = self.opening_peers.members(&self.cx);
+        let halt = match blocked {
+            Blocked::EntryLost | Blocked::ArchiveLost if !opening.is_empty() => format!(
+                "members {opening:?} have yet to read their disks, and may have a copy; apart from those, {halt}"
+            ),
+            _ => halt,
         };
         Some(match self.support.permits.wait() {
             Some(wait) => format!("{halt}; also, {wait}"),

@@ -2,8 +2,8 @@
 //!
 //! A failed read may be a bad sector, which only a write will fix. But it may also be wrong
 //! permissions, a lack of file descriptors or a disconnected disk, and then a write would destroy
-//! an intact superblock. So the replica stays up, rejects calls, sends nothing, and keeps rereading
-//! the disk until one of these holds:
+//! an intact superblock. So the replica stays up, rejects calls, tells its peers only that it is
+//! opening, and keeps rereading the disk until one of these holds:
 //!
 //! - The reads succeed, or those that still fail cannot affect the result. The replica then starts
 //!   as usual.
@@ -163,9 +163,12 @@ impl Unreadable {
         earlier.filter(|peer| !is_sound(peer)).count() as u32
     }
 
-    /// Records the trust level and the log's rank from a peer's gossip. All other messages are
+    /// Answers a peer's gossip, and records its trust level and its log's rank. All other messages are
     /// ignored. The roster is on the disk, so each peer is believed about its own place.
-    pub fn observe(&mut self, cx: &Context, member: MemberId, message: &Message) {
+    pub fn observe(&mut self, cx: &mut Context, member: MemberId, message: &Message) {
+        if let Body::Gossip(_) = message.body {
+            cx.send_to_member(member, Body::Opening);
+        }
         let from = message.place_of(member);
         if let Body::Gossip(gossip) = &message.body
             && cx.members.voters().contains(from)
@@ -189,7 +192,7 @@ impl Unreadable {
 
     /// Whether it is safe to give up on the unreadable sectors and start with `hard_state`. It is
     /// safe if the replica would still count in quorums, or if its peers could form a view without
-    /// its log, once every replica has answered. Replicas that wait here send nothing, so they must
+    /// its log, once every replica has answered. Replicas that wait here do not gossip, so they must
     /// not wait for each other.
     ///
     /// Starting cannot be undone: `hard_state` soon overwrites the superblock, even if the old one

@@ -15,6 +15,8 @@ mod admission;
 mod batch_slots;
 mod batch_timer;
 mod congestion;
+mod denial_freshness;
+pub(crate) mod denial_guard;
 mod division_note;
 mod fair_queue;
 mod frontend;
@@ -42,6 +44,7 @@ use mendlog_state::{Query, Receipt};
 use mendlog_vsr::BootId;
 
 pub(crate) use batch_timer::DiskActivity;
+pub(crate) use denial_freshness::DenialFreshness;
 pub(crate) use division_note::DivisionNote;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::{CallSource, Frontend};

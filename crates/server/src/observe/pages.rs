@@ -170,7 +170,17 @@ impl Pages {
                 .await
                 .map_err(|_| "stuck".to_owned())
         };
+        let has_figures = matches!(path, "/console.json" | "/banks.json" | "/metrics");
+        let is_doubted = has_figures
+            && holder.is_some_and(|it| !Right::Operate.is_held_by(it))
+            && !status().await.is_ok_and(|it| it.has_fresh_denials);
+        // Alerts must go on working in an outage, so a monitor keeps the metrics that `--http` shows to anyone.
+        let keeps_open_metrics = path == "/metrics" && matches!(holder, Some(Holder::Monitor(_)));
+        let port = if is_doubted { Port::Open } else { port };
         let found = match path {
+            _ if is_doubted && !keeps_open_metrics => Err(
+                "this replica is out of touch with its cluster, and shows its figures only to an operator".into(),
+            ),
             "/console.json" => Ok((JSON, self.monitor.console().into())),
             "/rights.json" => Ok((JSON, format!(r#"{{"may_audit":{may_audit}}}"#).into())),
             "/banks.json" => Ok((JSON, self.monitor.banks().into())),

@@ -1,57 +1,31 @@
-//! Refuses a denial of certificates that would leave too few replicas connected to undo it.
-//!
-//! The replica that takes the call dials every voter, to see which certificate it presents now. The
-//! request is then logged only if no other denial comes first, and is otherwise checked again.
-
-use std::collections::BTreeSet;
+//! Finds out which certificates the members present now, for a request that denies certificates.
+//! The replica decides from those whether the denial leaves a quorum.
 
 use connectrpc::ConnectError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use mendlog_base::MemberId;
-use mendlog_ledger::{CertificateSerial, Denials, Request, Subject};
-use mendlog_replica::{Call, Rejection, Reply};
+use mendlog_ledger::{CertificateSerial, Request};
+use mendlog_replica::{Call, NoQuorum, Presented, Rejection, Reply};
 use mendlog_state::Query;
 
 use super::dispatch::Dispatcher;
 use super::{CallerContext, Shared, first_answer};
 use crate::config::PEER_TIMEOUT;
 
-/// A denial after which no quorum is known to be left.
-pub(super) struct NoQuorum {
-    /// The voters that present one of the certificates, and that certificate.
-    in_use: Vec<(MemberId, CertificateSerial)>,
-    /// How many voters answered with a certificate that would still be good.
-    left: usize,
-    needed: usize,
-}
-
-impl NoQuorum {
-    /// Whether other certificates than this one are known to have caused the refusal.
-    pub fn spares(&self, serial: CertificateSerial) -> bool {
-        !self.in_use.is_empty() && self.in_use.iter().all(|it| it.1 != serial)
+/// What to tell the caller of a denial that the replica has refused.
+pub(super) fn refusal(no_quorum: NoQuorum) -> ConnectError {
+    let NoQuorum { left, needed, .. } = no_quorum;
+    if no_quorum.in_use.is_empty() {
+        return ConnectError::unavailable(format!(
+            "only {left} replicas showed their certificates, so the denial may leave no quorum; send the same request again"
+        ));
     }
-}
-
-impl From<NoQuorum> for ConnectError {
-    fn from(
-        NoQuorum {
-            in_use,
-            left,
-            needed,
-        }: NoQuorum,
-    ) -> Self {
-        if in_use.is_empty() {
-            return Self::unavailable(format!(
-                "only {left} replicas showed their certificates, so the denial may leave no quorum; send the same request again"
-            ));
-        }
-        let members = BTreeSet::from_iter(in_use.iter().map(|it| it.0.0));
-        Self::failed_precondition(format!(
-            "members {members:?} are using those certificates, so only {left} replicas would be known to serve, and undoing a denial \
-             takes {needed}; nothing was denied; give those members new certificates first"
-        ))
-    }
+    let members = std::collections::BTreeSet::from_iter(no_quorum.in_use.keys().map(|it| it.0));
+    ConnectError::failed_precondition(format!(
+        "members {members:?} are using those certificates, so only {left} replicas would be known to serve, and undoing a denial \
+         takes {needed}; nothing was denied; give those members new certificates first"
+    ))
 }
 
 /// Makes a write, unless it denies the certificates of too many voters.
@@ -61,8 +35,7 @@ pub(super) async fn write(
     caller_context: &CallerContext,
     request: Request,
 ) -> Result<Result<Reply, Rejection>, NoQuorum> {
-    let serials = BTreeSet::from_iter(request.denied_certificates());
-    if serials.is_empty() || shared.security.cert_stats().is_none() {
+    if request.denied_certificates().next().is_none() || shared.security.cert_stats().is_none() {
         return Ok(dispatcher.call(caller_context, Call::Write(request)).await);
     }
     loop {
@@ -71,50 +44,40 @@ pub(super) async fn write(
         if let Err(rejection) = dispatcher.call(caller_context, read).await {
             return Ok(Err(rejection));
         }
-        let denials = shared.replica.denials().denials;
-        if let Err(refusal) = check(shared, &denials, &serials).await {
-            let answer = first_answer::look_up(dispatcher, caller_context, &request).await;
-            return answer.ok_or(refusal);
-        }
-        let write = Call::WriteAtRevision(request.clone(), denials.revision());
-        match dispatcher.call(caller_context, write).await {
+        match offer(shared, dispatcher, caller_context, &request).await {
             Ok(Reply::DenialsChanged) => {}
+            Ok(Reply::NoQuorum(refusal)) => {
+                let answer = first_answer::look_up(dispatcher, caller_context, &request).await;
+                return answer.ok_or(refusal);
+            }
             reply => return Ok(reply),
         }
     }
 }
 
-/// Fails unless a quorum presents certificates that are neither in `denials` nor among `serials`.
-async fn check(
+/// Dials every member, and offers the request again as each answers, so that a member which is down
+/// delays only a refusal.
+async fn offer(
     shared: &Shared,
-    denials: &Denials,
-    serials: &BTreeSet<CertificateSerial>,
-) -> Result<(), NoQuorum> {
-    let is_denied =
-        |serial: &CertificateSerial| denials.subjects().contains(&Subject::Certificate(*serial));
+    dispatcher: &Dispatcher,
+    caller_context: &CallerContext,
+    request: &Request,
+) -> Result<Reply, Rejection> {
     let roster = shared.replica.status().await.roster;
-    if roster.seats() == 1 || serials.iter().all(is_denied) {
-        return Ok(());
-    }
-    let voters = roster.members().filter(|&(place, _)| roster.is_seat(place));
     let ask = async |(_, member)| (member, present_serial(shared, member).await);
-    let mut answers = FuturesUnordered::from_iter(voters.map(ask));
-    let mut count = NoQuorum {
-        in_use: Vec::new(),
-        left: 0,
-        needed: usize::from(roster.seats()) / 2 + 1,
-    };
-    while count.left < count.needed {
-        match answers.next().await {
-            None => return Err(count),
-            Some((member, Some(serial))) if serials.contains(&serial) => {
-                count.in_use.push((member, serial))
-            }
-            Some((_, Some(serial))) if !is_denied(&serial) => count.left += 1,
-            Some(_) => {}
+    let mut answers = FuturesUnordered::from_iter(roster.members().map(ask));
+    let mut presented = Presented::new();
+    loop {
+        let call = Call::Deny(request.clone(), presented.clone());
+        let reply = dispatcher.call(caller_context, call).await;
+        if !matches!(reply, Ok(Reply::NoQuorum(_))) {
+            return reply;
         }
+        let Some((member, serial)) = answers.next().await else {
+            return reply;
+        };
+        presented.extend(serial.map(|it| (member, it)));
     }
-    Ok(())
 }
 
 async fn present_serial(shared: &Shared, member: MemberId) -> Option<CertificateSerial> {

@@ -215,7 +215,8 @@ impl Ledger {
         if request.sets_access() {
             let guarded =
                 denial_guard::write(&self.shared, &self.dispatcher, caller_context, request);
-            return Response::ok(encode::written(id, Box::pin(guarded).await?)?);
+            let reply = Box::pin(guarded).await.map_err(denial_guard::refusal)?;
+            return Response::ok(encode::written(id, reply)?);
         }
         Response::ok(encode::written(
             id,

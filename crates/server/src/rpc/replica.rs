@@ -13,7 +13,7 @@ use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, Service
 use mendlog_api as api;
 use mendlog_ledger::Credentials;
 use mendlog_replica::{
-    ArchiveStatus, BucketHealth, BucketStatus, Call, Decision, PeerStatus, Reply, Role,
+    ArchiveStatus, BucketHealth, BucketStatus, Call, Decision, PeerStatus, Rejection, Reply, Role,
     StateTransferProgress, Status, Unavailability, WaitKind, WireVersion,
 };
 
@@ -32,14 +32,16 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Whether this replica cannot rule out that the log denies a caller.
-    fn may_be_denied(&self, caller_context: &CallerContext) -> bool {
-        let logged = self.shared.replica.denials();
+    /// Whether a caller must be shown no figures, since this replica cannot rule out that the log denies
+    /// it. An operator is shown them even so, or nobody could bring a stopped cluster back.
+    fn may_be_denied(&self, caller_context: &CallerContext, status: &Status) -> bool {
         let credentials = Credentials {
             holder: caller_context.holder,
             certificate: caller_context.certificate,
         };
-        !logged.is_caught_up || logged.denials.covers(credentials)
+        let logged = self.shared.replica.denials().denials;
+        !Right::Operate.is_held_by(credentials.holder)
+            && (!status.has_fresh_denials || logged.covers(credentials))
     }
 
     async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
@@ -60,7 +62,9 @@ impl api::ReplicaService for Replica {
         super::decode::check_known(request.view())?;
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
         let mut denied = Vec::new();
-        let may_watch = Right::Watch.is_held_by(CallerContext::of(&context)?.holder);
+        let caller_context = CallerContext::of(&context)?;
+        let may_be_denied = self.may_be_denied(caller_context, &fresh);
+        let may_watch = Right::Watch.is_held_by(caller_context.holder) && !may_be_denied;
         if !may_watch {
             redact(&mut fresh);
         } else {
@@ -79,7 +83,7 @@ impl api::ReplicaService for Replica {
             fresh.notices.extend(self.shared.directory.notice());
         }
         let mut response = status(&self.shared, fresh);
-        if !may_watch && self.may_be_denied(CallerContext::of(&context)?) {
+        if may_be_denied {
             return Response::ok(bare(response));
         }
         response.denied = denied;
@@ -95,6 +99,12 @@ impl api::ReplicaService for Replica {
         request: ServiceRequest<'_, api::GetStateHashRequest>,
     ) -> ServiceResult<api::GetStateHashResponse> {
         super::decode::check_known(request.view())?;
+        let status = self.status.fresh().await;
+        if self.may_be_denied(CallerContext::of(&context)?, &status) {
+            return Err(encode::refusal(Rejection::Unavailable(
+                Unavailability::Reloading,
+            )));
+        }
         let Reply::StateHash(position, hash) = self.call(&context, Call::StateHash).await? else {
             return Err(encode::mismatch());
         };
@@ -207,7 +217,7 @@ fn redact(status: &mut Status) {
     }
 }
 
-/// Only what a client needs to choose a replica and to say why it waits, for a bank that may be denied.
+/// Only what a client needs to choose a replica and to say why it waits, for a caller that may be denied.
 fn bare(full: api::GetStatusResponse) -> api::GetStatusResponse {
     api::GetStatusResponse {
         cluster: full.cluster,

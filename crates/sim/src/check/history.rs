@@ -75,7 +75,7 @@ impl History {
 
     /// Records the start of a call, and returns its token.
     pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> CallToken {
-        if let Call::Write(request) | Call::WriteAtRevision(request, _) = &call {
+        if let Call::Write(request) | Call::Deny(request, _) = &call {
             let write = self.writes.entry(request.id()).or_default();
             write.awaits_receipt = write.acknowledged.is_none();
             let contents = &mut write.contents;
@@ -148,9 +148,9 @@ impl History {
             seen,
         } = self.calls[token.0 as usize];
         match (call, response) {
-            (Call::WriteAtRevision(..), Ok(Reply::DenialsChanged)) => {}
+            (Call::Deny(..), Ok(Reply::DenialsChanged | Reply::NoQuorum(_))) => {}
             (
-                Call::Write(request) | Call::WriteAtRevision(request, _),
+                Call::Write(request) | Call::Deny(request, _),
                 Ok(reply @ (Reply::Written(receipt) | Reply::Repeated(receipt, _))),
             ) => {
                 let repeats = match reply {

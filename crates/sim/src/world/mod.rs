@@ -244,7 +244,7 @@ impl World {
         let token = self.history.begin(me, call.clone());
         let limit = self.now + self.time_limit();
         self.trace(format_args!("call {} to r{me}: {}", token.0, Brief(&call)));
-        if let Call::Write(request) | Call::WriteAtRevision(request, _) = &call {
+        if let Call::Write(request) | Call::Deny(request, _) = &call {
             self.real_time.observe_sent(request.id(), self.now);
         }
         let Some(process) = &mut self.machine(me).process else {

@@ -1,11 +1,13 @@
 //! Denials in the log: once one has been answered, its bank can neither pay nor read, however far
 //! behind the replica that it calls, or the primary, may be.
 
+use mendlog_base::ReplicaId;
 use mendlog_ledger::{
-    BankId, Caller, ClientId, Control, Operation, Request, RequestId, Subject, Transfer, TransferId,
+    BankId, Caller, CertificateSerial, ClientId, Control, Operation, Request, RequestId, Subject,
+    Transfer, TransferId,
 };
 use mendlog_replica::{Call, CallToken, Lane, Rejection, Reply, Unavailability};
-use mendlog_sim::{Cluster, millis, transfer};
+use mendlog_sim::{Cluster, millis, seconds, transfer};
 use mendlog_state::Query;
 
 use crate::fixtures::*;
@@ -121,30 +123,92 @@ fn a_denial_reaches_a_new_disk_in_a_checkpoint() {
     cluster.assert_guarantees_hold();
 }
 
+fn serial_of(member: u8) -> CertificateSerial {
+    format!("e{member}").parse().unwrap()
+}
+
+/// Denies the certificates of `members`, when those of `dialled` have been seen.
+fn deny(number: u64, members: &[u8], dialled: &[u8]) -> Call {
+    let id = RequestId {
+        caller: Caller::Operator,
+        client: ClientId(78),
+        number,
+    };
+    let controls = members.iter().map(|&it| {
+        Operation::Control(Control::SetAccess {
+            subject: Subject::Certificate(serial_of(it)),
+            is_allowed: false,
+        })
+    });
+    let request = Request::new(id, &Vec::from_iter(controls)).unwrap();
+    let presented = dialled.iter().map(|&it| (ReplicaId(it), serial_of(it)));
+    Call::Deny(request, presented.collect())
+}
+
 #[test]
 fn of_denials_that_were_checked_at_one_revision_only_one_is_logged() {
-    let deny = |number: u64| {
-        let id = RequestId {
-            caller: Caller::Operator,
-            client: ClientId(78),
-            number,
-        };
-        let control = Control::SetAccess {
-            subject: format!("serial=0{number}").parse().unwrap(),
-            is_allowed: false,
-        };
-        Call::WriteAtRevision(Request::new(id, &[Operation::Control(control)]).unwrap(), 0)
-    };
     let mut cluster = six();
     let start = cluster.assert_converges().status(A).commit;
     // Several calls share each frontend, so that they reach the primary together.
-    let calls =
-        [(B, 1), (B, 2), (B, 3), (C, 4), (C, 5)].map(|(at, number)| cluster.call(at, deny(number)));
+    let calls = [(B, 1), (B, 2), (B, 3), (C, 4), (C, 5)]
+        .map(|(at, member)| cluster.call(at, deny(member.into(), &[member], &ALL)));
     let replies = calls.map(|call| cluster.response(call).unwrap());
     let written = replies.iter().filter(|it| matches!(it, Reply::Written(_)));
     assert!(written.count() <= 1);
-    let late = cluster.assert_converges().ask(D, deny(6));
-    assert!(matches!(late, Ok(Reply::DenialsChanged)));
-    assert_eq!(cluster.status(A).commit, start + 1);
+    assert_eq!(cluster.assert_converges().status(A).commit, start + 1);
     cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn no_sequence_of_denials_leaves_fewer_than_a_majority_with_good_certificates() {
+    let mut cluster = six();
+    let is_refused =
+        |cluster: &mut Cluster, at, call| matches!(cluster.ask(at, call), Ok(Reply::NoQuorum(_)));
+    assert!(is_refused(&mut cluster, B, deny(1, &[A, B, C], &ALL)));
+    // Neither a voter that did not answer nor a stranger counts.
+    assert!(is_refused(&mut cluster, B, deny(2, &[A], &[A, B, C, D, 9])));
+
+    // F checks its call before it has applied the denial that makes it one too many.
+    cluster.assert_converges().stall([F], Lane::Apply);
+    assert!(!is_refused(&mut cluster, B, deny(3, &[A, B], &ALL)));
+    let stale = cluster.call(F, deny(4, &[C], &ALL));
+    cluster.run_for(millis(100)).unstall([F], Lane::Apply);
+    assert_eq!(cluster.response(stale), Ok(Reply::DenialsChanged));
+    assert!(is_refused(
+        cluster.assert_converges(),
+        F,
+        deny(4, &[C], &ALL)
+    ));
+
+    // A certificate that is denied already, or that no voter has, costs nothing.
+    assert!(!is_refused(&mut cluster, F, deny(5, &[A], &[])));
+    assert!(!is_refused(&mut cluster, F, deny(6, &[9], &ALL)));
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_replica_that_may_have_missed_a_denial_knows_it() {
+    let is_fresh = |cluster: &mut Cluster, replica| cluster.status(replica).has_fresh_denials;
+    let mut cluster = six();
+    cluster
+        .run_for(seconds(1))
+        .partition([F])
+        .stall([E], Lane::Apply);
+    cluster.commit_all(set_access(false));
+    cluster.run_for(seconds(5));
+    assert_eq!(
+        ALL.map(|it| is_fresh(&mut cluster, it)),
+        [true, true, true, true, false, false]
+    );
+
+    // Hearing its peers again is not enough.
+    cluster.stall([F], Lane::Apply).heal().run_for(seconds(2));
+    assert!(!is_fresh(&mut cluster, F));
+    cluster.unstall([E, F], Lane::Apply).run_for(seconds(2));
+
+    // A change of primary leaves no gap.
+    cluster.crash([A]);
+    for _ in 0..50 {
+        assert!(is_fresh(cluster.run_for(millis(100)), F));
+    }
 }

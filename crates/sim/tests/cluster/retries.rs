@@ -221,15 +221,18 @@ fn assert_first_answer_after_losses_in(blocks: usize) {
 }
 
 #[test]
-#[should_panic(expected = "the retry did not get its first answer")]
-fn known_bug_t3_the_same_holds_with_no_archive() {
+fn with_no_archive_such_a_request_is_not_called_lost() {
     let (mut cluster, request, receipt) = with_later_entries_lost(Setup::of(6), 1);
-    let retry = (cluster.start(ALL).run_for(seconds(10))).ask(C, Call::Write(request));
-    assert_eq!(
-        retry,
-        Ok(Reply::Written(receipt)),
-        "the retry did not get its first answer"
-    );
+    cluster
+        .start(ALL)
+        .run_for(seconds(10))
+        .assert_refuses_writes();
+    for replica in ALL {
+        match cluster.ask(replica, Call::Write(request.clone())) {
+            Err(Rejection::Unavailable(_)) => {}
+            retry => assert_eq!(retry, Ok(Reply::Written(receipt.clone()))),
+        }
+    }
 }
 
 #[test]

@@ -27,6 +27,7 @@ use crate::request::{
     CallSource, DivisionNote, Frontend, NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
     WindowRoom,
 };
+use crate::request::{DenialFreshness, denial_guard};
 use crate::{Call, FlowStatus, Unavailability};
 
 /// Owns the frontend, the primary's sequencer and the queries.
@@ -42,6 +43,7 @@ pub(super) struct Requests {
     first_served: Option<u64>,
     /// How many blocks had been applied when the denials were last enforced.
     enforced: Option<u64>,
+    denial_freshness: DenialFreshness,
 }
 
 impl Requests {
@@ -55,6 +57,7 @@ impl Requests {
             division_note: DivisionNote::open(cx),
             first_served: None,
             enforced: None,
+            denial_freshness: DenialFreshness::default(),
         }
     }
 
@@ -66,6 +69,11 @@ impl Requests {
     /// Whether [`Self::denials`] has every denial that was answered before this process started.
     pub fn has_caught_up_with_denials(&self) -> bool {
         self.first_served.is_some() && self.enforced >= self.first_served
+    }
+
+    /// Whether [`Self::denials`] has every denial that was answered until a few seconds ago.
+    pub fn has_fresh_denials(&self, cx: &Context) -> bool {
+        self.has_caught_up_with_denials() && self.denial_freshness.is_fresh(cx)
     }
 
     /// Whether no call is waiting here.
@@ -119,9 +127,10 @@ impl Requests {
                     self.queries.submit(cx, retry);
                 }
             }
-            Call::WriteAtRevision(request, revision) => {
-                if revision != self.denials().revision() {
-                    let reply = Ok(crate::Reply::DenialsChanged);
+            Call::Deny(request, presented) => {
+                let checked = denial_guard::check(&cx.roster, self.denials(), &request, &presented);
+                if let Err(no_quorum) = checked {
+                    let reply = Ok(crate::Reply::NoQuorum(no_quorum));
                     return cx.effects.push(crate::Effect::Reply(source.token, reply));
                 }
                 let source = CallSource {

@@ -41,6 +41,10 @@ impl Requests {
         {
             self.first_served = Some(end.blocks.min(self.first_served.unwrap_or(u64::MAX)));
         }
+        let gossip = support.cluster.peers().gossip(cx);
+        let own = replication.log().commit();
+        self.denial_freshness
+            .observe(cx, own, gossip, self.enforced);
         self.tail_reader.poll(
             cx,
             support.apply.state_machine().zip(applied),
