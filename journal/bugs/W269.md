@@ -6,8 +6,8 @@
 
 **How it showed.** In seed 1000000007000578 of five replicas, nothing had been committed. Two replicas waited to read their own disks, and a third counted as empty, so no view formed.
 
-**Cause.** Not traced. Three of five disks were faulty, so the simulator may be wrong to expect a start.
+**Cause.** A power cut in the first write of the `wait` note leaves copy 0 unreadable, and no copy 1. The start takes that for a wait that it may have forgotten.
 
 **Fix.** None was tried.
 
-**Test.** `known_bug_w269_a_new_cluster_serves_although_two_disks_have_unreadable_sectors`
+**Test.** `known_bug_w269_a_torn_first_write_of_the_wait_note_holds_up_no_start`

@@ -182,12 +182,6 @@ fn known_bug_w268_a_restore_of_one_log_makes_a_plan() {
 }
 
 #[test]
-#[should_panic(expected = "would answer")]
-fn known_bug_w269_a_new_cluster_serves_although_two_disks_have_unreadable_sectors() {
-    simulate(1_000_000_007_000_578, 5, Trace::Off);
-}
-
-#[test]
 fn a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
     mendlog_sim::simulate_disaster(1_000_000_007_012_989, 1, Trace::Off);
 }

@@ -381,6 +381,19 @@ fn rule_8_a_replica_gives_up_its_note_of_a_wait_once_its_peers_would_know() {
 }
 
 #[test]
+#[should_panic(expected = "cannot read wait-0")]
+fn known_bug_w269_a_torn_first_write_of_the_wait_note_holds_up_no_start() {
+    let (mut cluster, _) = waiting_without_the_holder();
+    cluster.crash(ALL).tamper([A, B, C, D, F], |drive| {
+        (drive.medium).make_unreadable((FileName::Note(NoteKind::Wait, 0), 0));
+        drive.medium.lose_file(FileName::Note(NoteKind::Wait, 1));
+    });
+
+    let trouble = cluster.start(ALL).run_for(seconds(60)).status(A).trouble;
+    assert!(!trouble.contains("cannot read"), "{trouble}");
+}
+
+#[test]
 fn rule_19_a_copy_stays_out_although_the_notes_cannot_be_read_for_a_moment() {
     let mut cluster = six();
     cluster.run_for(seconds(1)).crash(ALL);
