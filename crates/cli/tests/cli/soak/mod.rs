@@ -10,6 +10,7 @@
 
 mod payers;
 mod report;
+mod uetrs;
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
