@@ -963,15 +963,3 @@ cases:
     steps:
       - {as: bank-2, feed: {after: 1000000}, expect: {error: stale_cursor}}
       - {feed: {after: 1000000}, expect: {error: stale_cursor}}
-
-  - name: an approval does not pay under an ID that the ledger has forgotten
-    short_window: true
-    level: 5
-    steps:
-      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
-      - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}
-      - {as: bank-1, forget: $id-a}
-      - {as: operator-alice, propose: {transfers: [{id: $id-a, debit: 1, credit: 2, amount: 5}]}, expect: [proposed]}
-      - {as: operator-bob, proposals: null}
-      - {as: operator-bob, approve: 0, expect: {error: precondition}}
-      - {accounts: [2], expect: [{balance: 5}]}

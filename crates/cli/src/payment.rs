@@ -576,6 +576,12 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             .help("for new payments, use version 7 IDs from a correct clock, such as `mendlog new-id` prints")
             .exit(Exit::Usage);
     }
+    if result.outcome == Outcome::IdUnverifiable {
+        return Error::new(result.outcome)
+            .help("nothing has moved now: add --original-date, with the date of the message that asked for this payment")
+            .help(format!("if that is refused too, the operator has used the ID; see `mendlog lookup {id}` before you pay under a new one"))
+            .exit(Exit::IdConflict);
+    }
     if result.outcome == Outcome::TooOld {
         return Error::new(format!(
             "refused at position {position}: {}",

@@ -56,6 +56,9 @@ pub enum Outcome {
     /// final: the ID is still unused, so send the transfer again once there is room. One that is
     /// [named by its date](Transfer::named_by_date) needs none.
     TooManyUndatedIds,
+    /// The ID may have been paid under older rules, and the ledger cannot tell. This is not final:
+    /// send a random ID again [named by its date](Transfer::named_by_date), or look it up.
+    IdUnverifiable,
     /// The item is part of a proposal. It has not run, and has not used its transfer ID.
     Proposed,
     /// The two-person rule is in force, and the operator acted alone.
@@ -99,6 +102,9 @@ impl fmt::Display for Outcome {
             Self::AccountNotEmpty => "the account has a balance or an open hold",
             Self::ReleaseInProgress => "the bank's holds are still being released",
             Self::TooManyUndatedIds => "the sender has reached its limit of undated IDs",
+            Self::IdUnverifiable => {
+                "the ID may have been used under older rules, and the ledger cannot check that"
+            }
             Self::DeadlinePassed => "the firm hold's deadline has passed",
             Self::PayeeSignedOff => "the payee's bank has signed off",
             Self::Proposed => "proposed",
@@ -139,6 +145,7 @@ impl Outcome {
             api::Outcome::AccountNotEmpty => Self::AccountNotEmpty,
             api::Outcome::ReleaseInProgress => Self::ReleaseInProgress,
             api::Outcome::TooManyUndatedIds => Self::TooManyUndatedIds,
+            api::Outcome::IdUnverifiable => Self::IdUnverifiable,
             api::Outcome::Proposed => Self::Proposed,
             api::Outcome::NeedsApproval => Self::NeedsApproval,
             api::Outcome::ProposalNotOpen => Self::ProposalNotOpen,

@@ -126,14 +126,16 @@ impl Request {
 
 impl Receipt {
     /// Returns the position if the item was accepted, and otherwise [`Error::IdConflict`],
-    /// [`Error::TooOld`] or [`Error::Refused`]. [`Outcome::TooManyUndatedIds`] is not final, so it
-    /// gives [`Error::Precondition`].
+    /// [`Error::TooOld`] or [`Error::Refused`]. [`Outcome::TooManyUndatedIds`] and
+    /// [`Outcome::IdUnverifiable`] are not final, so they give [`Error::Precondition`].
     pub fn accepted(self) -> Result<u64> {
         match self.outcome {
             Outcome::Accepted => Ok(self.position),
             Outcome::DuplicateId => Err(Error::IdConflict(self)),
             Outcome::TooOld => Err(Error::TooOld(self)),
-            Outcome::TooManyUndatedIds => Err(Error::Precondition(self.outcome.to_string())),
+            Outcome::IdUnverifiable | Outcome::TooManyUndatedIds => {
+                Err(Error::Precondition(self.outcome.to_string()))
+            }
             Outcome::AccountNotFound
             | Outcome::NotPermitted
             | Outcome::CurrencyMismatch
@@ -176,7 +178,7 @@ impl Receipts {
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
             Outcome::DuplicateId => 0,
-            Outcome::TooOld | Outcome::TooManyUndatedIds => 1,
+            Outcome::TooOld | Outcome::TooManyUndatedIds | Outcome::IdUnverifiable => 1,
             Outcome::ChainFailed => 3,
             Outcome::Accepted => 4,
             _ => 2,

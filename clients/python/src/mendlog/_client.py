@@ -116,6 +116,8 @@ class Client:
             raise TooOld(transfer.id)
         if receipt.outcome == api.OUTCOME_TOO_MANY_UNDATED_IDS:
             raise Precondition("the limit of undated IDs is reached: ask the operator for room, and send the same ID again")
+        if receipt.outcome == api.OUTCOME_ID_UNVERIFIABLE:
+            raise Precondition("the ID may have been used under older rules: name the payment by its date, or look the ID up")
         if not receipt.accepted:
             why = None
             if receipt.outcome == api.OUTCOME_HOLD_NOT_OPEN:

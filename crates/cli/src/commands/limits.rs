@@ -105,6 +105,16 @@ struct Values {
     /// to the operator too
     #[arg(long, value_name = "N", value_parser = parse_value)]
     undated_ids: Option<Value>,
+    /// How many undated transfer IDs all senders together may use; only with --default
+    #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
+    total_undated_ids: Option<Value>,
+    /// How many undated transfer IDs a sender may use even when the total has been reached
+    #[arg(long, value_name = "N", value_parser = parse_value)]
+    reserved_undated_ids: Option<Value>,
+    /// 1 to take a sender's undated IDs as new although a level below 6 has forgotten some. A repeat of
+    /// one of those is then paid again, unless it has its first date
+    #[arg(long, value_name = "0|1", value_parser = parse_value)]
+    unverifiable_ids: Option<Value>,
     /// For how many days a payment can be returned; only with --default
     #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
     return_days: Option<Value>,
@@ -163,6 +173,9 @@ async fn set(
         (Limit::OwnAccounts, values.own_accounts),
         (Limit::ReturnedPayments, values.returned_payments),
         (Limit::UndatedIds, values.undated_ids),
+        (Limit::TotalUndatedIds, values.total_undated_ids),
+        (Limit::ReservedUndatedIds, values.reserved_undated_ids),
+        (Limit::UnverifiableIds, values.unverifiable_ids),
         (Limit::ReturnDays, values.return_days),
         (
             Limit::AttachmentBytesPerSecond,
@@ -235,11 +248,13 @@ fn table(banks: &[BankLimits]) -> String {
         ">ATTACHED B/S",
     ];
     let mut text = output::table(headings, rows);
-    if banks
-        .iter()
-        .flat_map(|bank| &bank.limits)
-        .any(|it| it.is_set && !matches!(it.limit, Limit::TotalOpenHolds | Limit::ReturnDays))
-    {
+    if banks.iter().flat_map(|bank| &bank.limits).any(|it| {
+        it.is_set
+            && !matches!(
+                it.limit,
+                Limit::TotalOpenHolds | Limit::ReturnDays | Limit::TotalUndatedIds
+            )
+    }) {
         text += "\n* set by the operator";
     }
     if let Some(defaults) = banks.iter().find(|it| it.bank.is_none())
@@ -260,6 +275,24 @@ fn table(banks: &[BankLimits]) -> String {
         text += &format!(
             "\nfor {name}, a random ID and its date together name a payment, until the raise to level 6"
         );
+    }
+    if let Some(first) = banks.first()
+        && let Some(total) = first.get(Limit::TotalUndatedIds)
+        && let Some(reserve) = first.get(Limit::ReservedUndatedIds)
+    {
+        text += &format!(
+            "\nfrom level 6, all senders together may use {total} undated IDs, and each has a reserve of {reserve}"
+        );
+    }
+    for bank in banks
+        .iter()
+        .filter(|it| it.get(Limit::UnverifiableIds) == Some(1))
+    {
+        let name = bank
+            .bank
+            .map_or("the default".to_owned(), |it| format!("bank {it}"));
+        text +=
+            &format!("\nfor {name}, undated IDs are taken as new although they cannot be verified");
     }
     if let Some(days) = banks.first().and_then(|it| it.get(Limit::ReturnDays)) {
         text += &format!("\ndays for which a payment can be returned: {days}");

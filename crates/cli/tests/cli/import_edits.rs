@@ -336,7 +336,8 @@ async fn known_bug_k27_a_command_from_before_level_3_pays_no_altered_line() {
 
 #[tokio::test]
 async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
-    let cluster = with_short_window_and_banks().await;
+    // From level 6 a hundred such entries fit or fail together, so the limit cannot be aimed at each.
+    let cluster = crate::id_window::with_short_window_banks_and(["--max-level=5".into()]).await;
     forget(&cluster).await;
     let mut said = String::new();
     let file = String::from_iter((0..100).map(|it| format!(",1,2,1,pay,e{it}\n")));

@@ -26,7 +26,7 @@ pub enum Limit {
     /// How many different payments a bank may pay back with returns, in part or in full. Only
     /// payments within [`Limit::ReturnDays`] count toward the limit.
     ReturnedPayments,
-    /// How many undated transfer IDs a bank may use, on a ledger with an archive. They are kept for
+    /// How many undated transfer IDs a bank may use. They are kept for
     /// good. The default applies to the operator too.
     UndatedIds,
     /// For how many days a payment can be returned. It is set for the whole cluster, and not per
@@ -37,6 +37,14 @@ pub enum Limit {
     /// Only at level 5: 1 if all of a bank's dated transfers count as
     /// [named by their dates](crate::Transfer::named_by_date).
     IdWithDate,
+    /// From level 6: how many undated IDs all senders together may use, not counting each one's
+    /// [`Limit::ReservedUndatedIds`]. It is set for the whole cluster, and not per bank.
+    TotalUndatedIds,
+    /// How many undated IDs a sender may use even when [`Limit::TotalUndatedIds`] has been reached.
+    ReservedUndatedIds,
+    /// From level 6: 1 if a sender's undated IDs are taken as new, although a lower level may have
+    /// paid and forgotten them.
+    UnverifiableIds,
 }
 
 /// The limits of one bank, or the default limits for all banks.
@@ -66,7 +74,7 @@ pub struct LimitValue {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 14] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -78,6 +86,9 @@ impl Limit {
         Self::ReturnDays,
         Self::AttachmentBytesPerSecond,
         Self::IdWithDate,
+        Self::TotalUndatedIds,
+        Self::ReservedUndatedIds,
+        Self::UnverifiableIds,
     ];
 
     pub(super) fn to_wire(self) -> api::Limit {
@@ -91,6 +102,9 @@ impl Limit {
             Self::ReturnedPayments => api::Limit::ReturnedPayments,
             Self::UndatedIds => api::Limit::UndatedIds,
             Self::IdWithDate => api::Limit::IdWithDate,
+            Self::TotalUndatedIds => api::Limit::TotalUndatedIds,
+            Self::ReservedUndatedIds => api::Limit::ReservedUndatedIds,
+            Self::UnverifiableIds => api::Limit::UnverifiableIds,
             Self::ReturnDays => api::Limit::ReturnDays,
             Self::AttachmentBytesPerSecond => api::Limit::AttachmentBytesPerSecond,
         }
@@ -113,6 +127,9 @@ impl fmt::Display for Limit {
             Self::ReturnedPayments => "returned payments",
             Self::UndatedIds => "undated IDs",
             Self::IdWithDate => "ID with date",
+            Self::TotalUndatedIds => "undated IDs of all senders",
+            Self::ReservedUndatedIds => "reserved undated IDs",
+            Self::UnverifiableIds => "unverifiable IDs",
             Self::ReturnDays => "days for returns",
             Self::AttachmentBytesPerSecond => "attachment bytes a second",
         })

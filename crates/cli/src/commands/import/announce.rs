@@ -221,10 +221,14 @@ pub async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
 /// Logs markers, and fails unless the ledger has kept their IDs.
 pub async fn log(client: &Client, entries: Vec<Transfer>) -> Result {
     let refusals = client.submit(entries).await?;
-    // This is the one refusal that leaves its ID unused, so a later run would not find the marker.
+    // These refusals leave their IDs unused, so a later run would not find the marker.
+    if refusals.outcomes.contains(&Outcome::IdUnverifiable) {
+        return Err(Error::new(Outcome::IdUnverifiable)
+            .help("see \"IDs from before level 6\" in docs/limits.md"));
+    }
     if refusals.outcomes.contains(&Outcome::TooManyUndatedIds) {
         return Err(Error::new("you have reached your limit of undated IDs")
-            .help("the operator can raise it, with `mendlog limits set --bank BANK --undated-ids N`")
+            .help("the operator can raise it with `mendlog limits set`, and `mendlog status` says which limit it is")
             .help("a new file needs no undated ID if each line has a version 7 UUID as its id, and it has no --name"));
     }
     Ok(())

@@ -234,8 +234,12 @@ async fn write_transfers(
     let results: Vec<WriteResult> = receipts
         .map(|it| it.expect("each line was found or sent").into())
         .collect();
-    let is_final_refusal =
-        |it: Outcome| !matches!(it, Outcome::Accepted | Outcome::TooManyUndatedIds);
+    let is_final_refusal = |it: Outcome| {
+        !matches!(
+            it,
+            Outcome::Accepted | Outcome::TooManyUndatedIds | Outcome::IdUnverifiable
+        )
+    };
     let refusals = range
         .zip(&results)
         .filter(|it| is_final_refusal(it.1.outcome));
@@ -284,10 +288,11 @@ async fn import<T: Item>(
         accepted_earlier,
         ref refused,
     } = summary;
-    let [conflicts, too_old, over_limit] = [
+    let [conflicts, too_old, over_limit, unverifiable] = [
         Outcome::DuplicateId,
         Outcome::TooOld,
         Outcome::TooManyUndatedIds,
+        Outcome::IdUnverifiable,
     ]
     .map(|outcome| {
         refused
@@ -302,6 +307,13 @@ async fn import<T: Item>(
             "of {lines} lines: {accepted} accepted, {accepted_earlier} accepted earlier, {refused} refused"
         )
     })?;
+    if unverifiable > 0 {
+        return Err(Error::new(format!(
+            "{unverifiable} of {lines} lines have IDs that may have been used under older rules, and did not run now"
+        ))
+        .help("do not pay them under new IDs; see \"IDs from before level 6\" in docs/limits.md")
+        .exit(Exit::IdConflict));
+    }
     if over_limit > 0 {
         return Err(Error::new(format!(
             "{over_limit} of {lines} lines met the limit of undated IDs, and have not used their IDs"

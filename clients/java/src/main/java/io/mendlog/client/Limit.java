@@ -24,6 +24,12 @@ public enum Limit {
   ATTACHMENT_BYTES_PER_SECOND,
   /** Only at level 5: 1 if all of a bank's dated transfers count as named by their dates. */
   ID_WITH_DATE,
+  /** How many undated IDs all senders together may use. It cannot be set for one bank. */
+  TOTAL_UNDATED_IDS,
+  /** How many a sender may use even when {@link #TOTAL_UNDATED_IDS} has been reached. */
+  RESERVED_UNDATED_IDS,
+  /** 1 if undated IDs are taken as new although a level below 6 may have forgotten them. */
+  UNVERIFIABLE_IDS,
   /** A limit that is newer than this client. */
   UNRECOGNIZED
 }

@@ -67,9 +67,14 @@ public enum Outcome {
   RELEASE_IN_PROGRESS,
   /**
    * The sender has reached {@link Limit#UNDATED_IDS}. This is not final: send the transfer again
-   * with the same ID and a date.
+   * with the same ID once there is room.
    */
   TOO_MANY_UNDATED_IDS,
+  /**
+   * The ID may have been paid under older rules, and the ledger cannot tell. This is not final:
+   * send a random ID again with its original date, or look it up.
+   */
+  ID_UNVERIFIABLE,
   /** A firm hold was logged at or after its deadline. */
   DEADLINE_PASSED,
   /** A firm hold is for a bank that has signed off. */

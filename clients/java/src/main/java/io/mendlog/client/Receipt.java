@@ -28,6 +28,9 @@ public record Receipt(long position, Outcome outcome, boolean earlier) {
       case TOO_MANY_UNDATED_IDS ->
           throw new MendlogException.Precondition(
               "the limit of undated IDs is reached: ask the operator for room, and send the same ID again");
+      case ID_UNVERIFIABLE ->
+          throw new MendlogException.Precondition(
+              "the ID may have been used under older rules: name the payment by its date, or look the ID up");
       default -> throw new MendlogException.Refused(this);
     };
   }
