@@ -6,7 +6,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{Author, Caller, Holder, Outcome, Request, Step};
 use mendlog_state::{Answer, Entry, Found, Query};
 
-use super::{CallerContext, decode, encode, forgotten_ids};
+use super::{CallerContext, decode, encode};
 
 /// How many of a proposal's entries are read at a time.
 const PAGE_ENTRIES: usize = 500;
@@ -38,13 +38,12 @@ pub fn proposal(
 }
 
 /// The request that an `Approve` call logs. It depends only on the proposal's entries, and not on
-/// whether the proposal is still open, so a retry gives the same request. With it comes the reason,
-/// if any, to refuse it unless it has run.
+/// whether the proposal is still open, so a retry gives the same request.
 pub async fn approval<Read: Future<Output = Result<Answer>>>(
     caller_context: &CallerContext,
     message: &api::ApproveRequestView<'_>,
     read: impl Fn(Query) -> Read,
-) -> Result<(Request, Option<ConnectError>)> {
+) -> Result<Request> {
     let mut author = named_author(caller_context, Step::Alone)?;
     let id = decode::request_id(Caller::Operator, message.client_id, message.request_number)?;
     let proposal = Position(message.position);
@@ -63,12 +62,10 @@ pub async fn approval<Read: Future<Output = Result<Answer>>>(
             "{proposer} made this proposal, so an operator with another name must approve it"
         )));
     }
-    let checked = forgotten_ids::check_unused(proposal, &entries, read).await;
     author.step = Step::Approves { proposal, proposer };
     let operations: Vec<_> = entries.iter().filter_map(|it| Some(it.result?.0)).collect();
     Request::with_annexes(id, &operations, entries.iter().map(|it| it.annex.get()))
         .and_then(|request| request.with_author(author))
-        .map(|request| (request, checked.err()))
         .map_err(|invalid| ConnectError::invalid_argument(invalid.0))
 }
 

@@ -108,7 +108,10 @@ pub fn transfers(
     if horizon.epochs > 0 && request.since.is_none() && request.until.is_none() {
         let transfers = found
             .iter()
-            .filter_map(|entry| entry.result.as_ref()?.0.as_transfer());
+            .filter_map(|entry| entry.result.as_ref())
+            // Such an entry may be the late repeat of a payment that has left the window.
+            .filter(|(_, outcome)| *outcome != mendlog_ledger::Outcome::TooOld)
+            .filter_map(|(operation, _)| operation.as_transfer());
         let found_ids: BTreeSet<u128> = transfers.map(|transfer| transfer.id.0).collect();
         let asked = request.ids.iter().filter_map(|id| api::id::parse(id));
         not_in_window.extend(

@@ -360,10 +360,8 @@ impl api::LedgerService for Ledger {
         decode::check_known(request.view())?;
         let caller_context = CallerContext::of(&context)?;
         let read = |query| read(&self.dispatcher, caller_context, query);
-        match approvals::approval(caller_context, request.view(), read).await? {
-            (request, None) => self.write(caller_context, request).await,
-            (request, Some(refusal)) => self.refuse(caller_context, &request, refusal).await,
-        }
+        let request = approvals::approval(caller_context, request.view(), read).await?;
+        self.write(caller_context, request).await
     }
 
     async fn list_proposals(
