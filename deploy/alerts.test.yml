@@ -330,6 +330,34 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogUndatedIdsHalfUsed"}', value: 1}
 
+  - name: A budget for undated IDs that will last for hours
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_undated_ids_seconds_left{cluster="h",replica="0"}', values: 30000-60x60}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="MendlogUndatedIdsRunningOut"}', value: 1}
+
+  - name: A checkpoint that does not finish
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_checkpoint_age_seconds{cluster="h",replica="0"}', values: 0+60x60}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MendlogCheckpointLate"}', value: 1}
+
   - name: A hostile bank and a stranger, beside a bank that is only unlucky
     interval: 1m
     input_series:

@@ -259,8 +259,26 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "A bank has used {{ $value | humanizePercentage }} of its limit of undated transfer IDs."
+          summary: "{{ $value | humanizePercentage }} of a limit of undated transfer IDs has been used."
           runbook: docs/limits.md#undated-ids
+
+      # The wait outlasts the burst of a large import.
+      - alert: MendlogUndatedIdsRunningOut
+        expr: min by (cluster) (mendlog_undated_ids_seconds_left) < 7 * 24 * 3600
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The budget for undated transfer IDs will run out in {{ $value | humanizeDuration }}."
+          runbook: docs/limits.md#undated-ids
+
+      # A quiet ledger's newest checkpoint is old and harmless, so this watches one that is due.
+      - alert: MendlogCheckpointLate
+        expr: mendlog_checkpoint_age_seconds > 600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} has not finished a checkpoint that was due {{ $value | humanizeDuration }} ago."
+          runbook: docs/sizing.md#late-checkpoints
 
       - alert: MendlogBankMisbehaving
         expr: >

@@ -205,10 +205,11 @@ pub enum Rejection {
         "this request needs level {0}, and nothing ran; once every replica runs a release that offers it, run `mendlog level raise`"
     )]
     LevelTooLow(Level),
-    /// The ID window is nearly full, and the bank has used its share. It gets `RESOURCE_EXHAUSTED`.
+    /// The ID window is nearly full, and the bank has used its share. Or the request has undated IDs,
+    /// for which the memory has no room. It gets `RESOURCE_EXHAUSTED`.
     /// This is sent only from level 3, when every replica can decode it.
     #[error(
-        "the ID window is nearly full, and the bank has used its share of it; tell the operator, and send the same request again later"
+        "the ID window is nearly full, and the bank has used its share of it, or the memory holds no more undated IDs; tell the operator, and send the same request again later"
     )]
     IdWindowFull,
     /// The bank has exceeded its rate of attachments and notes. It gets `RESOURCE_EXHAUSTED`. This

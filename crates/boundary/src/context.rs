@@ -56,6 +56,8 @@ pub struct Context {
     /// How many entries each peer last said that it has memory for in the ID window. That of a peer
     /// which is down still counts, since it must be able to come back.
     pub window_capacities: [Option<u64>; ReplicaId::LIMIT as usize],
+    /// The free space on the disk, when it was last measured.
+    pub free_bytes: Option<u64>,
     pub window_reservations: WindowReservations,
     pub key_seed: KeySeed,
     pub hash_seed: HashSeed,

@@ -299,6 +299,14 @@ impl Tuning {
         (self.max_queue_delay + self.timeout).min(self.call_timeout / 3)
     }
 
+    /// The bytes of memory that are left beside this many accounts and open holds and the `index`, by
+    /// the budget in `docs/sizing.md`. It is negative if they do not fit.
+    pub fn spare_memory(&self, accounts_and_holds: u64, index: IndexFootprint) -> i64 {
+        // The tenth leaves room for the directories' own tables, and for a compaction.
+        let used = (512 << 20) + 128 * accounts_and_holds + index.bytes + index.bytes / 10;
+        self.memory_bytes.min(1 << 60) as i64 - used as i64
+    }
+
     /// The most entries that may be in an ID window whose minimum size is `policy`, beside this many
     /// accounts and open holds.
     ///
@@ -312,9 +320,7 @@ impl Tuning {
         accounts_and_holds: u64,
         index: IndexFootprint,
     ) -> u64 {
-        // The tenth leaves room for the directories' own tables, and for a compaction.
-        let used = (512 << 20) + 128 * accounts_and_holds + index.bytes + index.bytes / 10;
-        let spare = self.memory_bytes.min(1 << 60) as i64 - used as i64;
+        let spare = self.spare_memory(accounts_and_holds, index);
         let affordable = index.entries.saturating_add_signed(spare * 2 / 5);
         let least = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
         let default = affordable.max(least);

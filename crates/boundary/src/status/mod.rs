@@ -59,6 +59,8 @@ pub struct Status {
     pub applied: Position,
     /// The last entry that the newest checkpoint covers.
     pub checkpoint: Position,
+    /// For how long the oldest unfinished checkpoint has been due, by the log's time.
+    pub checkpoint_delay: std::time::Duration,
     /// The last entry that has been pruned. It and all earlier entries are only in the archive.
     pub pruned: Position,
     /// How many epochs have been pruned.
@@ -79,8 +81,12 @@ pub struct Status {
     pub holds_by_bank: HoldCounts,
     /// The same for the settlement positions that have a net debit cap.
     pub capped_positions: std::sync::Arc<[mendlog_ledger::BankPosition]>,
-    /// The same for each sender's undated transfer IDs. It is empty if there is no archive.
+    /// The same for each sender's undated transfer IDs. Below level 6 it is empty if there is no archive.
     pub undated_ids: std::sync::Arc<[mendlog_ledger::UndatedIds]>,
+    /// From level 6, the budget for undated IDs, as far as this replica can hold it.
+    pub id_budget: Option<mendlog_ledger::IdBudget>,
+    /// How long that budget will last at the recent rate, if it is being used.
+    pub id_budget_lasts: Option<std::time::Duration>,
     /// The blocks that are known to be damaged and have not been repaired yet. It is at least 1
     /// while blocks remain unchecked because their hashes were damaged.
     pub damaged_blocks: u64,

@@ -438,10 +438,12 @@ impl Apply {
         }
     }
 
-    /// Each sender's count of undated IDs. With no archive no limit applies, so none is reported.
+    /// Each sender's count of undated IDs. Below level 6 no limit applies without an archive, so
+    /// none is reported then.
     pub fn undated_ids(&self, archiver: &Archiver) -> Arc<[UndatedIds]> {
         let state_machine = self.applier.checkpoints.state_machine();
-        let state_machine = state_machine.filter(|_| archiver.is_configured());
+        let state_machine =
+            state_machine.filter(|it| archiver.is_configured() || it.id_budget().is_some());
         state_machine.map(|it| it.undated_ids()).unwrap_or_default()
     }
 }

@@ -21,6 +21,9 @@ impl Replica {
             .state_machine()
             .map(|state_machine| state_machine.stats())
             .unwrap_or_default();
+        let id_budget = checkpoints
+            .state_machine()
+            .and_then(|it| Some(crate::request::IdRoom::of(it, &self.cx)?.budget));
         let pruned = checkpoints
             .epochs()
             .iter()
@@ -54,6 +57,10 @@ impl Replica {
             checkpoint: checkpoints
                 .current
                 .map_or(Position(0), |checkpoint| checkpoint.head.position),
+            checkpoint_delay: checkpoints
+                .state_machine()
+                .map(|state_machine| state_machine.checkpoint_delay())
+                .unwrap_or_default(),
             pruned: pruned.map_or(Position(0), |epoch| epoch.end.position),
             pruned_epochs: checkpoints.floor.epochs(self.cx.store.geometry()),
             id_window: ledger.window,
@@ -63,6 +70,9 @@ impl Replica {
                 .support
                 .apply
                 .undated_ids(self.support.upkeep.archiver()),
+            id_budget,
+            id_budget_lasts: id_budget
+                .and_then(|it| it.time_left(self.replication.log().head().time)),
             capped_positions: checkpoints
                 .state_machine()
                 .map(|state_machine| state_machine.capped_positions())

@@ -174,6 +174,7 @@ impl Replica {
             quorums: members.quorums(),
             tuning,
             window_capacities: Default::default(),
+            free_bytes: None,
             window_reservations: Default::default(),
             key_seed,
             hash_seed,

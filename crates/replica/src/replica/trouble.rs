@@ -11,7 +11,9 @@ use super::stalemate;
 use crate::archive::Unsettled;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
-use crate::request::{WindowRoom, raise_notice, undated_ids_notice};
+use crate::request::{
+    IdRoom, WindowRoom, budget_notice, raise_notice, undated_ids_notice, unverifiable_notice,
+};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -148,8 +150,17 @@ impl Replica {
             .support
             .apply
             .undated_ids(self.support.upkeep.archiver());
-        let undated = undated_ids_notice(&senders);
         let levels = &self.cx.levels;
+        let is_level_6 = levels.in_force() >= Level::V6;
+        let has_archived = state_machine.is_some_and(|it| it.has_archived());
+        let undated = undated_ids_notice(&senders, is_level_6 || has_archived);
+        let id_room = state_machine.and_then(|it| IdRoom::of(it, &self.cx));
+        let budget = id_room.and_then(|room| budget_notice(&room, logged));
+        let unverifiable = state_machine
+            .filter(|_| has_archived && levels.claim().offered >= Level::V6)
+            .and_then(|it| {
+                unverifiable_notice(&senders, !is_level_6 && it.stats().forgot_early_ids)
+            });
         let awaits_raise =
             levels.in_force() < Level::EVIDENCE && levels.claim().offered >= Level::EVIDENCE;
         let raise = state_machine.filter(|_| awaits_raise).and_then(|it| {
@@ -168,7 +179,15 @@ impl Replica {
             let clocks = self.support.cluster.clocks();
             clocks.expiry_warning(&self.cx, reachable, logged, deadline)
         });
-        let notices = [clocks, expiry, id_window, undated, raise];
+        let notices = [
+            clocks,
+            expiry,
+            id_window,
+            undated,
+            budget,
+            unverifiable,
+            raise,
+        ];
         notices.into_iter().flatten().collect()
     }
 

@@ -156,7 +156,8 @@ pub(super) fn undated_ids(page: &mut Page, status: &Status, banks: BankLabels) {
     family
         .get_or_create(&[("bank", "operator".to_owned())])
         .set(0);
-    let mut fullest = 0f64;
+    const CENTURY: f64 = 100.0 * 365.0 * 24.0 * 3600.0;
+    let mut fullest = (status.id_budget).map_or(0.0, |it| it.used as f64 / it.limit.max(1) as f64);
     for ids in status.undated_ids.iter() {
         let sender = match ids.sender {
             mendlog_ledger::Caller::Bank(bank) => bank.0.to_string(),
@@ -168,13 +169,18 @@ pub(super) fn undated_ids(page: &mut Page, status: &Status, banks: BankLabels) {
     }
     page.0.register(
         "bank_undated_ids",
-        "Undated transfer IDs that a sender has used, which are kept for good; counted only with an archive",
+        "Undated transfer IDs that a sender has used, which are kept for good",
         family,
     );
     page.gauge(
         "undated_ids_used_ratio",
-        "The largest share of its limit of undated transfer IDs that any sender has used",
+        "The largest share of the budget for undated transfer IDs, or of a sender's own limit, that has been used",
         fullest,
+    );
+    page.gauge(
+        "undated_ids_seconds_left",
+        "How long the budget for undated transfer IDs will last at the recent rate, up to a century",
+        status.id_budget_lasts.map_or(CENTURY, |it| it.as_secs_f64().min(CENTURY)),
     );
 }
 

@@ -121,6 +121,11 @@ pub(super) fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "The position of the newest checkpoint",
         status.checkpoint.0,
     );
+    page.gauge(
+        "checkpoint_age_seconds",
+        "The age of the oldest checkpoint that is due and unfinished, by the log's time, or 0",
+        status.checkpoint_delay.as_secs_f64(),
+    );
     page.level(
         "pruned_position",
         "Entries up to here are only in the archive",
