@@ -147,6 +147,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [checked-stores.md](checked-stores.md) | A store is its ID, and is unchecked until it has been compared |
 | [gateways-tell-the-truth.md](gateways-tell-the-truth.md) | The gateways tell their banks only what the ledger did |
 | [import-after-edits.md](import-after-edits.md) | An import after edits and kills |
+| [id-budget.md](id-budget.md) | One budget for the IDs that are kept for good |
+| [old-ids.md](old-ids.md) | IDs that were indexed under older rules |
 | [named-by-date.md](named-by-date.md) | Naming a payment by its ID and its date |
 | [first-outcomes.md](first-outcomes.md) | A repeat gets its first answer from the replica |
 | [one-id-one-payment.md](one-id-one-payment.md) | One ID, one payment |

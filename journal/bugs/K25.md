@@ -1,6 +1,6 @@
 # K25: an ID from before a raise is paid again
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the known limits on real processes, by a model.
 
@@ -12,6 +12,7 @@
 
 **Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it`.
 
-**Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion. IDs that an earlier release had already forgotten stay forgotten, since applying may not read the archive: `known_bug_k25_an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again`. Only that part is open.
+**Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion.
 
-[The design](../one-id-one-payment.md#what-stays-open) says what closing it would take. Commands and approvals search the archive.
+IDs that an earlier release had already forgotten stay forgotten, since applying may not read the archive. From level 6 [the ledger refuses what it cannot check](../old-ids.md): `an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again`,
+and `an_id_that_level_5_forgot_without_its_senders_word_is_not_paid_again`. One kind of version 7 ID is left, as [S60](S60.md).

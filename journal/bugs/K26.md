@@ -1,6 +1,6 @@
 # K26: a bank and the operator each pay one ID
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the known limits on real processes, by a model.
 
@@ -21,5 +21,4 @@ the key of a bank that had made no such choice, so now both must have it.
 **Cost.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS. On an upgraded ledger, a second look-up for each bank's transfer for one window, and for each random ID for good.
 None of that has been timed. The rule covers all of a bank's accounts, and not only the one.
 
-**What is left.** A ledger that runs at level 5 without TLS, and is given TLS later: `known_bug_k26_a_bank_does_not_pay_again_what_was_paid_without_tls`. Sharing those keys too would close it, but
-would double the index of every cluster without TLS, and put its look-ups on the apply thread. That was not built.
+**Without TLS.** The operator's transfer takes no bank's key, so a ledger that was given TLS later paid a bank's repeat again. From level 6 [that bank gets `ID_UNVERIFIABLE`](../old-ids.md): `a_bank_does_not_pay_again_what_was_paid_without_tls`.

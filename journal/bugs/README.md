@@ -435,8 +435,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K22](K22.md) | A recovery that may have lost payments takes new ones at once | fixed |
 | [K23](K23.md) | Below level 4, a cold start does not know of a store that its settings leave out | fixed |
 | [K24](K24.md) | A random ID is paid again under a new date | fixed |
-| [K25](K25.md) | An ID from before a raise is paid again | open |
-| [K26](K26.md) | A bank and the operator each pay one ID | open |
+| [K25](K25.md) | An ID from before a raise is paid again | fixed |
+| [K26](K26.md) | A bank and the operator each pay one ID | fixed |
 | [K27](K27.md) | An earlier release's `import`, or a false `--never-imported`, pays an altered line again | open |
 | [K28](K28.md) | A ledger that has not been raised pays an ID again | fixed |
 | [K29](K29.md) | The receipt of a payment that was given up verifies | fixed |
@@ -471,7 +471,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | fixed |
 | [K62](K62.md) | A renewal that drops a host raises no alert | fixed |
 | [K63](K63.md) | On an upgraded ledger, a payment with a given ID needs the archive | open |
-| [K64](K64.md) | IDs that are kept for good can keep a small disk full | open |
+| [K64](K64.md) | IDs that are kept for good can keep a small disk full | fixed |
 | [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | fixed |
 | [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | fixed |
 | [K67](K67.md) | A crowded primary keeps the lead | fixed |
@@ -563,7 +563,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T16](T16.md) | One flipped bit makes a replica sign with another key | fixed |
 | [T17](T17.md) | A restart ends the wait for a watermark | fixed |
 | [T18](T18.md) | Writes stay refused after a lost entry has been repaired | fixed |
-| [T20](T20.md) | An approval that searches the archive outlasts five seconds, and may never end | open |
+| [T20](T20.md) | An approval that searches the archive outlasts five seconds, and may never end | fixed |
 | [U1](U1.md) | A return by ID pays back another payment | fixed |
 | [U2](U2.md) | A late retry turns a paid payment's receipt into a refusal | fixed |
 | [U3](U3.md) | A malformed UETR is paid under another, so the mended message pays again | fixed |
@@ -702,9 +702,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
 | [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | open |
 | [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
-| [W149](W149.md) | A look-up can show only one of two different transfers under one ID | open |
+| [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
-| [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | open |
+| [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | fixed |
+| [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | open |
+| [Z5](Z5.md) | The limit of undated IDs strikes late | fixed |
 | [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |
 | [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |
 | [W212](W212.md) | A copy of a data directory has a receipt key that is in use, if 0.4.0 made the raise to level 4 | fixed |

@@ -1,6 +1,6 @@
 # T20: an approval that searches the archive outlasts five seconds, and may never end
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent record of requests under faults, by a model.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The search that keeps an approval from paying twice makes two reads for each sender in turn, and only each read has a deadline. A search that has ended is not kept, so a retry begins again with the first sender. By reading, the denial guard and the check before `open` also chain reads.
 
-**Fix.** None. A deadline for the whole call was rejected, since approvals that now take one long call would then never end. Skipping version 7 IDs with recent dates was rejected too: one that was dated far ahead can have been forgotten, under `id-with-date`. The search should outlive its call, as the check before `open` does.
+**Fix.** The search is gone. From level 6 [the ledger refuses an ID that it cannot check](../old-ids.md), whoever sends or approves it.
 
-**Test.** `known_bug_t20_a_check_whose_search_gets_no_answer_ends_in_time`, which shows only the missing deadline
+**Test.** `an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again` covers the rule that replaced it.

@@ -1,6 +1,6 @@
 # W210: no bank can pay under an ID that the operator used before the raise
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,8 +8,6 @@
 
 **Cause.** The operator's old key names no account, so [K26](K26.md)'s fix takes the ID at every bank.
 
-**Fix.** Not built. Only the entry has the account, and it may be pruned, so applying would wait for the archive. [The design](../one-id-one-payment.md#what-the-operator-sent-before-the-raise) has the options.
+**Fix.** Only the entry has the account, and it may be pruned, so the ledger still cannot pay that leg. From level 6 [it says so](../old-ids.md), with `ID_UNVERIFIABLE`, and no longer that the bank has used the ID. The bank's look-up shows whether the operator's payment was its own. If not, it needs a new ID.
 
-**Test.** `known_bug_w210_a_bank_passes_on_what_the_operator_paid_before_the_raise` is expected to fail.
-
-**Cost.** None.
+**Test.** `no_bank_is_told_that_it_has_used_an_id_of_the_operators_from_below_level_5`.

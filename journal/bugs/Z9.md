@@ -10,4 +10,4 @@
 
 **Fix.** The example takes a version 4 UUID from the kernel, and [names the hold by its date](../named-by-date.md).
 
-**Test.** None. The page's commands were run against a cluster.
+**Test.** `the_manuals_instant_payment_is_named_by_its_date_and_counts_toward_no_limit`.

@@ -10,6 +10,6 @@
 
 **Fix.** The replica makes it in `Approve`, for the operator and the debited bank. The command keeps its own, which also covers replicas of the previous release and says at once if a search is too long.
 
-**Test.** `a_librarys_approval_does_not_pay_under_either_senders_forgotten_id`, and a conformance case.
+**Test.** The search was later replaced by [a refusal in the ledger](../old-ids.md), which `an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again` covers.
 
 **Cost.** A few reads for a proposal with random IDs, and the archive if either sender has forgotten any.

@@ -178,6 +178,7 @@ impl Control {
             Self::Machines(_) => Level::V6,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
+            Self::SetLimit(it) if it.limit >= Limit::TotalUndatedIds => Level::V6,
             Self::SetLimit(it) if it.limit >= Limit::IdWithDate => Level::EVIDENCE,
             Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::FINALITY,
             Self::SetAccess { .. } | Self::SetReceiving { .. } => Level::FINALITY,

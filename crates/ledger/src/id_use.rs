@@ -8,10 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, Timestamp};
 
 use crate::bank_map::BankMap;
-use crate::{AccountId, Caller, TransferId};
+use crate::id_budget::Growth;
+use crate::{AccountId, Caller, PreparedTransfer, TransferId};
 
 /// How many imported lines count as one undated ID. Files are far larger than a sender's other
 /// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
@@ -32,6 +34,16 @@ pub(crate) struct NewIds {
     pub has_dated_random: bool,
 }
 
+impl NewIds {
+    /// Counts a transfer whose ID is kept for good.
+    #[inline]
+    pub fn add_undated(&mut self, transfer: &PreparedTransfer) {
+        self.undated += 1;
+        // Below level 5 an ID with `created_at` is not undated, so this counts none.
+        self.imported += u64::from(transfer.id.is_derived() && transfer.created_at().is_some());
+    }
+}
+
 /// One sender's use of transfer IDs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SenderIds {
@@ -41,10 +53,19 @@ pub(crate) struct SenderIds {
     pub imported: u64,
     /// The times of its first and last entries whose only date was `created_at`.
     pub dated_random: Option<RangeInclusive<Timestamp>>,
+    /// From level 6, the time of the first of those entries, if it was before that level. The sender
+    /// did not ask for such an ID to be forgotten.
+    pub forgettable_since: Option<Timestamp>,
 }
 
 impl SenderIds {
-    /// What counts toward the sender's limit.
+    /// How many undated IDs the sender owns.
+    #[inline]
+    pub fn all(&self) -> u64 {
+        self.undated + self.imported
+    }
+
+    /// What counts toward the sender's own limit.
     #[inline]
     pub fn count(&self) -> u64 {
         self.undated + self.imported.div_ceil(LINES_PER_UNDATED_ID)
@@ -57,8 +78,8 @@ pub(crate) struct IdUse {
     /// When the ledger was raised to level 4, or `None` if it has not been or was founded there.
     /// Any ID that was logged until then is forgotten when it leaves the ID window.
     pub raised_at: Option<Timestamp>,
-    /// Whether [`Limit::UndatedIds`](crate::Limit) applies. It does not until some history has been
-    /// archived, since a ledger with no archive keeps all its IDs anyway.
+    /// Whether [`Limit::UndatedIds`](crate::Limit) applies. Below level 6 it does not until some
+    /// history has been archived, since a ledger with no archive keeps all its IDs anyway.
     pub is_bounded: bool,
     /// The keys are from [`Caller::number`].
     pub senders: BankMap<SenderIds>,
@@ -74,6 +95,21 @@ pub(crate) struct IdUse {
     pub carried_holds: BTreeMap<(Caller, TransferId), Position>,
     /// The accounts on which the operator used a shared ID before they were open, from level 5.
     pub debited_early: BTreeSet<AccountId>,
+    /// How many undated IDs all senders own. It is derived, and not stored.
+    pub total: u64,
+    /// It stays `None` below level 6, whose snapshots have no place for it.
+    pub marks: Option<IdMarks>,
+}
+
+/// The points in the ledger's history that the rules for IDs refer to from level 6.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IdMarks {
+    /// How many epochs had left the ID window at the raise to level 6.
+    pub epochs_at_raise: u32,
+    /// The last position at which the operator may have used an ID without taking it for a bank, or
+    /// 0. That is its last transfer without TLS, or the raise, since level 5 did not record those.
+    pub unshared_through: Position,
+    pub growth: Growth,
 }
 
 impl IdUse {
@@ -83,10 +119,9 @@ impl IdUse {
         if new.undated == 0 && !new.has_dated_random {
             return;
         }
-        let discounted = MAX_DISCOUNTED_LINES
-            .saturating_sub(self.imported)
-            .min(new.imported);
+        let discounted = self.discounted(&new);
         self.imported += discounted;
+        self.total += new.undated;
         let ids = self.senders.get_or_default(sender.number());
         ids.imported += discounted;
         ids.undated += new.undated - discounted;
@@ -96,7 +131,27 @@ impl IdUse {
         }
     }
 
-    /// How many undated IDs count toward a sender's limit.
+    /// How many of a request's IDs count at the rate of [`LINES_PER_UNDATED_ID`].
+    fn discounted(&self, new: &NewIds) -> u64 {
+        MAX_DISCOUNTED_LINES
+            .saturating_sub(self.imported)
+            .min(new.imported)
+    }
+
+    /// What [`Self::undated`] would be after a request.
+    pub fn undated_after(&self, sender: Caller, new: &NewIds) -> u64 {
+        let mut ids = self
+            .senders
+            .get(sender.number())
+            .cloned()
+            .unwrap_or_default();
+        let discounted = self.discounted(new);
+        ids.imported += discounted;
+        ids.undated += new.undated - discounted;
+        ids.count()
+    }
+
+    /// How many undated IDs count toward a sender's own limit.
     #[inline]
     pub fn undated(&self, sender: Caller) -> u64 {
         self.senders

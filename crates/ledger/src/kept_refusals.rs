@@ -94,8 +94,8 @@ impl From<Outcome> for Withheld {
 impl Outcome {
     /// Whether this is a refusal that uses up a transfer's ID.
     pub fn is_final_refusal(self) -> bool {
-        use Outcome::{Accepted, DuplicateId, Proposed, TooManyUndatedIds};
-        ![Accepted, DuplicateId, Proposed, TooManyUndatedIds].contains(&self)
+        use Outcome::{Accepted, DuplicateId, Proposed};
+        ![Accepted, DuplicateId, Proposed].contains(&self) && !self.leaves_id_unused()
     }
 }
 

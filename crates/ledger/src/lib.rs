@@ -30,6 +30,7 @@ mod denials;
 mod expiry;
 mod holder;
 mod holds;
+mod id_budget;
 mod id_use;
 mod ids;
 mod incarnation;
@@ -62,12 +63,13 @@ pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Resto
 pub use denials::{Credentials, Denials, Subject};
 pub use expiry::{ExpiryCursor, QueueId};
 pub use holder::{Holder, Name};
+pub use id_budget::IdBudget;
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use kept_refusals::Withheld;
 pub use ledger::{
     Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
-    UndatedIds, account_table_page, parts,
+    UndatedIds, UnusedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};

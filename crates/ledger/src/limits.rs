@@ -3,8 +3,7 @@
 //! The operator changes limits with [`SetLimit`] entries, so the limits are part of the replicated
 //! state, of snapshots and of the state hash. The ledger enforces most limits as it applies entries
 //! (`rules.rs`, `scheme.rs`). The rate limits are only stored here: the primary enforces them
-//! before a request is logged. Only [`Limit::UndatedIds`], [`Limit::IdWithDate`] and
-//! [`Limit::ReturnDays`] apply to the operator.
+//! before a request is logged. Only the limits on IDs and [`Limit::ReturnDays`] apply to the operator.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,7 +46,7 @@ pub enum Limit {
     /// still recent enough to be returned count.
     ReturnedPayments = 7,
     /// How many undated transfer IDs a bank may own, which are kept for good. The default applies
-    /// to the operator too.
+    /// to the operator too. From level 6 there is no such limit until it is set.
     UndatedIds = 8,
     /// For how many days a payment can be returned. This limit is cluster-wide, and cannot be set
     /// for one bank.
@@ -57,11 +56,19 @@ pub enum Limit {
     /// Only at level 5: 1 if all of a bank's dated transfers count as
     /// [named by their dates](crate::Transfer::named_by_date). No bank inherits the default.
     IdWithDate = 11,
+    /// From level 6, how many undated IDs all senders together may own, although each may still use
+    /// its [`Self::ReservedUndatedIds`]. This limit is cluster-wide, and cannot be set for one bank.
+    TotalUndatedIds = 130,
+    /// How many undated IDs a sender may own even when [`Self::TotalUndatedIds`] has been reached.
+    ReservedUndatedIds = 131,
+    /// From level 6, 1 if a sender's undated IDs are taken as new although a lower level may have
+    /// forgotten a use of them.
+    UnverifiableIds = 132,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 14] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -73,6 +80,9 @@ impl Limit {
         Self::ReturnDays,
         Self::AttachmentBytesPerSecond,
         Self::IdWithDate,
+        Self::TotalUndatedIds,
+        Self::ReservedUndatedIds,
+        Self::UnverifiableIds,
     ];
 
     /// Returns the limit with this number, or `None` if this version has no such limit.
@@ -111,13 +121,16 @@ impl Limit {
             // If 900 banks all reach this limit, the totals of their returned payments take about 3
             // GB of memory.
             Self::ReturnedPayments => 50_000,
-            // If 900 banks all reach this limit, their IDs take about 1.6 GB of memory, and 22 GB
+            // If 900 banks all reach this limit, their IDs take about 2.3 GB of memory, and 21 GB
             // of the disk.
-            Self::UndatedIds => 1_000_000,
+            Self::UndatedIds | Self::ReservedUndatedIds => 1_000_000,
+            // This many IDs take 5 GB of memory and 46 GB of the disk, and twice that memory
+            // during a merge. A machine of 32 GiB has that to spare beside a full ID window.
+            Self::TotalUndatedIds => 2_000_000_000,
             Self::ReturnDays => 30,
             // Enough for 10,000 messages of a kilobyte a second.
             Self::AttachmentBytesPerSecond => 10_000_000,
-            Self::IdWithDate => 0,
+            Self::IdWithDate | Self::UnverifiableIds => 0,
         }
     }
 }
@@ -136,6 +149,21 @@ impl Limits {
                     .filter(|_| limit != Limit::IdWithDate)
             })
             .unwrap_or(limit.built_in())
+    }
+
+    /// Like [`Self::get`], for a limit whose built-in value may depend on the ledger's level.
+    #[inline]
+    pub fn at_level(&self, level: Level, bank: Option<BankId>, limit: Limit) -> u64 {
+        if limit != Limit::UndatedIds || level < Level::V6 {
+            return self.get(bank, limit);
+        }
+        let most_possible = || {
+            let reserve = self.get(bank, Limit::ReservedUndatedIds);
+            self.get(None, Limit::TotalUndatedIds).max(reserve)
+        };
+        self.setting(bank, limit)
+            .or_else(|| self.setting(None, limit))
+            .unwrap_or_else(most_possible)
     }
 
     /// Returns the value that the operator set for `bank`, or for the default if `bank` is `None`.

@@ -407,8 +407,8 @@ pub enum Outcome {
     /// The bank's status cannot change yet. The operator has released the bank's holds, and some of
     /// the holds have not expired yet.
     ReleaseInProgress = 27,
-    /// The transfer has no date, and its sender has reached its limit of undated IDs. Unlike other
-    /// refusals, this leaves the ID unused, so that the transfer can be sent again with a date.
+    /// The transfer's ID would be kept for good, and its sender has no room for it. This
+    /// [leaves the ID unused](Self::leaves_id_unused).
     TooManyUndatedIds = 28,
     /// A firm hold was logged at or after its deadline.
     DeadlinePassed = 29,
@@ -420,6 +420,9 @@ pub enum Outcome {
     NeedsApproval = 41,
     /// The proposal has been approved or withdrawn, or has lapsed.
     ProposalNotOpen = 42,
+    /// From level 6: the ID may have been used under older rules, and the ledger cannot tell. Like
+    /// `TooManyUndatedIds`, this does not use the ID.
+    IdUnverifiable = 130,
 }
 
 impl Outcome {
@@ -460,8 +463,15 @@ impl Outcome {
             | Self::DeadlinePassed
             | Self::PayeeSignedOff
             | Self::NeedsApproval
+            | Self::IdUnverifiable
             | Self::ProposalNotOpen => Self::CounterpartyUnavailable,
         }
+    }
+
+    /// Whether a transfer with this refusal does not come to own its ID, and so can be sent again.
+    #[inline]
+    pub fn leaves_id_unused(self) -> bool {
+        matches!(self, Self::TooManyUndatedIds | Self::IdUnverifiable)
     }
 
     /// Whether this says that an account is closed or frozen, or that its bank is suspended.
@@ -520,6 +530,7 @@ impl Outcome {
             40 => Self::Proposed,
             41 => Self::NeedsApproval,
             42 => Self::ProposalNotOpen,
+            130 => Self::IdUnverifiable,
             _ => return None,
         })
     }

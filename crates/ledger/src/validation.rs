@@ -131,11 +131,16 @@ impl SetLimit {
     pub(crate) fn flaw(&self) -> Option<Flaw> {
         Some(match self.bank {
             Some(BankId(0)) => "set_limit.bank must not be 0",
-            _ if self.limit == Limit::IdWithDate && self.value > Some(1) => {
+            _ if matches!(self.limit, Limit::IdWithDate | Limit::UnverifiableIds)
+                && self.value > Some(1) =>
+            {
                 "set_limit.value must be 0 or 1 for this choice"
             }
             Some(_) if self.limit == Limit::ReturnDays => {
                 "set_limit.bank must not be set for the period for returns, which all banks share"
+            }
+            Some(_) if self.limit == Limit::TotalUndatedIds => {
+                "set_limit.bank must not be set for the limit on all senders' undated IDs together"
             }
             Some(_) if self.limit == Limit::TotalOpenHolds => {
                 "set_limit.bank must not be set for the limit on all banks' holds together"

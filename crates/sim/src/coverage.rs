@@ -467,7 +467,7 @@ impl Mark {
 pub struct Coverage {
     faults: [u64; Fault::COUNT],
     marks: [u64; Mark::COUNT],
-    outcomes: [u64; Outcome::ProposalNotOpen as usize],
+    outcomes: [u64; u8::MAX as usize],
 }
 
 impl Default for Coverage {

@@ -38,8 +38,10 @@ pub(crate) struct Catalog {
     pub kept_ids: KeptIds,
     /// Which keys from before the ID window are still in use.
     pub kept_keys: KeptKeys,
-    /// Whether the ledger is at level 5, so that no raise can change which keys an epoch keeps.
-    pub has_final_kept_keys: bool,
+    /// The ledger's level.
+    pub level: Level,
+    /// How many epochs left the ID window below level 6: see [`kept_runs`](index::schedule::kept_runs).
+    pub undelayed_epochs: u32,
     /// The kept part of each run of `kept_ids`, and of each of `runs` that is before the ID window
     /// and not yet copied to those.
     pub kept_parts: Vec<Run>,
@@ -102,7 +104,7 @@ impl Catalog {
     /// only once it has been recorded in [`Epoch::run`], which is how it will later be found in the
     /// archive.
     pub fn drop_forgotten_runs(&mut self) {
-        let (copied, _) = self.kept_ids.at_most(self.horizon_epochs);
+        let (copied, _) = self.kept_ids.before(self.horizon_epochs);
         let is_forgotten = |run: &&Run| {
             let number = run.segments().start / self.geometry.epoch_segments();
             number < copied && self.epoch_run(number) == Some(run.table())
@@ -201,16 +203,15 @@ impl Catalog {
 
     /// Brings [`Self::kept_parts`] up to date.
     pub fn note_kept_parts(&mut self) {
-        let (copied, kept) = self.kept_ids.at_most(self.horizon_epochs);
+        let (copied, kept) = self.kept_ids.before(self.horizon_epochs);
         let uncopied = self.index_of(copied..self.horizon_epochs).runs;
         let runs = kept.iter().chain(uncopied);
         self.kept_parts = runs.filter_map(|run| self.kept_part(run)).collect();
     }
 
-    /// Whether the catalog has the ledger's horizon, and knows whether it is at level 5.
+    /// Whether the catalog has the ledger's horizon and level.
     pub fn follows(&self, ledger: &Ledger, level: Level) -> bool {
-        self.horizon_epochs == ledger.window().horizon.epochs
-            && self.has_final_kept_keys == (level >= Level::EVIDENCE)
+        self.horizon_epochs == ledger.window().horizon.epochs && self.level == level
     }
 
     /// The position of the raise to level 5, if the ledger was founded below that and has reached it.
@@ -222,7 +223,11 @@ impl Catalog {
     pub fn follow(&mut self, ledger: &Ledger, level: Level) {
         let horizon = ledger.window().horizon;
         self.horizon_epochs = horizon.epochs;
-        self.has_final_kept_keys = level >= Level::EVIDENCE;
+        self.level = level;
+        self.undelayed_epochs = match level >= Level::V6 {
+            true => ledger.epochs_at_level_6(),
+            false => horizon.epochs,
+        };
         self.kept_keys = KeptKeys {
             carried: ledger.carried_ids(),
             too_old: horizon.time,

@@ -223,11 +223,15 @@ impl Manifest {
         let forgotten = self.epochs.get(..horizon as usize);
         let segments = self.checkpoint.manifest.name.end;
         let covered = end_of(&self.runs, horizon * geometry.epoch_segments());
-        let mut kept_spans = schedule::kept_runs(horizon, geometry);
-        let is_next_kept = |Table { name, .. }: &Table| {
-            name.kind == TableKind::KeptIds && kept_spans.any(|it| it == (name.first..name.end))
+        let is_kept_run = |Table { name, .. }: &Table| {
+            name.kind == TableKind::KeptIds
+                && name.end / geometry.epoch_segments() <= horizon
+                && schedule::is_kept_run_needed(&(name.first..name.end), horizon, geometry)
         };
-        self.kept_ids.iter().all(is_next_kept)
+        self.kept_ids.iter().all(is_kept_run)
+            && self
+                .kept_ids
+                .is_sorted_by(|a, b| a.name.end <= b.name.first)
             && forgotten.is_some_and(|epochs| epochs.iter().all(|epoch| epoch.run.is_some()))
             && end_of(&self.client_tables, 0).is_some_and(|end| end <= segments)
             && covered == Some(segments)

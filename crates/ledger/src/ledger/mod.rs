@@ -8,8 +8,9 @@ mod rules;
 mod scheme;
 mod snapshot;
 mod transfer_ids;
+mod unused_ids;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mendlog_base::memory::Burst;
@@ -22,6 +23,7 @@ pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
 pub use self::transfer_ids::UndatedIds;
+pub use self::unused_ids::UnusedIds;
 use crate::accounts::Accounts;
 use crate::banks::Banks;
 use crate::expiry::{ExpiryCursor, QueueId};
@@ -70,6 +72,8 @@ pub struct Ledger {
     pub(crate) window: WindowState,
     pub(crate) window_shares: WindowShares,
     pub(crate) id_use: IdUse,
+    /// See [`Self::doubt_ids`]. Snapshots do not include it.
+    doubted_ids: BTreeSet<TransferId>,
     pub(crate) scans: Scans,
     /// What has changed since [`Self::swap_changes`] was last called.
     pub(crate) changes: Option<parts::Changes>,
@@ -98,6 +102,7 @@ impl Ledger {
             window: WindowState::default(),
             window_shares: WindowShares::default(),
             id_use: IdUse::default(),
+            doubted_ids: BTreeSet::new(),
             scans: Scans::default(),
             changes: None,
             applied: Position(0),
@@ -109,6 +114,11 @@ impl Ledger {
     /// level.
     pub fn set_level(&mut self, level: Level) {
         self.level = level;
+    }
+
+    /// The level whose rules apply.
+    pub fn level(&self) -> Level {
+        self.level
     }
 
     /// Returns the position of the last entry that may have changed the ledger.
@@ -171,6 +181,10 @@ impl Ledger {
         let originals = &batch.prepared.originals;
         self.returns.forget_old(first.time, &self.limits);
         let mut ids = NewIds::default();
+        let unused = self.unused_ids(first.caller, operations, first.time);
+        let is_duplicate = taken;
+        let with_unused = unused.added_to(taken);
+        let taken = with_unused.as_deref().unwrap_or(taken);
         // The postings of a chain that has run, and whose results have yet to be emitted.
         let mut chain = Vec::new().into_iter();
         for (nth, operation) in operations.iter().enumerate() {
@@ -213,7 +227,16 @@ impl Ledger {
                 },
             };
             if let Prepared::Transfer(transfer) = operation {
-                posting.keeps_id = self.note_id(transfer, first, posting.outcome, &mut ids);
+                if taken[nth] && !is_duplicate[nth] {
+                    posting.outcome = unused.refusal(nth).expect("that is why it was stopped");
+                }
+                posting.keeps_id = self.note_id(
+                    transfer,
+                    first,
+                    posting.outcome,
+                    unused.is_at_limit,
+                    &mut ids,
+                );
             }
             let owners = self.owners(operation, &posting);
             emit(Applied {
@@ -223,7 +246,7 @@ impl Ledger {
                 owners,
             });
         }
-        self.id_use.add(first.caller, first.time, ids);
+        self.note_request_ids(first, operations, ids);
         self.applied = Position(first.position.0 - 1) + operations.len() as u64;
     }
 

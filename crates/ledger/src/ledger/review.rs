@@ -161,10 +161,16 @@ impl Ledger {
             if let Prepared::Transfer(transfer) = operation {
                 let doubt = self.check_is_new(first, transfer, taken[nth]).err();
                 posting.outcome = doubt.unwrap_or(outcome);
-                if !taken[nth] && unused.binary_search(&nth).is_ok() {
-                    posting.outcome = Outcome::TooManyUndatedIds;
+                if let Some(refusal) = unused.refusal(nth).filter(|_| !taken[nth]) {
+                    posting.outcome = refusal;
                 }
-                posting.keeps_id = self.note_id(transfer, first, posting.outcome, &mut ids);
+                posting.keeps_id = self.note_id(
+                    transfer,
+                    first,
+                    posting.outcome,
+                    unused.is_at_limit,
+                    &mut ids,
+                );
             }
             let owners = self.owners(operation, &posting);
             emit(Applied {
@@ -175,7 +181,7 @@ impl Ledger {
             });
             self.applied = position;
         }
-        self.id_use.add(first.caller, first.time, ids);
+        self.note_request_ids(first, operations, ids);
     }
 }
 

@@ -254,10 +254,6 @@ impl Ledger {
                         Posting::from(doubt.unwrap_or(Outcome::ChainFailed))
                     }));
                     out[index] = refusal.into();
-                    let unused = self.unused_ids(first.caller, chain, first.time);
-                    for index in unused.into_iter().filter(|&it| !taken[it]) {
-                        out[index] = Outcome::TooManyUndatedIds.into();
-                    }
                     return out;
                 }
             }

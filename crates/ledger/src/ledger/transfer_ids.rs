@@ -2,7 +2,7 @@
 //!
 //! From level 5, an ID is forgotten only if a date in the ID itself will refuse it when it comes
 //! again. From level 6, `created_at` counts as such a date too if the transfer is
-//! [named by it](Transfer::named_by_date). Any other ID is *undated*, and is kept for good.
+//! [named by it](crate::Transfer::named_by_date). Any other ID is *undated*, and is kept for good.
 //! `docs/design/id-window.md` has the whole design.
 
 use std::ops::RangeInclusive;
@@ -10,16 +10,13 @@ use std::sync::Arc;
 
 use mendlog_base::{Level, Position, Timestamp};
 
-use super::are_linked;
 use super::rules::{EntryContext, refuse_if};
 use crate::id_use::NewIds;
-use crate::{
-    AccountId, Caller, Ledger, Limit, Outcome, Prepared, PreparedTransfer, Transfer, TransferId,
-};
+use crate::{AccountId, Caller, Ledger, Limit, Outcome, PreparedTransfer, TransferId};
 
 /// What a transfer's dates mean for its ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Dating {
+pub(super) enum Dating {
     /// A date is before the ID window, so the ID may have been used and forgotten. Below level 5,
     /// a `created_at` that is too far ahead is treated alike.
     TooOld,
@@ -44,10 +41,13 @@ pub struct UndatedIds {
     pub limit: u64,
     /// Whether the ID window has random IDs of its that are not counted, because they came with dates.
     pub has_dated_random: bool,
+    /// Whether its undated IDs will get [`Outcome::IdUnverifiable`] because of its own earlier ones,
+    /// and do not yet.
+    pub will_be_unverifiable: bool,
 }
 
 impl Ledger {
-    /// Refuses a transfer whose ID is a duplicate, may be one, or could become one unnoticed. These
+    /// Refuses a transfer whose ID is a duplicate, or whose date says that it may be one. These
     /// checks come first because a sender takes any other refusal to mean that no money has ever
     /// moved under this ID, and that none will.
     #[inline(always)]
@@ -62,14 +62,10 @@ impl Ledger {
             Outcome::DuplicateId,
         )?;
         let created_at = transfer.created_at();
-        match self.dating_of(context.caller, transfer, context.time) {
-            Dating::TooOld => return Err(Outcome::TooOld),
-            Dating::Undated => refuse_if(
-                self.room_for_undated_ids(context.caller) == 0,
-                Outcome::TooManyUndatedIds,
-            )?,
-            Dating::InId(_) | Dating::CreatedAt | Dating::Untracked => {}
-        }
+        refuse_if(
+            self.is_before_window(context.caller, transfer, context.time),
+            Outcome::TooOld,
+        )?;
         // A kept refusal has the time of the restore's target, which can be long before its date.
         refuse_if(
             self.is_far_ahead(created_at, context.time) && !self.is_keeping_refusals(),
@@ -79,7 +75,7 @@ impl Ledger {
 
     /// Whether a transfer can only be a [refusal that a restore keeps](crate::kept_refusals).
     #[inline]
-    fn is_keeping_refusals(&self) -> bool {
+    pub(super) fn is_keeping_refusals(&self) -> bool {
         self.restores.is_closed() && self.level >= Level::EVIDENCE
     }
 
@@ -89,7 +85,12 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn dating_of(&self, sender: Caller, transfer: &PreparedTransfer, time: Timestamp) -> Dating {
+    pub(super) fn dating_of(
+        &self,
+        sender: Caller,
+        transfer: &PreparedTransfer,
+        time: Timestamp,
+    ) -> Dating {
         let is_named = || self.is_named_by_date(sender, transfer);
         self.dating(transfer.id, transfer.created_at(), is_named, time)
     }
@@ -161,7 +162,10 @@ impl Ledger {
                 .filter(|&((_, id), _)| !id.date().is_some_and(|it| window.has_forgotten(it)))
                 .collect();
         }
-        Arc::make_mut(&mut self.limits).retire(to);
+        if self.level < Level::V6 && to >= Level::V6 {
+            self.note_raise_to_level_6(context.position);
+            Arc::make_mut(&mut self.limits).retire(to);
+        }
     }
 
     /// The positions that were in the ID window at the raise to level 5, if there has been one.
@@ -230,20 +234,21 @@ impl Ledger {
     }
 
     /// Records the dates of a transfer that has just run, and counts its ID in `ids`. Returns
-    /// whether the ID must be kept for good.
+    /// whether the ID must be kept for good. `is_at_limit` says that its sender has no room for that.
     #[inline(always)]
     pub(super) fn note_id(
         &mut self,
         transfer: &PreparedTransfer,
         context: EntryContext,
         outcome: Outcome,
+        is_at_limit: bool,
         ids: &mut NewIds,
     ) -> bool {
         let EntryContext { caller, time, .. } = context;
         if let Some(date) = transfer.created_at() {
             self.window.note_date(date, time);
         }
-        if matches!(outcome, Outcome::DuplicateId | Outcome::TooManyUndatedIds) {
+        if outcome == Outcome::DuplicateId || outcome.leaves_id_unused() {
             return false;
         }
         if let Some(debit) = transfer.shared_with()
@@ -252,42 +257,41 @@ impl Ledger {
         {
             self.id_use.debited_early.insert(debit);
         }
-        let mut dating = self.dating_of(caller, transfer, time);
-        if dating == Dating::TooOld && self.level >= Level::EVIDENCE {
-            // The ID could come again with another date, so judge it by itself. If it cannot be
-            // kept, look-ups must at least be told to search the archive for it.
-            dating = self.dating(transfer.id, None, || false, time);
-            if dating == Dating::Undated
-                && (self.is_named_by_date(caller, transfer)
-                    || self.room_for_undated_ids(caller) == 0)
-            {
-                dating = Dating::CreatedAt;
-            }
+        let mut dating = self.lasting_dating(caller, transfer, time);
+        if dating == Dating::Undated && is_at_limit {
+            // Only a transfer that is too old comes here. Its ID cannot be kept, so look-ups must
+            // at least be told to search the archive for it.
+            dating = Dating::CreatedAt;
         }
         match dating {
             Dating::InId(date) => self.window.note_date(date, time),
             Dating::CreatedAt => ids.has_dated_random = true,
-            Dating::Undated => {
-                ids.undated += 1;
-                // Below level 5 an ID with `created_at` is not undated, so this counts none.
-                ids.imported +=
-                    u64::from(transfer.id.is_derived() && transfer.created_at().is_some());
-            }
+            Dating::Undated => ids.add_undated(transfer),
             Dating::TooOld | Dating::Untracked => {}
         }
         dating == Dating::Undated
     }
 
-    /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.
-    pub fn is_undated(&self, sender: Caller, transfer: &Transfer, time: Timestamp) -> bool {
-        let is_named = || match self.level >= Level::V6 {
-            true => transfer.named_by_date,
-            false => self.was_chosen_for(sender, None),
-        };
-        self.dating(transfer.id, transfer.created_at, is_named, time) == Dating::Undated
+    /// What will refuse a repeat of a transfer that comes to own its ID. From level 5 that is not
+    /// simply a date that is too old already, since the ID could come again with another.
+    #[inline(always)]
+    pub(super) fn lasting_dating(
+        &self,
+        sender: Caller,
+        transfer: &PreparedTransfer,
+        time: Timestamp,
+    ) -> Dating {
+        let dating = self.dating_of(sender, transfer, time);
+        if dating != Dating::TooOld || self.level < Level::EVIDENCE {
+            return dating;
+        }
+        match self.dating(transfer.id, None, || false, time) {
+            Dating::Undated if self.is_named_by_date(sender, transfer) => Dating::CreatedAt,
+            by_itself => by_itself,
+        }
     }
 
-    /// Like [`Self::is_undated`], for a prepared transfer.
+    /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.
     pub fn has_undated_id(
         &self,
         sender: Caller,
@@ -298,6 +302,7 @@ impl Ledger {
     }
 
     /// Whether a transfer's dates say that its ID may have been used and forgotten.
+    #[inline(always)]
     pub fn is_before_window(
         &self,
         sender: Caller,
@@ -307,51 +312,14 @@ impl Ledger {
         self.dating_of(sender, transfer, time) == Dating::TooOld
     }
 
-    /// The indexes, in order, of a request's transfers that get [`Outcome::TooManyUndatedIds`] unless
-    /// they are duplicates. From level 5 one such transfer brings the rest of its chain with it, since
-    /// the chain could not be sent again if any of its IDs were used up.
-    #[inline]
-    pub fn unused_ids(&self, sender: Caller, request: &[Prepared], time: Timestamp) -> Vec<usize> {
-        let mut unused = Vec::new();
-        if self.room_for_undated_ids(sender) > 0 {
-            return unused;
-        }
-        let dating = |it: &Prepared| Some(self.dating_of(sender, it.as_transfer()?, time));
-        let mut indexes = 0..;
-        for chain in request.chunk_by(|a, b| self.level >= Level::EVIDENCE && are_linked(a, b)) {
-            let meets_limit = chain.iter().any(|it| dating(it) == Some(Dating::Undated));
-            for (link, index) in chain.iter().zip(&mut indexes) {
-                if meets_limit && dating(link) != Some(Dating::TooOld) {
-                    unused.push(index);
-                }
-            }
-        }
-        unused
-    }
-
-    /// Whether [`Limit::UndatedIds`] applies. It does once the ledger has archived some history.
-    #[inline]
-    pub fn bounds_undated_ids(&self) -> bool {
-        self.id_use.is_bounded
-    }
-
-    /// How many more undated IDs a sender may own before its undated transfers are refused.
-    #[inline]
-    pub fn room_for_undated_ids(&self, sender: Caller) -> u64 {
-        if !self.id_use.is_bounded || self.is_keeping_refusals() {
-            return u64::MAX;
-        }
-        self.limit_of(sender, Limit::UndatedIds)
-            .saturating_sub(self.id_use.undated(sender))
-    }
-
     /// The operator is held to the default, because without TLS every caller is the operator.
-    fn limit_of(&self, sender: Caller, limit: Limit) -> u64 {
+    #[inline]
+    pub(super) fn limit_of(&self, sender: Caller, limit: Limit) -> u64 {
         let bank = match sender {
             Caller::Bank(bank) => Some(bank),
             Caller::Operator => None,
         };
-        self.limits.get(bank, limit)
+        self.limits.at_level(self.level, bank, limit)
     }
 
     /// How many undated IDs a sender owns.
@@ -373,8 +341,15 @@ impl Ledger {
                     .dated_random
                     .as_ref()
                     .is_some_and(|it| *it.end() > self.window.horizon.time),
+                will_be_unverifiable: match ids.forgettable_since {
+                    Some(time) => {
+                        !self.window.has_forgotten(time)
+                            && self.limit_of(sender, Limit::UnverifiableIds) == 0
+                    }
+                    None => self.level < Level::V6 && ids.dated_random.is_some(),
+                },
             })
-            .filter(|ids| ids.count > 0 || ids.has_dated_random)
+            .filter(|ids| ids.count > 0 || ids.has_dated_random || ids.will_be_unverifiable)
     }
 
     /// The time after which undated IDs have been kept for good, or `None` below level 4.

@@ -38,13 +38,14 @@ fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile(
         outcomes.append(&mut run.outcomes);
         scans_finished += run.scans_finished;
     }
-    // The simulator's model has the rules of firm holds and approvals, and its tests must reach these.
+    // The simulator's model has the rules of firm holds, approvals and old IDs, and its tests must reach these.
     outcomes.extend([
         Outcome::DeadlinePassed,
         Outcome::PayeeSignedOff,
         Outcome::Proposed,
         Outcome::NeedsApproval,
         Outcome::ProposalNotOpen,
+        Outcome::IdUnverifiable,
     ]);
     assert_eq!(
         outcomes,

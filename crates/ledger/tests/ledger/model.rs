@@ -248,10 +248,14 @@ impl Model {
         last(Some(bank)).or(last(None)).unwrap_or(limit.built_in()) as usize
     }
 
-    fn is_at_undated_limit(&self, caller: Caller) -> bool {
+    fn is_at_undated_limit(&self, caller: Caller, request: &[Transfer]) -> bool {
         // No limit is set for bank 0, so the operator gets the default.
         let bank = BankId(caller.number().saturating_sub(1) as u32);
         let count = self.undated.iter().filter(|&&it| it == caller).count();
+        if self.level >= Level::V6 {
+            let new = request.iter().filter(|it| it.id != TransferId::NIL).count();
+            return count + new > self.limit(bank, Limit::UndatedIds);
+        }
         let has_archive = self
             .controls
             .iter()
@@ -320,7 +324,7 @@ impl Model {
         all: &[Transfer],
     ) -> Vec<Posting> {
         let mut postings = Vec::<Posting>::new();
-        let is_at_undated_limit = self.is_at_undated_limit(caller);
+        let is_at_undated_limit = self.is_at_undated_limit(caller, all);
         for chain in all.split_inclusive(|transfer| !transfer.linked) {
             let before = self.history.clone();
             let start = postings.len();

@@ -44,14 +44,20 @@ impl World {
 
     pub fn apply(&mut self, operations: &[Operation]) -> Vec<Posting> {
         let transfers = operations.iter().map(Operation::as_transfer);
-        let refuses_undated = self.ledger.room_for_undated_ids(self.caller) == 0;
-        let mut claim = |transfer: &Transfer| {
-            if refuses_undated && self.ledger.is_undated(self.caller, transfer, self.time) {
+        let mut prepared = PreparedBatch::default();
+        operations.iter().for_each(|it| prepared.push(it));
+        let unused = (self.ledger).unused_ids(self.caller, prepared.operations(), self.time);
+        let mut claim = |nth, transfer: &Transfer| {
+            if unused.refusal(nth).is_some() {
                 return self.owned.contains(&(self.caller, transfer.id));
             }
             !self.owned.insert((self.caller, transfer.id))
         };
-        let taken = Vec::from_iter(transfers.map(|it| it.is_some_and(&mut claim)));
+        let taken = Vec::from_iter(
+            transfers
+                .enumerate()
+                .map(|(nth, it)| it.is_some_and(|it| claim(nth, it))),
+        );
         // Start with one posting in `out`, to check that `apply` only appends.
         let mut out = vec![Outcome::Overflow.into()];
         self.ledger.apply(

@@ -21,6 +21,7 @@ mod division_note;
 mod fair_queue;
 mod frontend;
 mod hold_gate;
+mod id_room;
 mod inflight_dedup;
 mod late_posts;
 mod old_reads;
@@ -48,10 +49,13 @@ pub(crate) use denial_freshness::DenialFreshness;
 pub(crate) use division_note::DivisionNote;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::{CallSource, Frontend};
+pub(crate) use id_room::IdRoom;
 pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
-pub(crate) use undated_ids::{raise_notice, undated_ids_notice};
+pub(crate) use undated_ids::{
+    budget_notice, raise_notice, undated_ids_notice, unverifiable_notice,
+};
 pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;

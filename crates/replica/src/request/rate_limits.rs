@@ -15,7 +15,7 @@ use mendlog_base::{Instant, Rate, TokenBucket};
 use mendlog_ledger::{BankId, Caller, ClientId, Limit, Outcome, Request};
 use mendlog_state::StateMachine;
 
-use super::WindowRoom;
+use super::{IdRoom, WindowRoom};
 use crate::Rejection;
 use crate::context::Context;
 
@@ -75,6 +75,14 @@ impl RateLimits {
     ) -> Result<u64, OverLimit> {
         let now = cx.now;
         let id = request.id();
+        if let Some(state_machine) = state_machine
+            && let Some(rejection) = IdRoom::rejection(state_machine, cx, request)
+        {
+            return Err(OverLimit {
+                rejection,
+                may_have_run: !state_machine.has_never_run(id),
+            });
+        }
         let (Caller::Bank(bank), Some(state_machine)) = (id.caller, state_machine) else {
             return Ok(0);
         };

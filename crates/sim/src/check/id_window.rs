@@ -166,8 +166,10 @@ impl WindowModel {
             let date = operation.as_transfer().and_then(|it| it.created_at);
             let date = date.filter(|&it| !is_kept || it <= entry.time + seconds(FUTURE_SECONDS));
             // From level 5, a date that is too far ahead can meet the limit first, and owns nothing.
-            let is_unused = outcome == Outcome::TooManyUndatedIds
-                && date > Some(entry.time + seconds(FUTURE_SECONDS));
+            let is_unused = matches!(
+                outcome,
+                Outcome::TooManyUndatedIds | Outcome::IdUnverifiable
+            ) && date > Some(entry.time + seconds(FUTURE_SECONDS));
             let was_decided =
                 !is_unused && !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
             is_covered &= entry.time <= to.time && (!was_decided || date <= Some(to.time));

@@ -21,6 +21,7 @@ mod receipts;
 mod scheme;
 mod side_record;
 mod truth;
+mod unused_ids;
 
 use std::fmt::Arguments;
 

@@ -19,6 +19,7 @@ use mendlog_state::{BankLimits, Entry, LimitValue, Returnable};
 use super::approvals::ApprovalsModel;
 use super::id_window::{WindowModel, date_in};
 use super::scheme::SchemeModel;
+use super::unused_ids::OldIdsModel;
 use crate::{KEY_SEED, seconds};
 
 /// The ledger's expected state after some prefix of the log.
@@ -26,6 +27,7 @@ use crate::{KEY_SEED, seconds};
 pub(crate) struct Model {
     money: Money,
     pub(crate) window: WindowModel,
+    pub(crate) old_ids: OldIdsModel,
     pub(crate) approvals: ApprovalsModel,
     /// For each transfer ID except the nil ID, the sender and position of every entry that used the
     /// ID and came to own it, oldest first.
@@ -414,6 +416,9 @@ impl Model {
         }
         let level = self.level();
         let outcome = self.money.control(caller, time, control);
+        let levels = [self.founding_level, level, self.level()];
+        self.old_ids
+            .note_levels(levels, position, self.window.horizon);
         if level < Level::EVIDENCE && self.level() >= Level::EVIDENCE {
             self.window.carried = self.window.horizon.position + 1..position;
             let horizon = self.window.horizon;
@@ -488,39 +493,50 @@ impl Model {
                 .filter(|&id| self.open_hold(caller, id).is_some())
                 .collect(),
         };
-        let bank = match caller {
-            Caller::Bank(bank) => Some(bank),
-            Caller::Operator => None,
-        };
-        let refuses_undated = self.window.bounds_undated
-            && kept_refusals.is_none()
-            && self.undated_ids(caller) >= self.money.limit(bank, Limit::UndatedIds);
+        let sender = (caller, author.is_some());
+        let refuses_undated = kept_refusals.is_none() && self.is_at_limit(sender, operations, time);
+        let verifies_ids = kept_refusals.is_none() && self.level() >= Level::V6;
+        let transfers = operations.iter().filter_map(Operation::as_transfer);
+        let unshared: BTreeSet<TransferId> = transfers
+            .map(|it| it.id)
+            .filter(|&id| verifies_ids && caller != Caller::Operator && self.is_unshared(id))
+            .collect();
+        let may_be_operators =
+            |it: Transfer| it.kind.closes().is_none() && unshared.contains(&it.id);
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let start = outcomes.len();
             let before = (chain.len() > 1).then(|| self.money.clone());
             let mut failed = false;
             let mut chain_total = 0;
-            let sender = (caller, author.is_some());
-            let mut links = chain.iter().filter_map(Operation::as_transfer);
-            let chain_meets_limit = refuses_undated
-                && self.level() >= Level::EVIDENCE
-                && links.any(|&it| {
-                    let by_date = self.names_by_date(sender, it);
-                    !self.window.is_before(it)
-                        && self.window.refusing_date(it, time, by_date).is_none()
-                });
+            let links = Vec::from_iter(chain.iter().filter_map(Operation::as_transfer).copied());
+            let is_undated = |it: Transfer| {
+                let by_date = self.names_by_date(sender, it);
+                it.id != TransferId::NIL
+                    && !self.window.is_before(it)
+                    && self.window.refusing_date(it, time, by_date).is_none()
+            };
+            let is_unverifiable = |&it: &Transfer| {
+                may_be_operators(it) || is_undated(it) && self.may_have_forgotten(sender, it)
+            };
+            let chain_refusal = if verifies_ids && links.iter().any(is_unverifiable) {
+                Some(Outcome::IdUnverifiable)
+            } else {
+                let meets_limit = refuses_undated && links.iter().any(|&it| is_undated(it));
+                (meets_limit && self.level() >= Level::EVIDENCE)
+                    .then_some(Outcome::TooManyUndatedIds)
+            };
             for operation in chain {
                 let id_refusal = operation.as_transfer().and_then(|&transfer| {
                     if held.contains(&transfer.id) {
                         return Some(Outcome::DuplicateId);
                     }
                     let position = first + outcomes.len() as u64;
-                    if chain_meets_limit
+                    if let Some(refusal) = chain_refusal
                         && !self.is_taken(caller, transfer)
-                        && !self.window.is_before(transfer)
+                        && (!self.window.is_before(transfer) || may_be_operators(transfer))
                     {
-                        return Some(Outcome::TooManyUndatedIds);
+                        return Some(refusal);
                     }
                     self.claim(sender, transfer, (position, time), refuses_undated)
                 });
@@ -562,6 +578,15 @@ impl Model {
                     .filter(|outcome| **outcome == Outcome::Accepted);
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
             }
+        }
+        if self.level() >= Level::V6
+            && entry.sender() == Some(Caller::Operator)
+            && author.is_none()
+            && operations[0]
+                .as_transfer()
+                .is_some_and(|it| it.id != TransferId::NIL)
+        {
+            self.old_ids.unshared_through = first + (operations.len() as u64 - 1);
         }
         for (nth, (operation, &outcome)) in operations.iter().zip(&outcomes).enumerate() {
             if let (Operation::Transfer(transfer), 16..=18) = (operation, outcome as u8)
@@ -636,14 +661,19 @@ impl Model {
                 .created_at
                 .is_some_and(|it| it <= self.window.horizon.time);
             match self.window.refusing_date(transfer, time, by_date) {
-                Some(date) => self.window.rely_on(position, date),
-                None if is_before_window && (refuses_undated || by_date) => {}
+                Some(date) => {
+                    self.window.rely_on(position, date);
+                    if date_in(transfer.id).is_none() {
+                        self.old_ids.note_forgettable(self.level(), caller, time);
+                    }
+                }
+                None if is_before_window && (refuses_undated || by_date) => {
+                    self.old_ids.note_forgettable(self.level(), caller, time)
+                }
                 None if refuses_undated => return Some(Outcome::TooManyUndatedIds),
                 None => {
                     self.kept.insert(position, caller);
-                    let bytes = transfer.id.0.to_be_bytes();
-                    let is_line =
-                        bytes[6] >> 4 == 8 && bytes[8] >> 6 == 2 && transfer.created_at.is_some();
+                    let is_line = is_imported_line(&transfer);
                     *self.imported.entry(caller).or_default() += u64::from(is_line);
                 }
             }
@@ -658,8 +688,66 @@ impl Model {
         let raise = self.window.carried.end;
         self.owners_in_use(transfer.id).any(|(sender, at)| {
             sender == caller
-                || sender == Caller::Operator && at < raise && transfer.kind.closes().is_none()
+                || self.level() < Level::V6
+                    && sender == Caller::Operator
+                    && at < raise
+                    && transfer.kind.closes().is_none()
         })
+    }
+
+    /// Whether the operator owns `id` by an entry that took no bank's key. The workload never sends
+    /// an ID again that the operator has used with an author.
+    fn is_unshared(&self, id: TransferId) -> bool {
+        let is_keyed = |at: Position| !self.window.carried_holds.contains(&at);
+        let follows_bank = |at| {
+            self.owners_in_use(id)
+                .any(|it| it.0 != Caller::Operator && it.1 < at && is_keyed(it.1))
+        };
+        self.owners_in_use(id).any(|(sender, at)| {
+            sender == Caller::Operator
+                && at <= self.old_ids.unshared_through
+                && (at < self.window.carried.end || !follows_bank(at))
+        })
+    }
+
+    /// Whether a lower level may have forgotten a use of a transfer's ID, if that is undated.
+    fn may_have_forgotten(&self, (caller, has_author): (Caller, bool), transfer: Transfer) -> bool {
+        let debited = self.account(transfer.debit).map(|it| it.account.bank);
+        let sent_for = debited.filter(|_| has_author && transfer.kind.closes().is_none());
+        let senders = [sent_for.map_or(caller, Caller::Bank), Caller::Operator];
+        self.money.limit(bank_of(caller), Limit::UnverifiableIds) == 0
+            && self
+                .old_ids
+                .may_have_forgotten(senders, self.window.horizon)
+    }
+
+    /// Whether a sender has no room for the undated IDs of a request.
+    fn is_at_limit(
+        &self,
+        sender @ (caller, _): (Caller, bool),
+        operations: &[Operation],
+        time: Timestamp,
+    ) -> bool {
+        let limit = |limit| self.money.limit(bank_of(caller), limit);
+        if self.level() < Level::V6 {
+            return self.window.bounds_undated
+                && self.undated_ids(caller) >= limit(Limit::UndatedIds);
+        }
+        let would_be_kept = |it: &&Transfer| {
+            let by_date = self.names_by_date(sender, **it);
+            it.id != TransferId::NIL
+                && self.window.refusing_date(**it, time, by_date).is_none()
+                && !(by_date && self.window.is_before(**it))
+        };
+        let transfers = operations.iter().filter_map(Operation::as_transfer);
+        let new = Vec::from_iter(transfers.filter(would_be_kept));
+        let added = new.len() as u64;
+        let own = added + self.kept.values().filter(|&&it| it == caller).count() as u64;
+        let lines = new.iter().filter(|it| is_imported_line(it)).count() as u64
+            + self.imported.get(&caller).unwrap_or(&0);
+        own - lines + lines.div_ceil(100) > limit(Limit::UndatedIds)
+            || self.kept.len() as u64 + added > limit(Limit::TotalUndatedIds)
+                && own > limit(Limit::ReservedUndatedIds)
     }
 
     fn owners_in_use(&self, id: TransferId) -> impl Iterator<Item = (Caller, Position)> {
@@ -693,6 +781,19 @@ impl Model {
         let all = self.kept.values().filter(|&&it| it == sender).count() as u64;
         let imported = self.imported.get(&sender).copied().unwrap_or(0);
         all - imported + imported.div_ceil(100)
+    }
+}
+
+/// Whether a transfer has a version 8 ID and a date.
+fn is_imported_line(transfer: &Transfer) -> bool {
+    let bytes = transfer.id.0.to_be_bytes();
+    bytes[6] >> 4 == 8 && bytes[8] >> 6 == 2 && transfer.created_at.is_some()
+}
+
+fn bank_of(caller: Caller) -> Option<BankId> {
+    match caller {
+        Caller::Bank(bank) => Some(bank),
+        Caller::Operator => None,
     }
 }
 
@@ -925,7 +1026,12 @@ impl Money {
     fn limit(&self, bank: Option<BankId>, limit: Limit) -> u64 {
         self.setting(bank, limit)
             .or(self.setting(None, limit))
-            .unwrap_or(limit.built_in())
+            .unwrap_or_else(|| match limit {
+                Limit::UndatedIds if self.level >= Level::V6 => self
+                    .limit(None, Limit::TotalUndatedIds)
+                    .max(self.limit(bank, Limit::ReservedUndatedIds)),
+                _ => limit.built_in(),
+            })
     }
 
     /// The bank that sent each open hold, leaving out the operator's.

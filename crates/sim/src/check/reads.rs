@@ -392,8 +392,11 @@ fn look_up(
             searched.partition(|it| has(it.1, Outcome::DuplicateId));
         let has_own = times.is_none() && owners.iter().any(|it| it.0 == owner);
         let only = sender.or(has_own.then_some(caller));
-        // What the operator sent for a bank below level 5 stands in for that bank's own entry.
-        let is_early = |it| it < model.window.carried.end && is_sent_for(model, at(it), owner);
+        // What the operator sent for a bank below level 5, or without TLS, stands in for that bank's own entry.
+        let is_early = |it| {
+            (it < model.window.carried.end || it <= model.old_ids.unshared_through)
+                && is_sent_for(model, at(it), owner)
+        };
         let stands_in = |it| is_early(it) && !has_own && (times.is_none() || owner == caller);
         let mut found = BTreeSet::new();
         for &(sent_by, position) in &owners {

@@ -80,12 +80,15 @@ impl LateTraffic {
                     Caller::Bank(bank) => bank,
                     Caller::Operator => BankId(1),
                 };
-                let (limit, value) = match self.rng.below(4) {
+                let (limit, value) = match self.rng.below(8) {
                     0 => (Limit::IdWithDate, self.rng.of(&[0, 1, 1])),
+                    1 => (Limit::UnverifiableIds, self.rng.of(&[0, 1, 1])),
+                    2 | 3 => (Limit::TotalUndatedIds, self.rng.scale(0..=5000)),
+                    4 | 5 => (Limit::ReservedUndatedIds, self.rng.scale(0..=200)),
                     _ => (Limit::UndatedIds, self.rng.scale(0..=200)),
                 };
                 let change = Control::SetLimit(SetLimit {
-                    bank: Some(bank),
+                    bank: Some(bank).filter(|_| limit != Limit::TotalUndatedIds),
                     limit,
                     value: Some(value),
                 });

@@ -813,8 +813,7 @@ fn ids_that_are_forgotten_leave_room_on_a_small_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the disk stays full")]
-fn known_bug_k64_ids_that_are_kept_for_good_leave_room_for_other_payments() {
+fn ids_that_are_kept_for_good_leave_room_for_other_payments() {
     assert!(
         pays_after_many_ids_on_a_small_disk(false),
         "the disk stays full"

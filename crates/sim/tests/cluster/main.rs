@@ -74,5 +74,6 @@ mod stores;
 mod superblock;
 mod superseded;
 mod unchecked_stores;
+mod undated_ids;
 mod view_change;
 mod watermarks;

@@ -234,18 +234,3 @@ fn with_no_archive_such_a_request_is_not_called_lost() {
         }
     }
 }
-
-#[test]
-#[should_panic(expected = "the bank's repeat was paid too")]
-fn known_bug_k26_a_bank_does_not_pay_again_what_was_paid_without_tls() {
-    let mut cluster = six();
-    let mut payment = transfer(1, 2, 5);
-    payment.id = mendlog_ledger::TransferId(77);
-    cluster.commit(payment);
-    let id = mendlog_ledger::RequestId {
-        caller: mendlog_ledger::Caller::Bank(mendlog_sim::account(1).bank),
-        ..cluster.request(payment).id()
-    };
-    cluster.write(&Request::new(id, &[mendlog_ledger::Operation::Transfer(payment)]).unwrap());
-    assert_eq!(cluster.balance(2), 5, "the bank's repeat was paid too");
-}

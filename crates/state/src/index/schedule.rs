@@ -125,21 +125,42 @@ pub fn is_listed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     is_needed(span, segments, geometry) && group.due() <= u64::from(segments)
 }
 
-/// The runs of kept IDs that cover the first `epochs` epochs, oldest first. There is one for each
-/// bit that is set in that number, so there are few, and an ID is seldom written again.
-pub fn kept_runs(epochs: u32, geometry: Geometry) -> impl Iterator<Item = Span> {
-    let sizes = (0..u32::BITS).rev().map(move |bit| epochs & 1 << bit);
-    sizes.filter(|&size| size > 0).map(move |size| {
-        let end = epochs - epochs % size;
-        let segments = |epochs: u32| epochs.saturating_mul(geometry.epoch_segments());
-        segments(end - size)..segments(end)
-    })
+/// The runs of kept IDs that a checkpoint lists when `epochs` epochs have left the ID window, oldest
+/// first. Each covers an aligned power of two of epochs, and there are at most two of each size.
+///
+/// A run [waits](kept_run_due) before it replaces its two halves, so that no checkpoint waits for the
+/// merge. Below level 6 it did not, which still shapes the first `undelayed` epochs.
+pub fn kept_runs(epochs: u32, undelayed: u32, geometry: Geometry) -> Vec<Span> {
+    let segments = |epochs: u64| (epochs as u32).saturating_mul(geometry.epoch_segments());
+    let mut spans = Vec::new();
+    let mut first = 0;
+    for size in (0..u32::BITS).rev().map(|bit| 1u64 << bit) {
+        while first + size <= epochs.min(undelayed).into()
+            || kept_run_due(first, size) <= epochs.into()
+        {
+            spans.push(segments(first)..segments(first + size));
+            first += size;
+        }
+    }
+    spans
+}
+
+/// How many epochs must have left the ID window before checkpoints list the run of the kept IDs of
+/// `size` epochs. That is half its length after its second half is due, which gives the merge as
+/// much time for each key as a compaction has.
+fn kept_run_due(first: u64, size: u64) -> u64 {
+    first + size + (size - 1)
 }
 
 /// Whether `span` can be among the [`kept_runs`] of `epochs` epochs, or of more.
 pub fn is_kept_run_needed(span: &Span, epochs: u32, geometry: Geometry) -> bool {
-    span.end / geometry.epoch_segments() > epochs
-        || kept_runs(epochs, geometry).any(|listed| listed == *span)
+    let epoch = u64::from(geometry.epoch_segments());
+    let first = u64::from(span.start) / epoch;
+    let size = span.len() as u64 / epoch;
+    size.is_power_of_two()
+        && (first * epoch, size * epoch) == (span.start.into(), span.len() as u64)
+        && first.is_multiple_of(size)
+        && u64::from(epochs) < kept_run_due(first - first % (2 * size), 2 * size)
 }
 
 /// How many segments a run of each tier covers, from the lowest tier up. A run of the highest tier
@@ -286,6 +307,33 @@ mod tests {
             0,
             Geometry::STANDARD
         )));
+    }
+
+    #[test]
+    fn runs_of_kept_ids_are_few_and_only_ever_merge_whenever_the_level_is_raised() {
+        let geometry = Geometry::TINY;
+        for undelayed in [0, 1, 16, 23, 64, u32::MAX] {
+            let mut before = Vec::new();
+            for epochs in 1..300u32 {
+                let listed = kept_runs(epochs, undelayed, geometry);
+                let all = 0..epochs * geometry.epoch_segments();
+                assert!(listed.iter().cloned().flatten().eq(all));
+                assert!(listed.len() as u32 <= 2 * epochs.ilog2() + 1);
+                assert!(epochs > undelayed || listed.len() as u32 == epochs.count_ones());
+                assert!(
+                    listed
+                        .iter()
+                        .all(|it| is_kept_run_needed(it, epochs, geometry))
+                );
+                let is_whole = |old: &Span| {
+                    listed
+                        .iter()
+                        .any(|it| it.start <= old.start && old.end <= it.end)
+                };
+                assert!(before.iter().all(is_whole));
+                before = listed;
+            }
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! The second phase changes the state in memory, and cannot fail.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use mendlog_base::{Head, Level};
 use mendlog_ledger::{
@@ -181,6 +182,8 @@ impl Writer {
         }
         self.shared.change_trackers.note_changes(&decoded.prepared);
         state.position = head.position;
+        let unshared_through = state.ledger.unshared_through();
+        (self.shared.unshared_through).store(unshared_through.0, Ordering::Release);
         let horizon = state.ledger.window().horizon.epochs;
         if !catalog.follows(&state.ledger, state.level) {
             self.shared
@@ -227,7 +230,8 @@ impl Writer {
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.shared)
             && search_result.segments >= catalog.written()
             && search_result.horizon == catalog.horizon_epochs
-            && search_result.raise == catalog.raise_to_level_5()
+            && search_result.level == catalog.level
+            && (search_result.unshared_ids).is_current(self.reader.unshared_through())
             && search_result.clients_flushed_through == catalog.clients.flushed_through()
     }
 
@@ -329,6 +333,10 @@ impl Writer {
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
             let open = catalog.open();
+            let unshared = &search_result.unshared_ids;
+            if !unshared.is_empty() {
+                ledger.doubt_ids(unshared.in_doubt(ledger, catalog, decoded, group));
+            }
             let claim_own = late.claimer(ledger, open, decoded, group);
             search_result
                 .shared_ids
@@ -411,6 +419,7 @@ impl Writer {
                 results.answer(group);
             }
         }
+        ledger.doubt_ids(Default::default());
         let returns = ledger.take_accepted_returns();
         if *level >= Level::FINALITY {
             let keys = returns
@@ -446,7 +455,7 @@ impl Writer {
                     .is_some();
             let owns_first_id = is_transfer
                 && !search_result.taken[offset]
-                && results.records[offset].outcome() != Some(Outcome::TooManyUndatedIds);
+                && !(results.records[offset].outcome()).is_some_and(Outcome::leaves_id_unused);
             if clients.insert(id, flushed) == TrackedBy::IdIndex || !owns_first_id {
                 results.keys.push((Key::request(id), group.first));
             }

@@ -4,17 +4,18 @@
 //! its first entry whatever the outcome. There are three exceptions, which depend on the ledger:
 //!
 //! - An open hold owns its ID even after the ID window, but may close partway through the batch.
-//! - A transfer that gets [`TooManyUndatedIds`](mendlog_ledger::Outcome) leaves its ID unused.
+//! - Some refusals [leave the ID unused](mendlog_ledger::Outcome::leaves_id_unused).
 //! - The operator may [take a bank's ID](super::shared_ids) earlier in the batch.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::Position;
+use mendlog_base::{Level, Position};
 use mendlog_ledger::{Caller, Ledger, Prepared};
 
 use super::decode::{Decoded, Group};
 use super::resolve::IdSearchResult;
+use super::unshared_ids::UnsharedIds;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 
@@ -32,7 +33,7 @@ impl LateClaims {
         let mut late = reusing_open_holds(ledger, decoded);
         // Put off all the claims of such a sender. Otherwise a dated copy of a transfer could claim
         // the ID ahead of an undated copy that comes before it.
-        let senders = senders_near_limit(ledger, decoded);
+        let senders = senders_with_unused_ids(ledger, decoded, &search_result.unshared_ids);
         if !senders.is_empty() {
             let theirs = decoded.transfer_ids().filter(|it| senders.contains(&it.1));
             late.extend(theirs.map(|(position, ..)| position));
@@ -81,13 +82,15 @@ impl LateClaims {
                     .as_transfer()
                     .expect("only a transfer has an ID");
                 // No bank may use an ID that the operator has owned since before the raise to level 5.
+                // From level 6 the ledger refuses it as unverifiable.
                 let operators = ledger
                     .carried_hold(Caller::Operator, transfer.id)
-                    .filter(|_| !transfer.closes_hold());
+                    .filter(|_| !transfer.closes_hold())
+                    .filter(|_| sender == Caller::Operator || ledger.level() < Level::V6);
                 taken[nth] |= operators.is_some();
                 if ledger.hold_owning(sender, transfer.id).is_some() {
                     taken[nth] = true;
-                } else if !taken[nth] && unused.binary_search(&nth).is_ok() {
+                } else if !taken[nth] && unused.refusal(nth).is_some() {
                     let mut owner = [None];
                     open.look_up(&[key], &mut owner);
                     taken[nth] = owner[0].is_some();
@@ -120,23 +123,25 @@ fn reusing_open_holds(ledger: &Ledger, decoded: &Decoded) -> Vec<Position> {
     held
 }
 
-/// The senders that may have an undated transfer refused in this batch.
-fn senders_near_limit(ledger: &Ledger, decoded: &Decoded) -> BTreeSet<Caller> {
+/// The senders that may have a transfer refused in this batch, without using its ID.
+fn senders_with_unused_ids(
+    ledger: &Ledger,
+    decoded: &Decoded,
+    unshared: &UnsharedIds,
+) -> BTreeSet<Caller> {
     let time = decoded.batch.stamp().time;
     let operations = |group: &Group| &decoded.prepared.operations()[group.operations.clone()];
     // A control may change the limit, or make it apply, partway through the batch.
     let is_control = |group: &Group| matches!(operations(group)[0], Prepared::Control(_));
     let has_control =
         !decoded.prepared.has_only_transfers() && decoded.groups.iter().any(is_control);
-    let is_near_limit = |group: &Group, sender| {
-        let mut transfers = operations(group).iter().filter_map(Prepared::as_transfer);
-        ledger.bounds_undated_ids()
-            && ledger.room_for_undated_ids(sender) < decoded.entries() as u64
-            && transfers.any(|transfer| ledger.has_undated_id(sender, transfer, time))
+    let may_be_refused = |group: &Group, sender| {
+        ledger.may_leave_ids_unused(sender, operations(group), time, decoded.entries())
+            || unshared.may_affect(decoded, group)
     };
     let sender = |group: &Group| {
         let sender = group.request?.caller;
-        (has_control || is_near_limit(group, sender)).then_some(sender)
+        (has_control || may_be_refused(group, sender)).then_some(sender)
     };
     decoded.groups.iter().filter_map(sender).collect()
 }

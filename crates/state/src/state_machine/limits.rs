@@ -110,7 +110,7 @@ pub(crate) fn query(ledger: &Ledger, caller: Caller, asked: Option<BankId>) -> V
 fn limits_of(ledger: &Ledger, bank: Option<BankId>) -> BankLimits {
     let value = |limit| LimitValue {
         limit,
-        value: ledger.limits().get(bank, limit),
+        value: ledger.limits().at_level(ledger.level(), bank, limit),
         is_set: ledger.limits().setting(bank, limit).is_some(),
     };
     let open_holds = match bank {

@@ -42,6 +42,7 @@ mod segment_end;
 mod settlement;
 mod shared_ids;
 mod snapshot;
+mod unshared_ids;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -103,6 +104,8 @@ pub(crate) struct Shared {
     pub state: Arc<RwLock<State>>,
     /// The ledger's index of accounts, which needs no lock on `state`.
     pub accounts: AccountIndex,
+    /// See [`StateMachine::unshared_through`].
+    pub unshared_through: std::sync::atomic::AtomicU64,
     pub clients: RwLock<Clients>,
     pub change_trackers: ChangeTrackers,
     pub known_duplicates: Mutex<Vec<Weak<KnownDuplicates>>>,
@@ -166,7 +169,7 @@ impl StateMachine {
     /// Returns the bytes of memory used by the ID index's runs, without blocking.
     pub fn index_bytes(&self) -> u64 {
         let catalog = self.catalog();
-        let runs = catalog.kept_ids.all().chain(&catalog.runs);
+        let runs = catalog.kept_ids.live().iter().chain(&catalog.runs);
         (runs.map(|run| run.memory()).sum::<usize>() + catalog.directories.memory()) as u64
     }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use mendlog_base::{Addresses, Level, Position, Roster, Timestamp};
-use mendlog_ledger::{Denials, Ledger, Limits, Members, StoreSet, WindowState};
+use mendlog_ledger::{Denials, IdBudget, Ledger, Limits, Members, StoreSet, WindowState};
 
 use super::State;
 use crate::{ArchiveMarks, LossConsent, StateMachine, WindowUse};
@@ -54,6 +54,16 @@ impl StateMachine {
     /// Returns the statistics in this handle's summary.
     pub fn stats(&self) -> Stats {
         self.published.stats.clone()
+    }
+
+    /// Returns the budget for undated IDs in this handle's summary, from level 6.
+    pub fn id_budget(&self) -> Option<IdBudget> {
+        self.published.stats.id_budget
+    }
+
+    /// Whether this handle's summary says that some epoch has been archived.
+    pub fn has_archived(&self) -> bool {
+        self.published.stats.archive.archived_epochs > 0
     }
 
     /// Returns the archive's stores in this handle's summary.
@@ -136,6 +146,10 @@ pub struct Stats {
     pub window: WindowState,
     /// See [`Ledger::ids_awaiting_raise`].
     pub ids_awaiting_raise: Option<std::ops::RangeInclusive<Timestamp>>,
+    /// See [`Ledger::id_budget`].
+    pub id_budget: Option<IdBudget>,
+    /// See [`Ledger::forgot_early_ids`].
+    pub forgot_early_ids: bool,
     /// Whether the ledger has derived its secret key. Until then, the primary logs a
     /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
     pub has_key: bool,
@@ -165,6 +179,8 @@ impl Stats {
             archive,
             window: ledger.window(),
             ids_awaiting_raise: ledger.ids_awaiting_raise(),
+            id_budget: ledger.id_budget(),
+            forgot_early_ids: ledger.forgot_early_ids(),
             has_key: ledger.key().is_some(),
             is_ready_for_safeguards: level < Level::SAFEGUARDS
                 && !ledger.has_caps_or_own_accounts(),

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use mendlog_base::Position;
+use mendlog_base::{Level, Position};
 use mendlog_ledger::{BankId, Caller, Clients, Operation, RequestId, Seen, TransferId};
 use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
@@ -21,6 +21,7 @@ use parking_lot::RwLockReadGuard;
 use super::Shared;
 use super::decode::{Decoded, Group};
 use super::shared_ids::{SharedIds, taken_before_raise};
+use super::unshared_ids::UnsharedIds;
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
@@ -64,8 +65,8 @@ pub(crate) struct IdSearchResult {
     /// How many epochs had left the ID window when the search was made. The search must be repeated
     /// if this changes.
     pub horizon: u32,
-    /// The raise to level 5, if it came before the search. The search must be repeated after it.
-    pub raise: Option<Position>,
+    /// The ledger's level when the search was made. The search must be repeated after a raise.
+    pub level: Level,
     /// How many segments the log had when the in-memory client table was last flushed to disk
     /// before the search. The search must be repeated after another flush.
     pub clients_flushed_through: u32,
@@ -81,6 +82,8 @@ pub(crate) struct IdSearchResult {
     pub taken: Vec<bool>,
     /// Filled in just before the batch is applied, because it depends on the accounts.
     pub shared_ids: SharedIds,
+    /// The banks' IDs that the operator may have used without naming a bank.
+    pub unshared_ids: UnsharedIds,
 }
 
 impl StateMachine {
@@ -112,6 +115,7 @@ impl StateMachine {
                 self.shared.clients.try_read()?,
                 look_up,
                 |_| Err(()),
+                |_| Err(()),
             )
             .ok()?;
         Some(Resolved {
@@ -134,6 +138,7 @@ impl StateMachine {
             self.shared.clients.read(),
             look_up,
             history,
+            |id| self.first_use_by_a_bank(catalog, id),
         )
     }
 
@@ -146,6 +151,7 @@ impl StateMachine {
         clients: RwLockReadGuard<Clients>,
         look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
         history: impl Fn(RequestId) -> Result<ClientHistory, E>,
+        first_use_by_a_bank: impl Fn(TransferId) -> Result<Option<Position>, E>,
     ) -> Result<IdSearchResult, E> {
         let groups = &decoded.groups;
         let mut repeated = vec![false; decoded.groups.len()];
@@ -173,19 +179,30 @@ impl StateMachine {
         for position in taken_before_raise(catalog, decoded, &look_up)? {
             taken[decoded.offset(position)] = true;
         }
+        let unshared_ids = match catalog.level >= Level::V6 {
+            true => UnsharedIds::search(
+                catalog,
+                decoded,
+                self.unshared_through(),
+                &look_up,
+                first_use_by_a_bank,
+            )?,
+            false => UnsharedIds::default(),
+        };
         let state_machine = Arc::downgrade(&self.shared);
         let segments = catalog.open().number;
         let mut search_result = IdSearchResult {
             state_machine,
             segments,
             horizon: catalog.horizon_epochs,
-            raise: catalog.raise_to_level_5(),
+            level: catalog.level,
             clients_flushed_through: catalog.clients.flushed_through(),
             highest_flushed,
             repeated,
             claims: Arc::new(claims),
             taken,
             shared_ids: SharedIds::default(),
+            unshared_ids,
         };
         search_result.drop_owned_claims(decoded, look_up)?;
         Ok(search_result)

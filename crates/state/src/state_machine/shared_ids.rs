@@ -5,7 +5,7 @@
 //! nothing for this. Without TLS there are no other senders. Posts and voids are left out: a hold
 //! closes only once, and their IDs are often the payee's.
 //!
-//! The operator's keys from below level 5 name no account, so no bank may use those IDs. An account
+//! The operator's keys from below level 5 name no account, so [no bank may use](super::unshared_ids) those IDs. An account
 //! that is not open has no bank, so the operator then takes the ID on that account alone.
 //!
 //! A transfer that loses to the other sender still takes its own sender's key, within the ID window.
@@ -86,7 +86,7 @@ impl SharedIds {
                 .or_else(|| self.owner(open, shared_key));
             if !taken[nth] {
                 // At its limit, the sender has not claimed its own key.
-                let key = match (owner, unused.binary_search(&nth).is_ok()) {
+                let key = match (owner, unused.refusal(nth).is_some()) {
                     (None, true) => continue,
                     (None, false) => Some(shared_key),
                     (Some(_), true) => Some(own_key),
@@ -153,7 +153,7 @@ impl SharedIds {
 }
 
 /// A request's transfers that close no hold, each with its index.
-fn sharing<'a>(
+pub(super) fn sharing<'a>(
     decoded: &'a Decoded,
     group: &Group,
 ) -> impl Iterator<Item = (usize, &'a PreparedTransfer)> + use<'a> {
@@ -164,7 +164,7 @@ fn sharing<'a>(
         .filter(|(_, it)| !it.closes_hold())
 }
 
-fn is_banks(group: &&Group) -> bool {
+pub(super) fn is_banks(group: &&Group) -> bool {
     group
         .request
         .is_some_and(|it| it.caller != Caller::Operator)
@@ -209,13 +209,16 @@ pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) ->
 }
 
 /// The positions, in order, of the banks' transfers whose IDs the operator took before the raise to
-/// level 5. `look_up` searches the finished segments.
+/// level 5, while the ledger is at that level. `look_up` searches the finished segments.
 pub(super) fn taken_before_raise<E>(
     catalog: &Catalog,
     decoded: &Decoded,
     look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
 ) -> Result<Vec<Position>, E> {
-    let Some(raise) = catalog.raise_to_level_5() else {
+    let Some(raise) = catalog
+        .raise_to_level_5()
+        .filter(|_| catalog.level < Level::V6)
+    else {
         return Ok(Vec::new());
     };
     let mut keys = Vec::new();

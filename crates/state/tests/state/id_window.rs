@@ -104,7 +104,7 @@ impl Archived {
         self.commit_control(Control::Archived { epochs });
     }
 
-    fn next_horizon(&self) -> Option<Horizon> {
+    pub fn next_horizon(&self) -> Option<Horizon> {
         let head = self.rig.head();
         self.rig
             .state_machine
@@ -127,7 +127,7 @@ impl Archived {
         self.rig.remove_unneeded_files();
     }
 
-    fn fill(&mut self) {
+    pub fn fill(&mut self) {
         self.filler += 1;
         let filling = payment(u128::MAX - u128::from(self.filler), 11, 12);
         self.rig.commit(&[request(FILLER, self.filler, [filling])]);

@@ -74,7 +74,8 @@ fn an_undated_id_is_a_duplicate_at_every_stage_of_leaving_the_window() {
         .unwrap()
         .into_iter()
         .filter(is_kept);
-    let most = archived.rig.model.horizon().epochs.ilog2() as usize + 2;
+    // Of each size, two may be listed, and two more be waiting until their merged run is.
+    let most = 4 * archived.rig.model.horizon().epochs.ilog2() as usize;
     assert!((1..=most).contains(&files.count()));
 }
 

@@ -98,7 +98,9 @@ impl Model {
         let caller = request.map_or(Caller::Operator, |id| id.caller);
         let first = Position(self.log.len() as u64 + 1);
         let horizon = self.horizon().position;
-        let refuses_undated = self.ledger.room_for_undated_ids(caller) == 0;
+        let mut prepared = mendlog_ledger::PreparedBatch::default();
+        operations.iter().for_each(|it| prepared.push(it));
+        let unused = self.ledger.unused_ids(caller, prepared.operations(), time);
         let is_taken = |(operation, nth): (&Operation, u64)| {
             let Some(transfer) = operation.as_transfer() else {
                 return false;
@@ -107,7 +109,7 @@ impl Model {
             let is_taken = *owner > horizon
                 || self.kept.contains(owner)
                 || self.ledger.open_hold(caller, transfer.id).is_some();
-            let stays_unused = refuses_undated && self.ledger.is_undated(caller, transfer, time);
+            let stays_unused = unused.refusal(nth as usize).is_some();
             if !is_taken && !stays_unused {
                 *owner = first + nth;
             }

@@ -80,31 +80,6 @@ async fn a_forgotten_id_is_neither_paid_again_by_a_proposal_nor_hidden_by_anothe
 }
 
 #[tokio::test]
-async fn a_librarys_approval_does_not_pay_under_either_senders_forgotten_id() {
-    let cluster = at_level(4).await;
-    let [operators, banks_own, unused] =
-        [5, 70, 900].map(|it| pay(1, 2, it).with_id(Uuid::new_v4()));
-    cluster.client().pay(dated_now(&operators)).await.unwrap();
-    banks(&cluster)[0].pay(dated_now(&banks_own)).await.unwrap();
-    forget(&cluster).await;
-
-    let [alice, bob] =
-        ["alice", "bob"].map(|it| cluster.client_as(&format!("certs/operator-{it}")));
-    for (transfer, was_paid) in [(operators, true), (banks_own, true), (unused, false)] {
-        let proposed = alice.propose(Change::Transfers(vec![transfer])).await;
-        assert_eq!(proposed.unwrap().outcomes, [Outcome::Proposed]);
-        let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
-        let answer = bob.approve(&proposal).await;
-        assert_eq!(
-            matches!(answer, Err(Error::Precondition(_))),
-            was_paid,
-            "{answer:?}"
-        );
-    }
-    assert_eq!(balance(&cluster, 2).await, 975);
-}
-
-#[tokio::test]
 async fn a_post_or_void_of_one_senders_hold_never_closes_anothers() {
     let cluster = at_level(4).await;
     let [payer, ..] = banks(&cluster);
@@ -434,22 +409,6 @@ async fn a_chain_that_meets_the_limit_of_undated_ids_can_be_sent_again() {
         assert_eq!(outcomes[..3], [Outcome::TooManyUndatedIds; 3]);
     }
     assert_eq!(balance(&cluster, 2).await, 2 * 976);
-}
-
-#[tokio::test]
-#[should_panic(expected = "the forgotten ID was paid again")]
-async fn known_bug_k25_an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again() {
-    let mut cluster = at_level(4).await;
-    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
-    cluster.client().pay(dated_now(&payment)).await.unwrap();
-    forget(&cluster).await;
-    raise(&mut cluster, 5).await;
-    cluster.client().pay(dated_now(&payment)).await.unwrap();
-    assert_eq!(
-        balance(&cluster, 2).await,
-        5,
-        "the forgotten ID was paid again"
-    );
 }
 
 #[tokio::test]

@@ -362,45 +362,6 @@ async fn a_bank_finds_an_old_refusal_for_an_account_that_was_not_open() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the look-up misses a payment")]
-async fn known_bug_w149_a_look_up_finds_both_payments_under_a_reused_id() {
-    let cluster = at_level(5).await;
-    choose_id_with_date(&cluster, Some(1)).await;
-    let [payer, ..] = banks(&cluster);
-    let id = Uuid::new_v4();
-    let first = payer
-        .pay(dated_now(&pay(1, 2, 5).with_id(id)))
-        .await
-        .unwrap();
-    forget(&cluster).await;
-    let second = cluster
-        .client()
-        .pay(pay(1, 3, 7).with_id(id))
-        .await
-        .unwrap();
-    assert_eq!(
-        own_uses(&payer, id).await,
-        [first, second],
-        "the look-up misses a payment"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "the next leg is refused")]
-async fn known_bug_w210_a_bank_passes_on_what_the_operator_paid_before_the_raise() {
-    let mut cluster = at_level(4).await;
-    let id = Uuid::new_v4();
-    cluster
-        .client()
-        .pay(pay(1, 2, 5).with_id(id))
-        .await
-        .unwrap();
-    raise(&mut cluster, 5).await;
-    let told = outcome(&banks(&cluster)[1], pay(2, 3, 5).with_id(id)).await;
-    assert_eq!(told, Outcome::Accepted, "the next leg is refused");
-}
-
-#[tokio::test]
 async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
     let mut cluster = at_level(4).await;
     let ids = [(); 4].map(|()| Uuid::new_v4());

@@ -1,5 +1,6 @@
 //! The encoding of [`IdUse`] in a snapshot: a header, and then a record for each sender.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, Timestamp, varint};
 
 use crate::banks::take_count;
@@ -17,6 +18,9 @@ const HAS_IMPORTED: u8 = 4;
 const HAS_HOLDS: u8 = 8;
 /// The header's flag which says that [`IdUse::debited_early`] comes after those holds, from level 5.
 const HAS_ACCOUNTS: u8 = 16;
+/// The header's flag which says that it ends with [`IdUse::marks`], and each sender's record with
+/// [`SenderIds::forgettable_since`], from level 6.
+const HAS_MARKS: u8 = 32;
 
 /// Appends all the records.
 pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
@@ -26,7 +30,8 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
             + u8::from(id_use.carried.is_some()) * HAS_CARRIED
             + u8::from(id_use.imported > 0) * HAS_IMPORTED
             + u8::from(!id_use.carried_holds.is_empty()) * HAS_HOLDS
-            + u8::from(!id_use.debited_early.is_empty()) * HAS_ACCOUNTS,
+            + u8::from(!id_use.debited_early.is_empty()) * HAS_ACCOUNTS
+            + u8::from(id_use.marks.is_some()) * HAS_MARKS,
     );
     if let Some(carried) = &id_use.carried {
         varint::put(out, carried.start().0);
@@ -38,6 +43,9 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     }
     if !id_use.debited_early.is_empty() {
         varint::put(out, id_use.debited_early.len() as u64);
+    }
+    if let Some(marks) = &id_use.marks {
+        marks.serialize(out).expect("a Vec takes any write");
     }
     for (&(sender, id), position) in &id_use.carried_holds {
         varint::put(out, sender.number());
@@ -56,6 +64,9 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
         put_optional(out, ids.dated_random.as_ref().map(|it| it.start().0));
         if let Some(times) = &ids.dated_random {
             varint::put(out, times.end().0);
+        }
+        if id_use.marks.is_some() {
+            put_optional(out, ids.forgettable_since.map(|time| time.0));
         }
     }
 }
@@ -81,9 +92,7 @@ impl IdUseReader {
     pub fn read(&mut self, id_use: &mut IdUse, bytes: &mut &[u8]) -> Option<()> {
         let Some(left) = &mut self.senders_left else {
             id_use.raised_at = take_optional(bytes)?.map(Timestamp);
-            let [flags] = take_array(bytes).filter(|&[flags]| {
-                flags <= IS_BOUNDED | HAS_CARRIED | HAS_IMPORTED | HAS_HOLDS | HAS_ACCOUNTS
-            })?;
+            let [flags] = take_array(bytes).filter(|&[flags]| flags < 2 * HAS_MARKS)?;
             self.has_imported = flags & HAS_IMPORTED != 0;
             id_use.is_bounded = flags & IS_BOUNDED != 0;
             if flags & HAS_CARRIED != 0 {
@@ -96,6 +105,9 @@ impl IdUseReader {
             }
             if flags & HAS_ACCOUNTS != 0 {
                 self.accounts_left = take_u32(bytes).filter(|&it| it > 0)?;
+            }
+            if flags & HAS_MARKS != 0 {
+                id_use.marks = Some(BorshDeserialize::deserialize(bytes).ok()?);
             }
             return self.check_flags(id_use);
         };
@@ -129,6 +141,12 @@ impl IdUseReader {
         if let Some(first) = take_optional(bytes)? {
             ids.dated_random = Some(Timestamp(first)..=Timestamp(varint::take(bytes)?));
         }
+        if id_use.marks.is_some() {
+            ids.forgettable_since = take_optional(bytes)?.map(Timestamp);
+        }
+        id_use.total = id_use
+            .total
+            .checked_add(ids.undated.checked_add(ids.imported)?)?;
         id_use.dated_random = covering(id_use.dated_random.take(), ids.dated_random.clone());
         let is_in_order = self.last_sender.replace(sender) < Some(sender);
         *id_use.senders.get_or_default(sender.number()) = ids;

@@ -112,8 +112,8 @@ impl StateMachine {
             || !is_decided(entry) && transfer_of(entry).is_some_and(was_debited_early)
     }
 
-    /// The positions at which the operator used these IDs for `bank` before the raise to level 5, when
-    /// it took no key of the bank's.
+    /// The positions at which the operator used these IDs for `bank` when it may have taken no key of
+    /// the bank's: before the raise to level 5, and from level 6 also [without TLS](Ledger::unshared_through).
     pub(super) fn sent_before_raise(
         &self,
         position: Position,
@@ -121,19 +121,23 @@ impl StateMachine {
         (epochs, include_kept): Scope,
         ids: &[TransferId],
     ) -> Result<Vec<Position>, Damage> {
+        let unshared_through = self.unshared_through().min(position);
         let mut early = self.read(position, |reader| {
             let start = reader
                 .catalog
                 .end_of_epochs(epochs.start)
                 .map(|it| it.position);
-            let raise = reader.catalog.raise_to_level_5();
-            let Some(raise) = raise.filter(|&it| it <= position && (include_kept || start < raise))
-            else {
+            let raise = reader
+                .catalog
+                .raise_to_level_5()
+                .filter(|&it| it <= position);
+            let last = raise.unwrap_or_default().max(unshared_through);
+            if last == Position(0) || !include_kept && start >= Some(last) {
                 return Ok(Vec::new());
-            };
+            }
             let owners = owners(reader, epochs.clone(), include_kept, Caller::Operator, ids)?;
             Ok(Vec::from_iter(
-                owners.into_iter().flatten().filter(|&it| it < raise),
+                owners.into_iter().flatten().filter(|&it| it <= last),
             ))
         })?;
         if include_kept {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::{Level, Position};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::StoreSet;
 use mendlog_store::Table;
 
@@ -50,6 +50,8 @@ pub(super) struct Checkpoints {
 /// A checkpoint in progress.
 struct PendingCheckpoint {
     segments: u32,
+    /// The time of its last entry.
+    time: Timestamp,
     account_tables: u32,
     archive: ArchiveMarks,
     stores: Arc<StoreSet>,
@@ -98,9 +100,9 @@ impl Checkpoints {
         pending.parts = (tables, snapshot.directory_offset);
     }
 
-    /// For each checkpoint, oldest first, how many epochs had left the ID window.
-    pub fn horizons(&self) -> impl Iterator<Item = u32> {
-        self.pending.iter().map(|pending| pending.horizon_epochs)
+    /// When the oldest checkpoint in progress fell due.
+    pub fn oldest_due(&self) -> Option<Timestamp> {
+        self.pending.front().map(|pending| pending.time)
     }
 
     /// Gives each checkpoint its receipt tree, if `ended` has it. The keys are segment counts.
@@ -196,7 +198,7 @@ impl Maintainer {
                 maintenance.checkpointed.segments = count;
                 let horizon = manifest.horizon_epochs(maintenance.geometry);
                 maintenance.checkpointed.horizon_epochs = horizon;
-                let _old = maintenance.revise_catalog(|it| it.kept_ids.drop_before(horizon));
+                let _old = maintenance.revise_catalog(|it| it.kept_ids.forget_retired(horizon));
                 maintenance.checkpointed.client_tables = manifest.client_tables.clone();
                 maintenance.checkpointed.snapshots = manifest.snapshots().collect();
                 if manifest.epochs.len() > maintenance.catalog.epochs.len() {
@@ -288,9 +290,11 @@ impl Maintenance {
                 (begins, None)
             }
         };
+        self.kept_ids.has_archive |= archive.archived_epochs > 0;
         if begins {
             self.checkpoints.pending.push_back(PendingCheckpoint {
                 segments: next.number,
+                time: next.start.time,
                 account_tables: self.tables.account_tables_full,
                 archive,
                 stores,

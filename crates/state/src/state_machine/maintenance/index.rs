@@ -1,4 +1,4 @@
-//! Maintains the ID index: compacts its runs, and copies out the IDs that are kept for good.
+//! Maintains the ID index by compacting its runs.
 
 use mendlog_store::{Table, TableName};
 
@@ -20,8 +20,6 @@ pub(super) struct IndexWork {
     /// The highest segment count at which a checkpoint would need no index run that is still
     /// unwritten. If this is below the number of written segments, a compaction is overdue.
     compacted_through: u32,
-    /// Whether the next runs of kept IDs are being written.
-    is_writing_kept_ids: bool,
 }
 
 impl IndexWork {
@@ -31,7 +29,6 @@ impl IndexWork {
             retired: Vec::new(),
             compacting: Vec::new(),
             compacted_through: segments,
-            is_writing_kept_ids: false,
         }
     }
 }
@@ -75,39 +72,6 @@ impl Maintainer {
             },
         ))
     }
-
-    /// Returns the task that copies undated IDs out of epochs that leave the ID window. Only one
-    /// runs at a time, since each one's output is an input of the next.
-    pub(super) fn kept_ids_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
-        let catalog = &maintenance.catalog;
-        let horizon = catalog.horizon_epochs;
-        if maintenance.index.is_writing_kept_ids || horizon == 0 {
-            return None;
-        }
-        // Copying reads an epoch's whole run. So work one epoch ahead of the horizon, and the next
-        // checkpoint after it moves need not wait. But below level 5, a raise could still add to
-        // what that epoch keeps.
-        let (written, _) = catalog.kept_ids.at_most(u32::MAX);
-        let of_checkpoints = maintenance.checkpoints.horizons();
-        let epochs = of_checkpoints
-            .chain([horizon, horizon + u32::from(catalog.has_final_kept_keys)])
-            .find(|&epochs| epochs > written)?;
-        let writing = catalog.kept_ids.write(
-            &self.shared.store,
-            &catalog.directories,
-            epochs,
-            &catalog.runs,
-            |run| catalog.kept_part(run),
-        )?;
-        maintenance.index.is_writing_kept_ids = true;
-        let install = move |maintainer: &Self, runs| {
-            let mut maintenance = maintainer.shared.maintenance.lock();
-            maintenance.index.is_writing_kept_ids = false;
-            maintenance.revise_catalog(|catalog| catalog.kept_ids.insert(epochs, runs));
-            None
-        };
-        Some(self.task(MaintenanceKind::Compaction, writing, install))
-    }
 }
 
 impl Maintenance {
@@ -133,9 +97,9 @@ impl Maintenance {
             .map(|span| self.run(span))
             .collect::<Option<Vec<_>>>()?;
         runs.retain(|run| run.name.first / geometry.epoch_segments() >= horizon_epochs);
-        let (copied, kept_ids) = self.catalog.kept_ids.at_most(horizon_epochs);
-        let kept_ids = kept_ids.iter().map(Run::table).collect();
-        (copied >= horizon_epochs).then_some(IndexTables { runs, kept_ids })
+        let kept_ids =
+            (self.catalog.kept_ids).listed(horizon_epochs, self.catalog.undelayed_epochs)?;
+        Some(IndexTables { runs, kept_ids })
     }
 
     /// Takes account of a new catalog's runs.
@@ -150,15 +114,6 @@ impl Maintenance {
         let mut retired = std::mem::take(&mut self.index.retired);
         retired.retain(|run| self.needs_run(run.name));
         self.index.retired = retired;
-    }
-
-    /// Like [`Self::needs_run`], for a run of kept IDs.
-    pub(super) fn needs_kept_ids(&self, name: TableName) -> bool {
-        schedule::is_kept_run_needed(
-            &(name.first..name.end),
-            self.checkpointed.horizon_epochs,
-            self.geometry,
-        )
     }
 
     /// Whether an index run is in use, being written, or still to be written.

@@ -8,11 +8,13 @@
 
 mod checkpoint;
 mod index;
+mod kept_ids;
 mod segments;
 mod snapshots;
 mod tables;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use mendlog_base::Head;
 use mendlog_store::{Geometry, Table, TableKind, TableName};
@@ -20,13 +22,13 @@ use mendlog_store::{Geometry, Table, TableKind, TableName};
 pub(super) use self::checkpoint::Capture;
 use self::checkpoint::Checkpoints;
 use self::index::IndexWork;
+use self::kept_ids::KeptIdsWork;
 use self::segments::Flushes;
 use self::snapshots::Snapshots;
 pub(super) use self::snapshots::{Cut, Unpacked};
 use self::tables::TableWork;
 use super::Shared;
 use crate::catalog::Catalog;
-use crate::index::Run;
 use crate::receipt_tree::{TreeQueue, TreeState};
 use crate::snapshot::Snapshot;
 use crate::work::{self, BoxedWork};
@@ -79,6 +81,7 @@ pub(crate) struct Maintenance {
     geometry: Geometry,
     flushes: Flushes,
     index: IndexWork,
+    kept_ids: KeptIdsWork,
     tables: TableWork,
     pub snapshots: Snapshots,
     checkpoints: Checkpoints,
@@ -105,9 +108,11 @@ impl Maintainer {
             .or_else(|| self.client_table_task(maintenance))
             .or_else(|| self.packing_task(maintenance))
             .or_else(|| self.snapshot_task(maintenance))
+            // This notes the epochs that have nothing to copy, for which a checkpoint may be waiting.
+            .or_else(|| self.copying_task(maintenance))
             .or_else(|| self.checkpoint_task(maintenance))
             .or_else(|| self.compaction_task(maintenance))
-            .or_else(|| self.kept_ids_task(maintenance))
+            .or_else(|| self.merging_task(maintenance))
     }
 
     /// Like [`next_task`](Self::next_task), but only for the task that hashes
@@ -187,6 +192,16 @@ impl StateMachine {
             .max(usize::from(late) + usize::from(must_wait))
     }
 
+    /// For how long, by the log's time, the oldest unfinished checkpoint has been due. It is zero if
+    /// there is none. This does not block.
+    pub fn checkpoint_delay(&self) -> Duration {
+        let maintenance = self.shared.maintenance.lock();
+        let due = maintenance.checkpoints.oldest_due();
+        due.map_or(Duration::ZERO, |it| {
+            maintenance.catalog.open().end().time - it
+        })
+    }
+
     /// Whether at least `blocks` applied blocks wait in memory to be added to the receipt tree. If
     /// so, a task for them is due or running, so applying may wait for it. This does not block.
     pub fn has_tree_backlog(&self, blocks: u64) -> bool {
@@ -219,7 +234,7 @@ impl StateMachine {
         let segments = maintenance.catalog.segments.clone();
         let others = maintenance
             .runs()
-            .chain(maintenance.catalog.kept_ids.all().map(Run::table))
+            .chain(maintenance.catalog.kept_ids.tables())
             .chain(maintenance.tables.account_tables.iter().copied())
             .chain(maintenance.catalog.clients.tables.iter().copied())
             .collect();
@@ -266,6 +281,7 @@ impl Maintenance {
             geometry,
             flushes: Flushes::after(segments),
             index: IndexWork::after(segments),
+            kept_ids: KeptIdsWork::default(),
             tables: TableWork::after(account_tables),
             checkpoints: Checkpoints::default(),
             checkpointed: Checkpointed {
@@ -279,7 +295,7 @@ impl Maintenance {
         }
     }
 
-    /// Follows a move of the horizon, or a raise to level 5. If epochs have left the window, the runs of
+    /// Follows a move of the horizon, or a raise of the level. If epochs have left the window, the runs of
     /// those epochs are dropped later, when the next segment has been written, so that `apply` does
     /// not spend time freeing their memory.
     pub fn follow(&mut self, ledger: &mendlog_ledger::Ledger, level: mendlog_base::Level) {

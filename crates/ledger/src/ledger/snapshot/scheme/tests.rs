@@ -21,6 +21,8 @@ const PARTS: [fn(&mut Ledger); 15] = [
         it.id_use.senders.get_or_default(2).undated = 4;
         it.id_use.senders.get_or_default(3).imported = 7;
         it.id_use.imported = 7;
+        it.id_use.total = 11;
+        it.id_use.marks = Some(Default::default());
         let hold = (crate::Caller::Bank(BANK), crate::TransferId(5));
         it.id_use.carried_holds.insert(hold, Position(2));
         it.id_use

@@ -1,0 +1,63 @@
+//! What the raise to level 6 does to IDs that were used before it, and to look-ups.
+
+use std::time::SystemTime;
+
+use mendlog_client::{Outcome, Search, Sender, Uuid};
+
+use super::once::{at_level, balance, raise};
+use super::{banks, outcome, pay};
+use crate::id_window::forget;
+use crate::roles::run_as;
+
+#[tokio::test]
+async fn a_payment_that_the_operator_sent_over_tls_is_passed_on_after_the_raise() {
+    let mut cluster = at_level(5).await;
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    let first = cluster.client().pay(payment.clone()).await.unwrap();
+    raise(&mut cluster, 6).await;
+    forget(&cluster).await;
+
+    let [payer, payee, _] = banks(&cluster);
+    assert_eq!(payer.pay(payment.clone()).await.unwrap(), first);
+    payee.pay(pay(2, 3, 1).with_id(payment.id)).await.unwrap();
+    assert_eq!(balance(&cluster, 2).await, 4);
+}
+
+/// Bug W149.
+#[tokio::test]
+async fn a_plain_look_up_does_not_let_a_late_repeat_hide_its_payment() {
+    let cluster = at_level(6).await;
+    let [payer, ..] = banks(&cluster);
+    let payment = pay(1, 2, 5).named_by_date(Uuid::new_v4(), SystemTime::now());
+    let position = payer.pay(payment.clone()).await.unwrap();
+    forget(&cluster).await;
+    outcome(&payer, payment.clone()).await;
+
+    let ids = [payment.id];
+    let plain = payer
+        .search_transfers(Search::default(), &ids)
+        .await
+        .unwrap();
+    assert_eq!(plain.entries[0].outcome, Some(Outcome::TooOld));
+    assert_eq!(plain.not_in_window, ids);
+    let found = payer.find_transfers(Some(Sender::Own), &ids).await.unwrap();
+    assert_eq!(found.entries[0].position, position);
+}
+
+#[tokio::test]
+async fn the_manuals_instant_payment_is_named_by_its_date_and_counts_toward_no_limit() {
+    let cluster = at_level(6).await;
+    run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 0").assert_ok();
+    let uetr = Uuid::new_v4();
+    let date = humantime::format_rfc3339_millis(SystemTime::now());
+    let hold = format!(
+        "hold --firm --from 1 --to 2 --amount 2500 --timeout 1h --id {uetr} --original-date {date}"
+    );
+
+    run_as(&cluster, "bank-1", &hold).assert_ok();
+    run_as(&cluster, "bank-2", &format!("post {uetr} --sender 1")).assert_ok();
+
+    let said = run_as(&cluster, "bank-1", &hold).assert_ok();
+    assert!(said.starts_with("already held"), "{said}");
+    assert_eq!(balance(&cluster, 2).await, 2500);
+}

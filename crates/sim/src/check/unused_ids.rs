@@ -1,0 +1,51 @@
+//! The reference model's version of what level 6 records in order to give `ID_UNVERIFIABLE`.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::{Level, Position, Timestamp};
+use mendlog_ledger::{Caller, Horizon};
+
+#[derive(Default)]
+pub(crate) struct OldIdsModel {
+    /// When each sender first used a random ID that a level below 6 forgets.
+    forgettable: BTreeMap<Caller, Timestamp>,
+    /// Whether entries from below level 4 left the ID window before the raise to level 5.
+    forgot_early: bool,
+    /// The raise to level 6, or the operator's last transfer without an author after it.
+    pub unshared_through: Position,
+}
+
+impl OldIdsModel {
+    /// Notes that a sender has used a random ID that will be forgotten.
+    pub fn note_forgettable(&mut self, level: Level, sender: Caller, time: Timestamp) {
+        if level < Level::V6 {
+            self.forgettable.entry(sender).or_insert(time);
+        }
+    }
+
+    /// Follows a control at `position`, which took a ledger that was `founded` at one level `from`
+    /// another `to` a third.
+    pub fn note_levels(
+        &mut self,
+        [founded, from, to]: [Level; 3],
+        position: Position,
+        horizon: Horizon,
+    ) {
+        if from < Level::EVIDENCE && to >= Level::EVIDENCE {
+            self.forgot_early = founded < Level::FINALITY && horizon.epochs > 0;
+        }
+        if from < Level::V6 && to >= Level::V6 {
+            self.unshared_through = position;
+            if from < Level::EVIDENCE {
+                self.forgettable
+                    .retain(|_, time| horizon.epochs > 0 && *time <= horizon.time);
+            }
+        }
+    }
+
+    /// Whether a lower level may have forgotten a random ID that any of `senders` used.
+    pub fn may_have_forgotten(&self, senders: [Caller; 2], horizon: Horizon) -> bool {
+        let mut firsts = senders.iter().filter_map(|it| self.forgettable.get(it));
+        self.forgot_early || horizon.epochs > 0 && firsts.any(|&it| it <= horizon.time)
+    }
+}

@@ -1,0 +1,45 @@
+# IDs that were indexed under older rules
+
+**The problem.** Three kinds of old use are not where a repeat looks for them. Levels 1 to 4 forgot random IDs, and so did `id-with-date` ([K25](bugs/K25.md)). The operator's keys from below
+level 5 name no bank, so every bank was called a duplicate ([W210](bugs/W210.md)). Without TLS they still name none, and a bank's repeat was paid ([K26](bugs/K26.md)). The commands searched the archive first, and the
+server did so for approvals, but a plain gRPC caller was not protected. **Only the chosen design was built, and nothing was timed.**
+
+| Option | Against it |
+|---|---|
+| Backfill through the log: an entry for each old ID | Billions of entries, a new kind of key that points to another entry, and a job that must finish before the raise. A ledger with an accepted loss in its archive could never finish it |
+| Backfill by copying the archived runs into the runs of kept IDs | Applying would wait for a store at the raise, on every replica and in every later replay. A run has no accounts, so it does nothing for K26 or W210 |
+| Search the archive before logging | 25 ms for each epoch and payment, and payments would stop with the store. It is the approvals' search, which could outlast any call ([T20](bugs/T20.md)) |
+| **Refuse what cannot be checked** | A sender that is affected must name its payments by date, or the operator must accept the risk for it |
+
+## The refusal
+
+`TOO_OLD` was the first idea, since it already means "this may have been paid". But it uses the ID, and the sender's remedy is to send the same UETR again with its date.
+`TOO_MANY_UNDATED_IDS` uses no ID, but tells the sender that nothing was ever paid. So there is a new outcome, on the second one's path. Both are now decided once for a whole request,
+and are passed to the rules as if the IDs were taken. That took the test of the limit out of each transfer's path.
+
+A payment that is named by its date needs no history: if it was paid under that date and forgotten, the date is too old.
+
+**Who is refused.** Level 4 recorded which senders used random IDs with dates, and earlier levels nothing. So it is those senders, from the time that their first such ID leaves the window, or everybody
+if history from below level 4 was forgotten. The operator may have paid for any bank, so its own forgotten IDs affect all. A level 5 state does not say whether a sender's dated IDs were from level 4, and carried, or
+from `id-with-date`. The limit's present setting would nearly tell, but it can have been reset. We took the safer side, so some senders are refused needlessly. The status names them before the raise.
+
+**A way out.** `mendlog import` needs undated IDs, so such a ledger could never import again. The operator can therefore accept the risk, for one bank or all. That is no worse than level 5.
+
+## The operator's IDs
+
+| Option | Against it |
+|---|---|
+| Share IDs without TLS too | Doubles that ledger's index, puts its look-ups on the apply thread, and does nothing for level 5 history |
+| Refuse all of a bank's IDs that are dated before TLS began | Level 5 did not record when that was, and an undated ID has no date |
+| Refuse a bank every ID that the operator had at the raise | Brings W210 to every ledger that has always had TLS |
+| **The same, unless some bank's key of that ID is at or before the operator's entry** | A second look-up of each bank's ID, in the parallel stage, on a ledger that was raised or has run without TLS |
+
+A shared use either takes a bank's key or loses to one, so the index can tell the two kinds apart without reading an entry. The operator's posts and voids take none, so their IDs from before the raise are refused too.
+
+The first plan judged a whole batch by the state at its start, since no real primary has callers with and without TLS. But the simulator does, and its model does not know where batches begin.
+Outcomes should follow from the entries alone anyway. Such a batch is now searched in its turn, and each request is judged in order.
+
+## What is left
+
+[S60](bugs/S60.md) is one kind of version 7 ID from below level 4. A ledger from which TLS is *removed* has only one sender again, whose repeat of a bank's payment is not checked.
+Until the raise to level 6, all three bugs remain, and an approval no longer searches the archive.
