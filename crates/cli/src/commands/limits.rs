@@ -20,7 +20,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Show(Show),
-    Set(Set),
+    Set(Box<Set>),
 }
 
 /// Show limits, and how many holds are open
@@ -151,7 +151,7 @@ pub async fn run(args: Args) -> Result {
         Action::Show(args) => args
             .format
             .print(&args.cluster.client()?.limits(args.bank).await?, table),
-        Action::Set(args) => set(args).await,
+        Action::Set(args) => set(*args).await,
     }
 }
 
