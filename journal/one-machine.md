@@ -29,6 +29,9 @@ A cluster that was copied before it had a table cannot list that machine, so one
 The first entry shuts out every member that it lacks. With only a majority in it, two replicas of three could never have started cold again, so it waits for enough to do that.
 A cluster in which some voter has no founding file gets no table, since the raise would otherwise eject that voter.
 
+**A wrong guess.** At first only the primary's entry bound anyone, and it listed the voters in touch. Seed 1000000000620035 crashed a founder just after the founding, and lost two other disks later.
+That founder was unlisted, so four sound replicas could not start. Now a replica that has heard every seat lists them at once, and the primary logs that. Letting unlisted seats count was rejected, since a plan can be installed twice.
+
 ## What nothing can tell apart
 
 | Limit | One history | The other |

@@ -127,7 +127,7 @@ impl MachineClaims {
         }
     }
 
-    /// Whether a claim's table is one that this cluster has logged. Any other cluster of this founding
+    /// Whether a claim's table is this cluster's. Any other cluster of this founding
     /// was copied before it had a table, and so does not list this machine.
     fn is_same_cluster(cx: &Context, from: MemberId, claim: &MachineClaim) -> bool {
         let table = &claim.machines;
@@ -233,9 +233,35 @@ impl MachineClaims {
             let earlier = std::mem::replace(&mut cx.machines, logged);
             cx.machines.extend(earlier.iter());
         }
+        if let Some(seated) = self.first_table(cx) {
+            cx.machines.extend(seated.iter());
+        }
         if sure.serial > 0 && sure.incarnation == incarnation {
             cx.machines.retain(|member| !sure.is_removed(member));
         }
+    }
+
+    /// The machines of all the seats, if no table is in force yet and this process has heard each.
+    ///
+    /// A founding and a raise need every voter. One that went down just afterwards would be missing
+    /// from the primary's first entry, and could not help the cluster to start again.
+    fn first_table(&self, cx: &Context) -> Option<Machines> {
+        let founding = cx.founding.filter(|_| cx.levels.in_force() >= Level::V6)?;
+        let own = cx.machine.filter(|_| !is_in_force(cx, &cx.machines))?;
+        let is_ours = |it: &&Process| it.founding.is_none_or(|it| it == founding);
+        let mut ours = self.heard.values().flatten().filter(is_ours);
+        if ours.any(|it| is_in_force(cx, &it.claim.machines)) {
+            return None;
+        }
+        let mut table = Machines::none(founding.incarnation);
+        table.insert(cx.member, own);
+        for seat in cx.peers().iter() {
+            let member = cx.roster.holder(seat)?;
+            let mut processes = self.heard.get(&member)?.iter().filter(is_ours);
+            let answering = processes.find(|it| it.claim.echo == Some(cx.boot))?;
+            table.insert(member, answering.claim.id?);
+        }
+        cx.is_voter().then_some(table)
     }
 
     /// Why this process must stop, if it is not on its member's machine.

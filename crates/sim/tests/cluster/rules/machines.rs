@@ -145,6 +145,19 @@ fn a_cluster_is_bound_only_once_every_voter_in_touch_has_a_state_directory() {
 }
 
 #[test]
+fn a_founder_that_goes_down_before_the_first_view_still_counts() {
+    let mut cluster = Cluster::formatted(setup(6));
+    cluster.lose(Messages::of("pre-vote")).start(ALL);
+    cluster.run_for(seconds(1)).crash([F]).run_for(seconds(1));
+    assert_eq!(cluster.leader(), None);
+
+    cluster.allow(Messages::of("pre-vote")).primary();
+    cluster.run_for(seconds(1)).crash(ALL).start([C, D, E, F]);
+
+    cluster.assert_served_by([C, D, E, F]);
+}
+
+#[test]
 fn the_raise_to_level_6_binds_every_member() {
     let mut cluster = Cluster::formatted(setup(6));
     cluster.install(ALL, Level::EVIDENCE).start(ALL).primary();
