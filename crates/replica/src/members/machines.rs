@@ -161,13 +161,14 @@ impl MachineClaims {
         self.heard.get(&member)?.iter().find(|it| it.boot == boot)
     }
 
-    /// For each member that has one, the process that has lately shown that it hears this one.
+    /// For each member that has one, the process of this founding that has lately shown that it hears this one.
     fn answering(&self, cx: &Context) -> impl Iterator<Item = (MemberId, &Process)> {
         self.heard.iter().filter_map(move |(&member, processes)| {
             let answers = |it: &&Process| {
                 it.claim.echo == Some(cx.boot)
                     && is_recent(cx, it.heard_at)
-                    && cx.founding.is_none_or(|ours| it.founding == Some(ours))
+                    && cx.founding.is_some()
+                    && it.founding == cx.founding
             };
             Some((member, processes.iter().find(answers)?))
         })
