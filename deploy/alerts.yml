@@ -306,28 +306,12 @@ groups:
           summary: "Callers without a valid certificate keep connecting to replica {{ $labels.replica }}."
           runbook: docs/operations.md#a-misbehaving-bank
 
-      - alert: MendlogLevelBelow3
-        expr: max by (cluster) (mendlog_level) < 3
+      - alert: MendlogUpgradeUnfinished
+        expr: max by (cluster) (mendlog_level) < 6
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "In {{ $labels.cluster }}, a bank can pass its cap or open another bank's account number. Check the caps, raise the level, and set the banks' ranges."
-          runbook: docs/operations.md#upgrading
-
-      - alert: MendlogLevelBelow4
-        expr: max by (cluster) (mendlog_level) < 4
-        for: 10m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.cluster }} can pay an old transfer again, post a hold late or serve a denied bank. Finish the upgrade with `mendlog level raise 4`."
-          runbook: docs/operations.md#upgrading
-
-      - alert: MendlogLevelBelow5
-        expr: max by (cluster) (mendlog_level) < 5
-        for: 10m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.cluster }} can pay one ID for a bank and again for the operator, and its ID window can grow until writes are refused. Finish the upgrade with `mendlog level raise 5`."
+          summary: "{{ $labels.cluster }} lacks the protections of level 6. Finish the upgrade with `mendlog level raise 6`."
           runbook: docs/operations.md#upgrading
 
       - alert: MendlogPrimaryUnsteady

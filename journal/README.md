@@ -167,3 +167,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [contradictions.md](contradictions.md) | Settling the documents' contradictions |
 | [shared-ids.md](shared-ids.md) | Finding an ID that a bank and the operator share |
 | [weakened-tests.md](weakened-tests.md) | Putting back the tests that were weakened |
+| [no-service-below-level-5.md](no-service-below-level-5.md) | Serving only from level 5, and migrating older ledgers with a plan |

@@ -1,6 +1,6 @@
 # K111: below level 5, a consent to a loss covers later losses
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
@@ -8,6 +8,7 @@
 
 **Cause.** Below level 5, consent is a count of epochs that holds for ever.
 
-**Fix.** From level 5, [notes name the lost blocks](../loss-notes.md). Earlier releases wrote none, so demanding them at level 4 would stop a ledger with an earlier consent at the upgrade.
+**Fix.** From level 5, [notes name the lost blocks](../loss-notes.md). Earlier releases wrote none, so demanding them at level 4 would have stopped a ledger with an earlier consent at the upgrade.
+Instead [no replica serves below level 5](../no-service-below-level-5.md).
 
-**Test.** `known_bug_k111_a_second_loss_needs_a_consent_of_its_own_at_level_4`
+**Test.** `no_replica_starts_on_a_disk_below_level_5_or_writes_to_it` and `a_start_below_level_5_writes_nothing_and_says_what_to_run`. They replace `known_bug_k111_a_second_loss_needs_a_consent_of_its_own_at_level_4`

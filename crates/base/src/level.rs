@@ -31,6 +31,8 @@ impl Level {
     /// The level at which a member is one machine, anchors record who may serve, and a sender can
     /// name a payment by its ID and date. `CHANGELOG.md` lists its rules.
     pub const V6: Self = Self(6);
+    /// The lowest level at which this build serves. It replays, recovers and restores every level.
+    pub const OLDEST_SERVED: Self = Self::EVIDENCE;
     /// The highest level that this build implements.
     pub const NEWEST: Self = Self::V6;
 }

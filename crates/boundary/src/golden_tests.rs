@@ -32,8 +32,8 @@ use mendlog_vsr::{self as vsr, BootId, HardState, Progress, ReadId, Report, Trus
 use crate::levels::LevelClaim;
 use crate::message::{
     Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, Clearance,
-    ClockSample, CommitHash, ElectionId, Fact, Finding, Gossip, LogEnd, Ping, RequestBlocks,
-    TreeRoot, Verdict, WantedTimeouts,
+    ClockSample, CommitHash, ElectionId, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, Verdict,
+    WantedTimeouts,
 };
 use crate::{Cluster, Founding, Message, Rejection, Role};
 
@@ -223,16 +223,6 @@ impl Samples {
                 Claim::Member(FOUNDING),
             ],
         );
-        let continued = Fact::Continued {
-            blocks: 1,
-            last: head(2).hash,
-            next: head(3).hash,
-        };
-        let superseded = Fact::Superseded {
-            lineage: Some(1),
-            unlogged_ancestor: Some(2),
-        };
-        self.add_variants("fact", &[superseded, continued]);
         self.add_variants("caller", &[Caller::Operator, Caller::Bank(BankId(1))]);
         self.add_variants(
             "address",
@@ -971,14 +961,6 @@ fn bodies() -> Vec<Body> {
             root: [2; 32],
             signature: Some(([3; 32], [4; 64])),
         })),
-        Body::FirstLook(Finding {
-            bucket: 1,
-            fact: Fact::Continued {
-                blocks: 2,
-                last: head(3).hash,
-                next: head(4).hash,
-            },
-        }),
         Body::Roster(Box::new(crate::message::RosterClaim {
             echo: Some(BootId(0xb3)),
             standing: crate::message::Standing {
@@ -1057,7 +1039,6 @@ fn bodies() -> Vec<Body> {
         })),
         Body::CommitRecorded { blocks: 1 },
         Body::Opening,
-        Body::ServingSince { view: VIEW },
         Body::NamedClearance {
             changes: 1,
             account: Box::new((

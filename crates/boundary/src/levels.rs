@@ -42,6 +42,11 @@ pub struct Levels {
 impl Levels {
     /// Resumes from the levels in the superblock of a log that ends at `head`.
     pub fn new(offered: Level, recorded: RecordedLevels, head: Head) -> Self {
+        // An earlier release formats a directory at level 1. Any other such disk has been refused.
+        let recorded = RecordedLevels {
+            required: recorded.required.max(Level::OLDEST_SERVED),
+            in_force: recorded.in_force.max(Level::OLDEST_SERVED),
+        };
         Self {
             offered,
             recorded,

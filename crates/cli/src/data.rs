@@ -223,8 +223,11 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let mut failure = Error::new(format!("cannot use {}: {error}", data.display()));
     // Exit with code 2 after an I/O error. Code 1 would be misleading, since for `verify` it means
     // damage and for `inspect` it means that the entry is absent.
-    // A superseded directory also gives 2, so that the service manager does not start it again.
-    if matches!(error, OpenError::Io(_) | OpenError::Superseded(_)) {
+    // A directory that can never start also gives 2, so that the service manager does not try again.
+    if matches!(
+        error,
+        OpenError::Io(_) | OpenError::Superseded(_) | OpenError::LevelTooOld(_)
+    ) {
         failure = failure.exit(Exit::Usage);
     }
     failure.help(match error {
@@ -237,6 +240,11 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
         OpenError::Level { .. } => {
             "the cluster's level has been raised, so run the release that the other replicas run; nothing in this \
              directory has been changed"
+        }
+        OpenError::LevelTooOld(_) => {
+            "nothing in this directory has been changed. Start it with mendlog 0.5.0, and run `mendlog level raise 5` \
+             before you upgrade; or stop every replica and run `mendlog recover`, which migrates the ledger. If the \
+             other replicas are already at level 5 or above, start this one on an empty directory"
         }
         OpenError::Superseded(by) => mendlog_replica::StopReason::Superseded(by).advice(),
         OpenError::NoSuperblock => {

@@ -10,6 +10,7 @@
 //! | Member | A majority belongs to another founding, and too few to its own | Stops, having written nothing |
 //! | A founding that the expected one does not admit | | Stops, having sent and written nothing |
 //! | Anything | Enough peers to deny it a majority are at a level that it does not offer | Stops (rule 18) |
+//! | Anything but member | Its peers' ledger is, or would be, below the oldest level that it serves | Waits, having written nothing |
 //!
 //! Founding a cluster needs every replica. So if replicas are formatted by mistake, a single
 //! survivor keeps them from starting a second ledger. Recording the proposal distinguishes a
@@ -73,6 +74,8 @@ struct Peer {
     matched_at: Option<Instant>,
     /// The level that the peer offered in its latest announcement.
     offered: Level,
+    /// The level that the sender of `claim` said was in force.
+    in_force: Level,
     /// The level that the peer says is in force, and when the peer last said so. It is set only if
     /// this process does not offer that level.
     newer: Option<(Level, Instant)>,
@@ -187,6 +190,7 @@ impl Founder {
             peer.is_claim_verified && peer.claim.is_some_and(|(_, at)| is_recent(cx, at));
         if is_verified || !has_better {
             peer.is_claim_verified = is_verified;
+            peer.in_force = message.levels.in_force;
             if let Some(founding) = message.founding.filter(|_| !is_newer) {
                 peer.claim = Some((Claim::Member(founding), cx.now));
                 if is_verified && self.membership.founding() == Some(founding) {
@@ -349,6 +353,14 @@ impl Founder {
             ));
         }
         let is_member = self.membership.founding().is_some();
+        let too_old = self.too_old(cx);
+        if !is_member && !too_old.is_empty() {
+            return Some(format!(
+                "replicas {too_old:?} are below level {oldest}, and this mendlog serves no lower level; run their \
+                 release here until `mendlog level raise {oldest}` has been run",
+                oldest = Level::OLDEST_SERVED
+            ));
+        }
         let members: ReplicaSet = self
             .members(cx)
             .map(|(peer, _)| peer)
@@ -417,7 +429,9 @@ impl Founder {
             self.peers[peer.index()].is_fresh
                 && matches!(claim, Claim::Formatted | Claim::Proposed(_))
         };
-        if self.claims(cx).filter(is_unfounded).count() < cx.peers().len() {
+        if self.claims(cx).filter(is_unfounded).count() < cx.peers().len()
+            || !self.too_old(cx).is_empty()
+        {
             return None;
         }
         match (self.membership, self.peers[PROPOSER.index()].claim) {
@@ -449,8 +463,24 @@ impl Founder {
         let verified = peers
             .iter()
             .filter(|peer| self.peers[peer.index()].is_claim_verified);
-        let may_join = cx.members.is_witness_set(verified.collect()) && !self.excludes(founding);
+        let witnesses = verified.collect::<ReplicaSet>().minus(self.too_old(cx));
+        let may_join = cx.members.is_witness_set(witnesses) && !self.excludes(founding);
         may_join.then_some((founding, true))
+    }
+
+    /// The peers in reach whose ledger is below the oldest level that this build serves, or would be
+    /// founded below it.
+    fn too_old(&self, cx: &Context) -> ReplicaSet {
+        let is_too_old = |&(peer, claim): &(ReplicaId, Claim)| {
+            let peer = &self.peers[peer.index()];
+            let level = match claim {
+                Claim::Member(_) => peer.in_force,
+                Claim::Proposed(founding) => founding.ledger.founding_level(),
+                Claim::Empty | Claim::Formatted => peer.offered,
+            };
+            level < Level::OLDEST_SERVED
+        };
+        self.claims(cx).filter(is_too_old).map(|it| it.0).collect()
     }
 
     /// Whether this replica and the peers that have shown the same founding are a witness set.

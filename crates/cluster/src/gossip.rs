@@ -80,14 +80,6 @@ impl Peers {
         }
     }
 
-    /// The level that a replica offers, as of its latest message.
-    pub fn offered_by(&self, cx: &Context, replica: ReplicaId) -> Level {
-        match replica == cx.me {
-            true => cx.offered,
-            false => self.peers[replica.index()].offered,
-        }
-    }
-
     /// Whether a peer's latest message named this replica's roster.
     pub fn has_our_roster(&self, cx: &Context, peer: ReplicaId) -> bool {
         let stamp = self.peers[peer.index()].stamp;

@@ -199,13 +199,6 @@ impl Request {
         self.author().map_or(Step::Alone, |it| it.step)
     }
 
-    /// Leaves out what a ledger below level 4 cannot record: the certificate of anything but controls.
-    pub fn omit_level_4_author(&mut self) {
-        if self.author().is_some_and(|it| it.name.is_none()) && !self.has_controls() {
-            self.author = None;
-        }
-    }
-
     fn check_author(&self) -> Result<(), Invalid> {
         let flaw = match self.author() {
             None => return Ok(()),

@@ -11,14 +11,13 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Instant, Level, Position};
+use mendlog_base::{Instant, Position};
 
 use crate::aimd::{Aimd, AimdConfig};
 use crate::config::{
     ARCHIVE_BYTES_PER_ENTRY, COMPACTION_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS,
     MIN_ARCHIVE_RATE, MIN_MAINTENANCE_RATE, MIN_SNAPSHOT_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE,
     SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY, TRANSFER_BYTES_PER_ENTRY,
-    WHOLE_SNAPSHOT_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
 
@@ -259,11 +258,7 @@ impl Budget {
         // are applied. During the replay after a restart, entries are applied very fast. A higher
         // limit would then let snapshot writing compete with the replay and slow it down.
         let committed = self.committed.observe(cx, commit);
-        let snapshots = if cx.levels.in_force() >= Level::FINALITY {
-            maintenance_rate(SNAPSHOT_BYTES_PER_ENTRY, committed)
-        } else {
-            WHOLE_SNAPSHOT_BYTES_PER_ENTRY * committed
-        };
+        let snapshots = maintenance_rate(SNAPSHOT_BYTES_PER_ENTRY, committed);
         let used =
             std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
         let swept =

@@ -173,7 +173,7 @@ impl SuperblockWriter {
         let has_only_grown = self.has_flushed
             && !is_critical(self.state(), &wanted)
             && self.state().last_move == wanted.last_move;
-        if !has_only_grown || !self.side.is_usable(cx, self.state()) {
+        if !has_only_grown || !self.side.is_usable(cx) {
             self.hints_at = Instant(0);
             return self.poll(cx, wanted, log);
         }

@@ -82,9 +82,7 @@ impl DirectoryWatch {
             for name in LAST_DENY_LIST_FILES {
                 unlinkat(&directory, name, AtFlags::empty()).ok();
             }
-            if status.level >= Level::FINALITY {
-                *own.key_notice.lock() = retire_exposed_key(&receipt_key, &status);
-            }
+            *own.key_notice.lock() = retire_exposed_key(&receipt_key, &status);
         };
         thread::Builder::new()
             .name("directory".into())

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mendlog_base::Level;
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Credentials;
 use mendlog_replica::{Call, CallToken, Done, Message, Status, Watermark};
@@ -92,15 +91,7 @@ impl Handle {
                 "this machine would not notice an old disk, because it cannot write {failure}; let it write there, \
                  or move the founding file and give --founding-file"
             );
-            // The level 4 release keeps no watermark at all, so the upgrade from it must not stall here.
-            if status.level >= Level::EVIDENCE {
-                status.warnings.push(text);
-            } else {
-                let level = Level::EVIDENCE;
-                status.notices.push(format!(
-                    "{text}; from level {level}, this fails `mendlog status --wait`"
-                ));
-            }
+            status.warnings.push(text);
         }
         status
     }

@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_archive::Addresses;
-use mendlog_base::Level;
 use mendlog_replica::{Config, OpenError, Replica, Status, StopReason};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -145,9 +144,8 @@ impl Server {
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
         let boot_id = replica.boot_id();
-        // Before level 4, only the file says who is denied. A replica with no peers cannot tell
-        // whether its disk is from before a denial.
-        if replica.status().level < Level::FINALITY || config.cluster.replicas == 1 {
+        // A replica with no peers cannot tell whether its disk is from before a denial.
+        if config.cluster.replicas == 1 {
             security.require_deny_list().await?;
         }
         // Only now is the directory known to be this replica's, and in use by no other process.

@@ -115,8 +115,6 @@ pub(crate) struct Common {
     /// A wait that is shorter than the full timeout, which the caller sets while the network is
     /// steady. If it is set, a backup starts a pre-vote once the primary has been silent this long.
     pub suspicion_timeout: Option<Duration>,
-    /// The peers that may run the previous release, which does not answer `CheckRecord`.
-    pub earlier_peers: ReplicaSet,
     pub effects: Vec<Effect>,
 }
 

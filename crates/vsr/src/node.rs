@@ -107,7 +107,6 @@ impl Node {
             catch_up_timeouts: 0,
             extra_timeout: Duration::ZERO,
             suspicion_timeout: None,
-            earlier_peers: ReplicaSet::NONE,
             effects,
         };
         let election_timer = ElectionTimer::expired(&common);
@@ -674,11 +673,6 @@ impl Node {
     /// replace it.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.common.suspicion_timeout = timeout;
-    }
-
-    /// Sets the peers that may run the previous release.
-    pub fn set_earlier_peers(&mut self, peers: ReplicaSet) {
-        self.common.earlier_peers = peers;
     }
 
     /// Resigns, and never campaigns again. It is for a clean shutdown.

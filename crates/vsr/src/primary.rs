@@ -474,12 +474,7 @@ impl Primary {
             let (checked_in, recorded) = peer.checked_record;
             checked_in >= round && recorded <= self.commit.blocks
         });
-        let silent = select(&self.peers, common, |peer| peer.answered < round);
-        let unasked = common.earlier_peers.minus(silent);
-        let short = self
-            .short_of_acks(common, round)
-            .union(checked)
-            .union(unasked);
+        let short = self.short_of_acks(common, round).union(checked);
         !common.members.is_majority(short)
     }
 

@@ -450,8 +450,6 @@ pub const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
 pub const HEAVY_LOAD_RATE: f64 = 2.5e6;
 /// The I/O allowance for writing a snapshot, in bytes per entry committed. It needs at most about 50.
 pub const SNAPSHOT_BYTES_PER_ENTRY: f64 = 56.0;
-/// The same below level 4, where a snapshot has every account, and each uses 26 bytes of it.
-pub const WHOLE_SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
 /// The lowest value of the rate limit on writing a snapshot, in bytes a second.
 pub const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
 /// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log

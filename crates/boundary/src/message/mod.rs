@@ -5,10 +5,9 @@
 //! `Body::Protocol`.
 //!
 //! The encoding of every message is frozen, and `golden_tests` pins its bytes. To send something
-//! new, add a variant to [`Body`] with the next tag, and give its wire version in [`Body::since`].
+//! new, add a variant to [`Body`] with a new tag (20 and 35 are retired), and give its wire version in [`Body::since`].
 
 mod clearance;
-mod finding;
 mod gossip;
 mod link;
 mod machine;
@@ -31,9 +30,6 @@ use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts};
-#[cfg(test)]
-pub use finding::Fact;
-pub use finding::Finding;
 pub use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping, StoreIds,
     WantedTimeouts,
@@ -186,8 +182,6 @@ pub enum Body {
 
     /// A lower bound on the time that the sender remembers, and that the clocks no longer give.
     KnownTime { earliest: Timestamp } = 21,
-    /// Only the previous release sends this, and it is ignored.
-    FirstLook(Finding) = 20,
 
     /// How the sender has divided a tight ID window, for a peer that has restarted since.
     WindowDivision {
@@ -201,9 +195,6 @@ pub enum Body {
     RecordCommit { view: View, commit: Head } = 30,
     /// To the primary: how many blocks the sender's superblock says are committed.
     CommitRecorded { blocks: u64 } = 31,
-
-    /// Only the previous release sends this, and it is ignored.
-    ServingSince { view: View } = 35,
 
     /// Whether the sender's view is cleared to serve, and what the sender knows that bears on that.
     Clearance {
@@ -272,8 +263,6 @@ impl Body {
             | Self::Announce(_)
             | Self::CommitHash(_)
             | Self::KnownTime { .. }
-            | Self::ServingSince { .. }
-            | Self::FirstLook(_)
             | Self::WindowDivision { .. }
             | Self::RecordCommit { .. }
             | Self::CommitRecorded { .. }
@@ -560,8 +549,6 @@ impl Message {
             Body::CommitRecorded { .. } => "commit-recorded",
             Body::Environment(_) => "environment",
             Body::Watermark(_) => "watermark",
-            Body::FirstLook(_) => "first-look",
-            Body::ServingSince { .. } => "serving-since",
             Body::Clearance { .. } | Body::NamedClearance { .. } => "clearance",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",

@@ -25,7 +25,7 @@ enum Action {
     /// does no harm.
     #[command(after_help = "\
 Examples:
-  mendlog level raise 2")]
+  mendlog level raise 6")]
     Raise {
         /// The new level
         #[arg(value_parser = clap::value_parser!(u8).range(1..))]
@@ -56,13 +56,6 @@ pub async fn run(args: Args) -> Result {
     let notices = notices.filter(|it| it.contains(&format!("from level {level},")));
     for notice in std::collections::BTreeSet::from_iter(notices) {
         eprintln!("note: {notice}");
-    }
-    let mut statuses = reports.iter().flat_map(|report| &report.status);
-    let finality = u32::from(mendlog_base::Level::FINALITY.0);
-    if level >= finality && statuses.any(|it| it.level < finality && !it.receipt_key.is_empty()) {
-        eprintln!(
-            "note: from level {finality}, a replica with TLS replaces a receipt key that was in its data directory; in a minute, publish `mendlog receipt keys` again"
-        );
     }
     controlling.send([Control::RaiseLevel { level }]).await
 }

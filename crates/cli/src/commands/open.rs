@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_base::Level;
-use mendlog_client::{Client, Control, Error as ClientError, Operation};
-use mendlog_ledger::GaveUp;
+use mendlog_client::{Client, Control, Error as ClientError};
 use mendlog_server::{COMPARING_STORES, STAYS_CLOSED};
 use serde_json::json;
 
@@ -65,9 +63,6 @@ pub async fn run(args: Args) -> Result {
             .format
             .print_one(&unchanged, || "The ledger is already open.".to_owned());
     }
-    if args.confirm.is_none() && latest.offered_level < Level::EVIDENCE.0.into() {
-        expect_nothing_undone(&client, incarnation, latest.restored_position).await?;
-    }
     let control = match args.confirm {
         Some(token) => Control::OpenGivingUp { incarnation, token },
         None => Control::Open { incarnation },
@@ -97,33 +92,6 @@ pub async fn run(args: Args) -> Result {
             }
         },
     )
-}
-
-/// Fails if the plan whose entry is at `restored_at` gave up restrictions. Replicas ask this
-/// themselves, but not those of the release to which a restore is the way back.
-async fn expect_nothing_undone(client: &Client, incarnation: u64, restored_at: u64) -> Result {
-    let feed = client.read_log(restored_at).in_incarnation(incarnation);
-    let page = feed.limit(1).next().await?;
-    match page
-        .into_iter()
-        .flatten()
-        .next()
-        .and_then(|it| it.operation)
-    {
-        Some(Operation::Control(Control::GaveUp {
-            token,
-            last_block_hash,
-            first_position,
-            last_position,
-        })) if last_block_hash == GaveUp::RESTRICTIONS.to_string() => Err(Error::new(format!(
-            "{STAYS_CLOSED}, since the plan undid denials, freezes or the like, at positions \
-             {first_position} to {last_position}"
-        ))
-        .help(format!(
-            "do again any that should stand, and run `mendlog open --confirm {token}`"
-        ))),
-        _ => Ok(()),
-    }
 }
 
 /// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client

@@ -392,8 +392,14 @@ impl SecurityFlags {
 fn level(text: &str) -> Result<Level, String> {
     let level = text.parse().ok().map(Level);
     level
-        .filter(|it| (Level::FIRST..=Level::NEWEST).contains(it))
-        .ok_or_else(|| format!("this mendlog has the levels from 1 to {}", Level::NEWEST))
+        .filter(|it| (Level::OLDEST_SERVED..=Level::NEWEST).contains(it))
+        .ok_or_else(|| {
+            format!(
+                "this mendlog serves the levels from {} to {}",
+                Level::OLDEST_SERVED,
+                Level::NEWEST
+            )
+        })
 }
 
 fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {

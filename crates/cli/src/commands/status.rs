@@ -321,9 +321,7 @@ fn level(reports: &[Report]) -> Option<String> {
         .all(|it| (0..it.replicas).all(|seat| replicas.contains(&seat)));
     let raising = members.map(|it| it.required_level).max()?;
     let line = if raising > level {
-        format!(
-            "level: {level}; a raise to {raising} is in a log, and has not taken effect, or a recovery has yet to be logged"
-        )
+        format!("level: {level}; a raise to {raising} is in a log, and has not taken effect")
     } else if have_all_answered && offered > level {
         format!(
             "level: {level}; every replica offers {offered}, so `mendlog level raise {offered}` would finish the upgrade"
@@ -331,36 +329,18 @@ fn level(reports: &[Report]) -> Option<String> {
     } else {
         format!("level: {level}")
     };
-    Some(line + &risks(level))
+    Some(line + risks(level))
 }
 
-/// A line for each level above `level`, which says what can go wrong until
-/// the ledger reaches it, and what to do around the raise.
-fn risks(level: u32) -> String {
-    const RISKS: [(u32, &str); 3] = [
-        (
-            3,
-            "a bank can pass its net debit cap with a hold, and can open an account number that is \
-             meant for another bank. Before the raise, check that each cap covers the bank's open \
-             holds. After it, run `mendlog bank range` for each bank that opens its own accounts",
-        ),
-        (
-            4,
-            "a transfer can be paid again after the ID window, a hold can be posted after its \
-             deadline, and a denied bank can pay through a replica that has missed the deny list. \
-             Take the steps in CHANGELOG.md, and then raise the level",
-        ),
-        (
-            5,
-            "one transfer ID can be paid for a bank and again for the operator, a denied operator's \
-             last proposal can stay open, and the ID window can grow until writes are refused. \
-             Take the steps in CHANGELOG.md, and then raise the level",
-        ),
-    ];
-    let ahead = RISKS.iter().filter(|(fixed_at, _)| level < *fixed_at);
-    ahead
-        .map(|(fixed_at, risk)| format!("\n  risk below level {fixed_at}: {risk}"))
-        .collect()
+/// A line that says what can go wrong until the ledger is raised from `level`.
+fn risks(level: u32) -> &'static str {
+    match level {
+        ..6 => {
+            "\n  risk below level 6: a start of the whole cluster needs the previous release or \
+             `mendlog recover`. Take the steps in CHANGELOG.md, and then raise the level"
+        }
+        _ => "",
+    }
 }
 
 /// Formats a line with the range of positions that have receipts. Returns `None` if nothing has

@@ -108,92 +108,82 @@ async fn a_line_of_the_file_is_logged_in_any_encoding_and_outlasts_the_file() {
 
 #[tokio::test]
 async fn a_file_in_an_unmarked_encoding_is_named_in_the_status_and_lets_no_denied_bank_in() {
-    // Before level 4, only the file keeps a bank out.
-    for level in [3, 4] {
-        let mut cluster = Cluster::certified(1);
-        cluster.add_flags([format!("--max-level={level}")]);
-        let cluster = cluster.start_with_banks().await;
-        let status = async || cluster.replica(0).status().await.unwrap();
-        let wait_for_list = async |list: &[&str]| {
-            eventually(async || {
-                let status = status().await;
-                let is_applied = status.denied == list && status.warnings.is_empty();
-                is_applied.then_some(()).ok_or(format!("{status:?}"))
-            })
-            .await;
-        };
-        cluster.set_deny_list("bank-1\n");
-        wait_for_list(&["bank-1"]).await;
+    let cluster = Cluster::secure(1).await;
+    let status = async || cluster.replica(0).status().await.unwrap();
+    let wait_for_list = async |list: &[&str]| {
+        eventually(async || {
+            let status = status().await;
+            let is_applied = status.denied == list && status.warnings.is_empty();
+            is_applied.then_some(()).ok_or(format!("{status:?}"))
+        })
+        .await;
+    };
+    cluster.set_deny_list("bank-1\n");
+    wait_for_list(&["bank-1"]).await;
 
-        let banks = ["bank-1", "bank-2", "bank-3", "bank-4", "bank-5"];
-        let text = |nth: usize| format!("# Soci\u{e9}t\u{e9}\r\n{}\r\n", banks[nth]);
-        let utf16 =
-            |nth, order: fn(u16) -> [u8; 2]| text(nth).encode_utf16().flat_map(order).collect();
-        let latin: Vec<u8> = text(2).chars().map(|it| it as u8).collect();
-        for (nth, bytes, cause) in [
-            (
-                1,
-                utf16(1, u16::to_le_bytes),
-                "UTF-16 with no byte order mark",
-            ),
-            (2, latin, "line 1 is not valid UTF-8"),
-            (
-                3,
-                utf16(3, u16::to_be_bytes),
-                "UTF-16 with no byte order mark",
-            ),
-        ] {
-            // A replica that read the file half written would take it for an empty list.
-            let draft = cluster.root().join("draft");
-            fs::write(&draft, bytes).unwrap();
-            fs::rename(draft, cluster.root().join("deny-list")).unwrap();
-            eventually(async || {
-                let warnings = status().await.warnings.concat();
-                let is_named = ["deny-list", cause, "not in force"]
-                    .iter()
-                    .all(|it| warnings.contains(it));
-                is_named.then_some(()).ok_or(warnings)
-            })
-            .await;
-            assert_eq!(status().await.denied, banks[..=nth]);
-        }
-        let answers = gets_through(&cluster, 0, "certs/bank-1", 1).await;
-        assert_eq!(answers, [false; 2]);
-
-        cluster.set_deny_list(&(text(4) + &banks[..4].join("\r\n")));
-        wait_for_list(&banks).await;
+    let banks = ["bank-1", "bank-2", "bank-3", "bank-4", "bank-5"];
+    let text = |nth: usize| format!("# Soci\u{e9}t\u{e9}\r\n{}\r\n", banks[nth]);
+    let utf16 = |nth, order: fn(u16) -> [u8; 2]| text(nth).encode_utf16().flat_map(order).collect();
+    let latin: Vec<u8> = text(2).chars().map(|it| it as u8).collect();
+    for (nth, bytes, cause) in [
+        (
+            1,
+            utf16(1, u16::to_le_bytes),
+            "UTF-16 with no byte order mark",
+        ),
+        (2, latin, "line 1 is not valid UTF-8"),
+        (
+            3,
+            utf16(3, u16::to_be_bytes),
+            "UTF-16 with no byte order mark",
+        ),
+    ] {
+        // A replica that read the file half written would take it for an empty list.
+        let draft = cluster.root().join("draft");
+        fs::write(&draft, bytes).unwrap();
+        fs::rename(draft, cluster.root().join("deny-list")).unwrap();
+        eventually(async || {
+            let warnings = status().await.warnings.concat();
+            let is_named = ["deny-list", cause, "not in force"]
+                .iter()
+                .all(|it| warnings.contains(it));
+            is_named.then_some(()).ok_or(warnings)
+        })
+        .await;
+        assert_eq!(status().await.denied, banks[..=nth]);
     }
+    let answers = gets_through(&cluster, 0, "certs/bank-1", 1).await;
+    assert_eq!(answers, [false; 2]);
+
+    cluster.set_deny_list(&(text(4) + &banks[..4].join("\r\n")));
+    wait_for_list(&banks).await;
 }
 
 #[tokio::test]
-async fn without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4() {
-    for (replicas, level) in [(1, 4), (3, 3)] {
-        let mut cluster = Cluster::certified(replicas);
-        cluster.add_flags([format!("--max-level={level}")]);
-        let mut cluster = cluster.start_with_banks().await;
-        cluster.kill([0]).set_deny_list("bnak-1\n");
-        cluster.start_and_exit(0).await.assert_fails(1, "line 1");
+async fn without_a_usable_file_a_replica_does_not_start_alone() {
+    let mut cluster = Cluster::secure(1).await;
+    cluster.kill([0]).set_deny_list("bnak-1\n");
+    cluster.start_and_exit(0).await.assert_fails(1, "line 1");
 
-        let stale_copy = cluster.data(0).join("last-deny-list");
-        fs::write(&stale_copy, "").unwrap();
-        cluster.set_deny_list("bank-1\n");
-        cluster.start([0]).settle().await;
-        assert_eq!(
-            gets_through(&cluster, 0, "certs/bank-1", 1).await,
-            [false; 2]
-        );
-        assert_eq!(
-            gets_through(&cluster, 0, "certs/bank-2", 2).await,
-            [true; 2]
-        );
-        eventually(async || {
-            (!stale_copy.exists())
-                .then_some(())
-                .ok_or("it is kept".into())
-        })
-        .await;
-        cluster.assert_no_last_resort();
-    }
+    let stale_copy = cluster.data(0).join("last-deny-list");
+    fs::write(&stale_copy, "").unwrap();
+    cluster.set_deny_list("bank-1\n");
+    cluster.start([0]).settle().await;
+    assert_eq!(
+        gets_through(&cluster, 0, "certs/bank-1", 1).await,
+        [false; 2]
+    );
+    assert_eq!(
+        gets_through(&cluster, 0, "certs/bank-2", 2).await,
+        [true; 2]
+    );
+    eventually(async || {
+        (!stale_copy.exists())
+            .then_some(())
+            .ok_or("it is kept".into())
+    })
+    .await;
+    cluster.assert_no_last_resort();
 }
 
 #[tokio::test]

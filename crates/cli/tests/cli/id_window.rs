@@ -17,11 +17,6 @@ async fn with_short_window() -> Cluster {
     with_short_window_and([]).await
 }
 
-/// The same at level 4, where the ledger forgets more IDs, and only the commands keep them from being paid again.
-async fn with_short_window_at_level_4() -> Cluster {
-    with_short_window_and(["--max-level=4".to_owned()]).await
-}
-
 async fn with_short_window_and(flags: impl IntoIterator<Item = String>) -> Cluster {
     let mut cluster = Cluster::unformatted(1, &["--geometry=tiny"]);
     let mut format = cluster.member("format", 0);
@@ -67,11 +62,6 @@ pub async fn forget(cluster: &Cluster) {
 #[tokio::test]
 async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
     run_commands_again_after_the_window(with_short_window().await).await;
-}
-
-#[tokio::test]
-async fn at_level_4_commands_that_are_run_again_after_the_window_pay_nothing_twice() {
-    run_commands_again_after_the_window(with_short_window_at_level_4().await).await;
 }
 
 async fn run_commands_again_after_the_window(cluster: Cluster) {
@@ -184,11 +174,6 @@ pub async fn choose_id_with_date(cluster: &Cluster, bank: Option<u32>) {
 #[tokio::test]
 async fn no_kind_of_id_is_paid_again_under_a_new_date() {
     pay_each_kind_of_id_under_a_new_date(with_short_window().await).await;
-}
-
-#[tokio::test]
-async fn at_level_4_no_kind_of_id_is_paid_again_under_a_new_date() {
-    pay_each_kind_of_id_under_a_new_date(with_short_window_at_level_4().await).await;
 }
 
 async fn pay_each_kind_of_id_under_a_new_date(cluster: Cluster) {
@@ -462,11 +447,6 @@ async fn one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_dat
     import_one_old_line_with_no_marker(with_short_window().await).await;
 }
 
-#[tokio::test]
-async fn at_level_4_one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date() {
-    import_one_old_line_with_no_marker(with_short_window_at_level_4().await).await;
-}
-
 async fn import_one_old_line_with_no_marker(cluster: Cluster) {
     let line = |amount| format!("{},1,2,{amount}\n", Uuid::new_v4());
     let old = line(1000);
@@ -616,26 +596,6 @@ fn id_dated(date: SystemTime) -> Uuid {
 }
 
 #[tokio::test]
-async fn an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draws_near() {
-    let cluster = with_short_window_and(["--max-level=3".to_owned()]).await;
-    let hour = Duration::from_secs(3600);
-    let draws_near = SystemTime::now() + Duration::from_secs(5);
-    let id = id_dated(draws_near + hour);
-    let pay = format!("pay --from 1 --to 2 --amount 7 --id {id}");
-    cluster.run(&pay).assert_ok();
-    forget(&cluster).await;
-    let rest = draws_near.duration_since(SystemTime::now());
-    // The client reads its clock in whole seconds.
-    tokio::time::sleep(rest.unwrap_or_default() + Duration::from_secs(1)).await;
-
-    cluster.run(&pay).assert_ok();
-
-    assert_eq!(balance(&cluster, 2), 7, "it was paid twice");
-    let found = json_of(&cluster, &format!("lookup {id}"));
-    assert_eq!(found["outcome"], "accepted");
-}
-
-#[tokio::test]
 async fn a_refused_repeat_does_not_hide_the_payment_from_a_lookup() {
     let cluster = with_short_window().await;
     let client = cluster.client();
@@ -664,4 +624,27 @@ async fn at_the_limit_an_id_from_the_future_gets_advice_that_works() {
     let ran = cluster.run(&format!("pay --from 1 --to 2 --amount 7 --id {id}"));
 
     ran.assert_fails(2, "over an hour ahead");
+}
+
+/// A cluster at level 5 that forgets random IDs with dates, so that only the commands keep them from being paid again.
+async fn with_short_window_and_id_with_date() -> Cluster {
+    let cluster = with_short_window_and(["--max-level=5".to_owned()]).await;
+    choose_id_with_date(&cluster, None).await;
+    cluster
+}
+
+#[tokio::test]
+async fn with_id_with_date_commands_that_are_run_again_after_the_window_pay_nothing_twice() {
+    run_commands_again_after_the_window(with_short_window_and_id_with_date().await).await;
+}
+
+#[tokio::test]
+async fn with_id_with_date_no_kind_of_id_is_paid_again_under_a_new_date() {
+    pay_each_kind_of_id_under_a_new_date(with_short_window_and_id_with_date().await).await;
+}
+
+#[tokio::test]
+async fn with_id_with_date_one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date()
+ {
+    import_one_old_line_with_no_marker(with_short_window_and_id_with_date().await).await;
 }

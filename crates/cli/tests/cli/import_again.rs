@@ -4,7 +4,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::process::{Child, Stdio};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use mendlog_client::{AccountId, Sender, Transfer, Uuid};
 
@@ -67,14 +67,6 @@ async fn a_file_that_a_bank_and_the_operator_both_run_is_paid_once() {
 #[tokio::test]
 async fn a_bank_and_the_operator_who_start_together_pay_a_file_once() {
     start_a_file_together(Cluster::secure(1).await).await;
-}
-
-/// The ledger does not compare their IDs yet, so only their claims keep them apart.
-#[tokio::test]
-async fn at_level_3_a_bank_and_the_operator_who_start_together_pay_a_file_once() {
-    let mut cluster = Cluster::certified(1);
-    cluster.add_flags(["--max-level=3".to_owned()]);
-    start_a_file_together(cluster.start_with_banks().await).await;
 }
 
 async fn start_a_file_together(cluster: Cluster) {
@@ -154,66 +146,6 @@ async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
     import(&cluster, "bank-1", "--name chain", chain).assert_ok();
     let saved = chain.replace("0417", "\"417\"");
     import(&cluster, "bank-1", "--name chain", &saved).assert_fails(2, "line 2: it resembles");
-}
-
-/// A cluster at level 3 with a short ID window, and the settings file that keeps it there.
-async fn at_level_3() -> (Cluster, tempfile::NamedTempFile) {
-    let settings = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&settings, "max-level = 3").unwrap();
-    let config = format!("--config={}", settings.path().display());
-    (with_short_window_banks_and([config]).await, settings)
-}
-
-async fn raise_to_4(cluster: &mut Cluster, settings: &tempfile::NamedTempFile) {
-    fs::write(settings, "max-level = 4").unwrap();
-    cluster.stop([0]);
-    cluster.start([0]).settle().await;
-    run_as(cluster, "operator", "level raise 4").assert_ok();
-}
-
-#[tokio::test]
-async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
-    let (mut cluster, settings) = at_level_3().await;
-    let text = "\u{feff}to, from ,amount,reference,linked,kind,timeout_seconds\r\n\
-                2,1,5,000417,TRUE,,\r\n2,1,5,000417,,pay,\r\n\
-                2,1,7,\" Zoë, \"\"Z\"\"\r\nb \",,,\r\n2,1,9,,,Hold,3600\r\n";
-    // These are the entries that the level 3 release logged for that file, as "May-2027".
-    let pay = |amount, text| Transfer::new(AccountId(1), AccountId(2), amount).with_reference(text);
-    let hold = Transfer::hold(AccountId(1), AccountId(2), 9, Duration::from_secs(3600));
-    let lines = [
-        (
-            "fe64c3b4-8c45-8058-84d6-339c1badaf42",
-            pay(5, "000417").linked(),
-        ),
-        ("5886524a-4f45-81f8-9519-354c06d4be05", pay(5, "000417")),
-        (
-            "92975a37-2a29-8f88-b0bf-2b49625f5beb",
-            pay(7, "Zoë, \"Z\"\r\nb"),
-        ),
-        ("dfef858f-6cb1-85c6-8f6d-823791b47a5c", hold),
-    ];
-    let lines =
-        lines.map(|(id, line)| line.with_id_and_date(id.parse().unwrap(), SystemTime::now()));
-    let bank = cluster.client_as("certs/bank-1");
-    let _refusal = bank.submit(vec![old_marker()]).await.unwrap();
-    pay_all(&bank, lines.into()).await;
-
-    for is_after_window in [false, true] {
-        if is_after_window {
-            // The marker is from before the raise, so the ledger forgets it too.
-            raise_to_4(&mut cluster, &settings).await;
-            forget(&cluster).await;
-        }
-        for holder in ["bank-1", "operator"] {
-            let said = import(&cluster, holder, "--name May-2027", text).assert_ok();
-            assert!(said.contains("0 accepted, 4 accepted earlier"), "{said}");
-            // Only the marker shows that this file's name has run.
-            let saved = "from;to;amount;reference\n1;2;5;417\n";
-            import(&cluster, holder, "--name May-2027", saved).assert_fails(2, "it resembles");
-        }
-    }
-    import(&cluster, "bank-1", "--name May-2027 --new", text).assert_fails(2, "leave out --new");
-    assert_eq!(balance(&cluster, 2).await, 17);
 }
 
 #[tokio::test]
@@ -489,67 +421,4 @@ async fn a_bank_is_shown_the_operators_markers_and_nothing_like_them() {
         let found: Vec<Uuid> = found.iter().map(|it| it.transfer().unwrap().id).collect();
         assert_eq!(found, ids[..shown]);
     }
-}
-
-#[tokio::test]
-async fn an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
-    let (mut cluster, settings) = at_level_3().await;
-    pay_all(&cluster.client(), vec![old_line()]).await;
-    for stage in ["at level 3", "raised", "after the window"] {
-        match stage {
-            "raised" => raise_to_4(&mut cluster, &settings).await,
-            "after the window" => forget(&cluster).await,
-            _ => {}
-        }
-        for holder in ["bank-1", "operator"] {
-            let ran = import(&cluster, holder, "--name May-2027", RESAVED);
-            assert_eq!(balance(&cluster, 2).await, 5, "paid twice {stage}");
-            ran.assert_fails(2, "line 2: it resembles");
-        }
-    }
-
-    // There are too many lines to search the archive for each, and the first is new.
-    let longer = format!("{HEADER}{}1,2,5,000417\n", "1,3,1,Fee\n".repeat(1999));
-    let ran = import(
-        &cluster,
-        "bank-1",
-        "--name May-2027 --deadline 40s",
-        &longer,
-    );
-    assert_eq!(balance(&cluster, 2).await, 5, "paid twice below new lines");
-    ran.assert_fails(6, "with --deadline ");
-    let said = import(
-        &cluster,
-        "operator",
-        "--name May-2027 --deadline 1h",
-        &longer,
-    )
-    .assert_ok();
-    assert!(said.contains("1999 accepted, 1 accepted earlier"), "{said}");
-
-    import(&cluster, "bank-1", "--name June-2027", RESAVED).assert_ok();
-    assert_eq!(balance(&cluster, 2).await, 10);
-}
-
-#[tokio::test]
-async fn a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word() {
-    let (mut cluster, settings) = at_level_3().await;
-    let lines: String = (1..=1500)
-        .map(|it| format!("1,2,1,Salary {it}\n"))
-        .collect();
-    let run = |cluster: &Cluster, flags: &str| {
-        let flags = format!("{flags} --deadline 30s");
-        import(cluster, "bank-1", &flags, &format!("{HEADER}{lines}"))
-    };
-    run(&cluster, "--name may").assert_ok();
-    raise_to_4(&mut cluster, &settings).await;
-    forget(&cluster).await;
-
-    run(&cluster, "--name june").assert_fails(6, "give --never-imported \"june\"");
-    run(&cluster, "--name june --never-imported may").assert_fails(2, "the same name");
-    // A false word does not overrule a marker.
-    run(&cluster, "--name may --never-imported may").assert_fails(6, "with --deadline ");
-    assert_eq!(balance(&cluster, 2).await, 1500);
-    run(&cluster, "--name june --never-imported june").assert_ok();
-    assert_eq!(balance(&cluster, 2).await, 3000);
 }

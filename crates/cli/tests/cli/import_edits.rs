@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, Ran};
-use crate::id_window::{forget, with_short_window_and_banks, with_short_window_banks_and};
+use crate::id_window::{forget, with_short_window_and_banks};
 use crate::import_again::balance;
 use crate::payments::with_accounts;
 use crate::scheme::run_as;
@@ -310,20 +310,6 @@ fn unmarked_line() -> Transfer {
 }
 
 const RESAVED: &str = ",1,2,5,pay,417\n";
-
-#[tokio::test]
-async fn never_imported_is_not_believed_if_the_statements_can_be_read() {
-    let cluster = with_short_window_banks_and(["--max-level=3".to_owned()]).await;
-    cluster.client().pay(unmarked_line()).await.unwrap();
-    import_as(
-        &cluster,
-        "operator",
-        "--name may --never-imported may",
-        RESAVED,
-    )
-    .assert_fails(2, "line 2: it resembles");
-    assert_eq!(balance(&cluster, 2).await, 5);
-}
 
 #[tokio::test]
 #[should_panic(expected = "the line was paid twice")]

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use mendlog_base::Level;
 use mendlog_client::ReceiptQuery;
 use mendlog_receipt::{Checkpoint, Keys, PublicKey, Receipt, SignedCheckpoint, Signer, leaf_hash};
 
@@ -89,7 +88,7 @@ fn signer_in(file: &[u8], key: &str) -> Option<Signer> {
 }
 
 #[tokio::test]
-async fn a_copy_from_before_level_4_has_no_key_that_is_in_use_after_the_raise() {
+async fn a_copy_from_before_level_4_has_no_key_that_is_in_use_after_a_start() {
     let key_of = async |cluster: &Cluster| {
         eventually(async || {
             let key = cluster.replica(0).status().await.unwrap().receipt_key;
@@ -99,12 +98,7 @@ async fn a_copy_from_before_level_4_has_no_key_that_is_in_use_after_the_raise() 
         })
         .await
     };
-    let mut cluster = Cluster::formatted(1);
-    cluster
-        .add_flags(["--max-level=3".into()])
-        .start([0])
-        .settle()
-        .await;
+    let mut cluster = Cluster::of(1).await;
     open_accounts(&cluster.client()).await;
     let old_key = key_of(&cluster).await;
     cluster.stop([0]);
@@ -117,8 +111,6 @@ async fn a_copy_from_before_level_4_has_no_key_that_is_in_use_after_the_raise() 
 
     cluster.certify();
     cluster.start([0]).settle().await;
-    assert_eq!(key_of(&cluster).await, old_key);
-    operate(&cluster, &format!("level raise {}", Level::NEWEST)).assert_ok();
     eventually(async || {
         (!in_data.exists())
             .then_some(())

@@ -150,26 +150,6 @@ async fn a_plan_hears_of_watermarks_before_any_start_on_the_old_disks() {
 }
 
 #[tokio::test]
-async fn a_watermark_that_cannot_be_written_does_not_stall_an_upgrade_from_level_4() {
-    let mut cluster = Cluster::certified(3);
-    let path = cluster.root().join("certs/replica-0.founding.watermark-0");
-    std::os::unix::fs::symlink("absent/file", path).unwrap();
-    cluster.add_flags(["--max-level=4".into()]);
-    let cluster = cluster.start_with_banks().await;
-    let operate = |line| crate::members::operate(&cluster, line);
-    eventually(async || {
-        let status = operate("status").stdout;
-        status
-            .contains("would not notice an old disk")
-            .then_some(())
-            .ok_or(status)
-    })
-    .await;
-
-    operate("status --wait 60s").assert_ok();
-}
-
-#[tokio::test]
 async fn a_plan_hears_of_the_watermark_of_a_later_incarnation() {
     let mut cluster = with_founding_files(1).await;
     let note = cluster.data(0).join("watermark-path");

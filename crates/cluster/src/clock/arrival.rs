@@ -11,7 +11,7 @@
 //!
 //! See `docs/design/time.md`.
 
-use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 
 use super::{Clocks, Time, run_on};
 use crate::Now;
@@ -43,11 +43,11 @@ impl Clocks {
     /// The reply to a peer that has asked for this replica's clock.
     pub fn reply(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Body {
         match self.upper_bound(cx, reachable, logged) {
-            Some(upper_bound) if cx.levels.in_force() >= Level::FINALITY => Body::ClockWithBound {
+            Some(upper_bound) => Body::ClockWithBound {
                 sample: Box::new(self.clock_sample(cx)),
                 upper_bound,
             },
-            _ => self.message(cx, false),
+            None => self.message(cx, false),
         }
     }
 

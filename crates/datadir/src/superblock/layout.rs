@@ -2,7 +2,7 @@
 //! level says which of two layouts the rest has.
 //!
 //! From level 4, an [`Extension`] follows, and the contents take as many sectors as they need.
-//! Below it they are *packed* into one sector, which is all that the releases of those levels read.
+//! Below it they are *packed* into one sector, which this build only reads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Level, Machines, Roster, View};
@@ -29,9 +29,10 @@ struct Extension {
 impl Superblock {
     /// The contents of this superblock. `is_end_marked` says whether end marks follow the head.
     pub fn encode(&self, is_end_marked: bool) -> Vec<u8> {
-        if self.is_packed() {
-            return self.encode_packed(is_end_marked);
-        }
+        assert!(
+            !self.is_packed() || self.state.critical.membership.founding().is_none(),
+            "a ledger's superblock would be read as a packed one"
+        );
         let state = &self.state;
         let extension = Extension {
             is_end_marked,
@@ -86,21 +87,7 @@ const FIELDS_SIZE: usize = 437;
 
 /// The packed layout.
 impl Superblock {
-    /// The last byte of the result says whether end marks follow the head.
-    fn encode_packed(&self, is_end_marked: bool) -> Vec<u8> {
-        let mut contents = self.encode_fields();
-        assert!(contents.len() <= LAST_MOVE_AT);
-        contents.resize(LAST_MOVE_AT, 0);
-        let last_move = self.state.last_move.unwrap_or_default();
-        contents.extend(borsh::to_vec(&last_move).expect("a move can be encoded"));
-        for number in [self.state.continued_from, self.state.lost_in_archive] {
-            contents.extend(number.map_or(0, |it| it.saturating_add(1)).to_le_bytes());
-        }
-        contents.push(is_end_marked.into());
-        contents
-    }
-
-    /// The inverse of [`encode_packed`](Self::encode_packed).
+    /// The last byte says whether end marks follow the head.
     fn decode_packed(contents: &[u8]) -> Option<(Self, bool)> {
         let mut superblock = Self::decode_fields(contents)?;
         let number_at = |offset: usize| {
@@ -114,43 +101,8 @@ impl Superblock {
         Some((superblock, contents.get(CONTENTS_SIZE - 1) == Some(&1)))
     }
 
-    /// Encodes the fields, and then the vouched log and its commit point if there are any. The
-    /// primary counts on those (rule 17), so if they do not fit, other fields are left out.
-    fn encode_fields(&self) -> Vec<u8> {
-        let mut fields = borsh::to_vec(self).expect("a superblock can be encoded");
-        let Some(vouched) = self.state.critical.hard_state.vouched else {
-            return fields;
-        };
-        fields.extend(borsh::to_vec(&vouched).expect("a head can be encoded"));
-        if vouched.commit.blocks > 0 {
-            fields.extend(borsh::to_vec(&vouched.commit).expect("a head can be encoded"));
-        }
-        if fields.len() > FIELDS_SIZE
-            && let Some(shorter) = self.shortened()
-        {
-            return shorter.encode_fields();
-        }
-        fields
-    }
-
-    /// This superblock without the next of the fields that a replica can start without. Together
-    /// they make enough room for a vouched log and its commit point.
-    fn shortened(&self) -> Option<Self> {
-        let mut shorter = self.clone();
-        let critical = &mut shorter.state.critical;
-        if critical.previous.is_some() {
-            critical.previous = None;
-        } else if critical.id_window.is_some() {
-            // This takes a long name, a lost entry and a checkpoint, so the log has its window.
-            critical.id_window = None;
-        } else {
-            // The replica would then start as an empty one, which is trusted less.
-            critical.hard_state.max_acked_blocks.take()?;
-        }
-        Some(shorter)
-    }
-
-    /// The inverse of [`encode_fields`](Self::encode_fields). `contents` are padded with zeros.
+    /// Decodes the fields, and then the vouched log and its commit point if there are any. `contents` are
+    /// padded with zeros.
     fn decode_fields(contents: &[u8]) -> Option<Self> {
         let mut fields = contents.get(..FIELDS_SIZE).unwrap_or(contents);
         let mut superblock = Self::deserialize(&mut fields).ok()?;
@@ -204,74 +156,6 @@ mod tests {
             assert_eq!(read, written);
             // That is a hundred bytes for each of six voters and six standbys.
             assert!(MAX_CONTENTS_SIZE - written.encode(true).len() >= 1200);
-        }
-    }
-
-    #[test]
-    fn a_vouched_log_is_kept_even_beside_the_longest_name_and_every_other_field() {
-        let mut superblock = with_every_field();
-        superblock.cluster.name = "n".repeat(63);
-        let decode = |it: &Superblock| Superblock::decode_contents(&it.encode(true)).unwrap().0;
-        assert_eq!(superblock.encode_fields().len(), FIELDS_SIZE);
-        assert_eq!(decode(&superblock), superblock);
-
-        superblock.state.critical.hard_state.vouched = Some(Vouched {
-            view: View(3),
-            head: one_block(),
-            commit: Head::GENESIS,
-        });
-        let decoded = decode(&superblock);
-        superblock.state.critical.previous = None;
-        assert_eq!(decoded, superblock);
-
-        let critical = &mut superblock.state.critical;
-        critical.hard_state.vouched.as_mut().unwrap().commit = one_block();
-        superblock.state.critical.loss = None;
-        assert_eq!(decode(&superblock), superblock);
-    }
-
-    #[test]
-    fn a_vouched_commit_point_is_kept_beside_the_longest_name_and_a_lost_entry() {
-        let mut superblock = with_every_field();
-        superblock.cluster.name = "n".repeat(63);
-        let vouched = Some(Vouched {
-            view: View(3),
-            head: one_block(),
-            commit: one_block(),
-        });
-        superblock.state.critical.hard_state.vouched = vouched;
-
-        let decoded = Superblock::decode_contents(&superblock.encode(true))
-            .unwrap()
-            .0;
-        assert!(
-            decoded.state.critical.hard_state.vouched == vouched,
-            "the vouched commit point was left out"
-        );
-    }
-
-    #[test]
-    fn only_what_a_replica_can_start_without_makes_room_for_a_vouched_commit_point() {
-        for length in 1..=Cluster::MAX_NAME {
-            let mut superblock = with_every_field();
-            superblock.cluster.name = "n".repeat(length);
-            superblock.state.critical.hard_state.vouched = Some(Vouched {
-                view: View(3),
-                head: superblock.state.head,
-                commit: one_block(),
-            });
-            let decoded = Superblock::decode_contents(&superblock.encode(true))
-                .unwrap()
-                .0;
-
-            let critical = &mut superblock.state.critical;
-            critical.previous = None;
-            critical.id_window.take_if(|_| length > 44);
-            critical
-                .hard_state
-                .max_acked_blocks
-                .take_if(|_| length > 56);
-            assert_eq!(decoded, superblock);
         }
     }
 

@@ -255,6 +255,12 @@ pub enum OpenError {
         /// The highest level that this process offers.
         offered: Level,
     },
+    /// The disk's ledger is at this level, which is below [`Level::OLDEST_SERVED`].
+    #[error(
+        "its ledger is at level {0}, and this mendlog serves none below level {oldest}",
+        oldest = Level::OLDEST_SERVED
+    )]
+    LevelTooOld(Level),
     /// A restore has replaced the disk's cluster. The value is the new incarnation's number.
     #[error("its ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
@@ -293,6 +299,20 @@ impl Superblock {
         contents
             .and_then(|it| Self::decode_contents(it))
             .is_some_and(|it| it.1)
+    }
+
+    /// Fails if this superblock names a ledger that is not known to have reached a level at which
+    /// this build serves. A raise that has not been applied does not count: it may yet be truncated.
+    fn expect_served(&self) -> Result<(), OpenError> {
+        let critical = &self.state.critical;
+        let (Membership::Proposed(founding) | Membership::Member(founding)) = critical.membership
+        else {
+            return Ok(());
+        };
+        match (critical.levels.in_force).max(founding.ledger.founding_level()) {
+            level if level < Level::OLDEST_SERVED => Err(OpenError::LevelTooOld(level)),
+            _ => Ok(()),
+        }
     }
 
     /// Fails if this superblock belongs to another replica or cluster.

@@ -156,6 +156,7 @@ fn recover_once(disk: &Arc<dyn Disk>, config: &Startup) -> Result<Recovered, Ope
     let decode = |reading: &Reading| {
         let superblock = Superblock::decode(reading)?.0.expect_owner(cluster, me)?;
         expect_offered(superblock.state.critical.levels.required, config.offered)?;
+        superblock.expect_served()?;
         Ok(superblock)
     };
     let reading = read_own_superblock(&**disk, Some((cluster, me)))?;

@@ -53,6 +53,12 @@ impl Ledger {
         {
             return;
         }
+        // Nor have the requests with which a plan migrates the ledger.
+        let is_plans =
+            self.restores.is_closed() && id.client.0 as u64 == self.restores.incarnation();
+        if is_plans && seed.is_none() {
+            return;
+        }
         if self.returns.key.is_none() && id.caller == Caller::Operator {
             self.returns.key = Some(MacKey::derive(id, time, seed));
         }
@@ -156,17 +162,6 @@ impl Ledger {
         }
         let is_new = self.add_account(account, Balances::default());
         refuse_if(!is_new, Outcome::DuplicateId)
-    }
-
-    /// Whether some bank has a net debit cap, or has opened an account itself. The rules of level 3
-    /// can refuse what such a bank relies on.
-    pub fn has_caps_or_own_accounts(&self) -> bool {
-        self.banks.positions().any(|it| it.cap.is_some())
-            || self
-                .banks
-                .standings
-                .iter()
-                .any(|(_, it)| it.own_accounts > 0)
     }
 
     /// Replaces the range of numbers in which a bank may open accounts, unless the new range

@@ -222,17 +222,6 @@ impl Ledger {
         self.hold_count() > 0 || !self.id_use.carried_holds.is_empty()
     }
 
-    /// Below level 5, a range of time with every entry whose ID would be forgotten although level 5
-    /// would keep it.
-    pub fn ids_awaiting_raise(&self) -> Option<RangeInclusive<Timestamp>> {
-        if self.level < Level::FINALITY {
-            return Some(Timestamp(0)..=Timestamp(u64::MAX));
-        }
-        self.id_use
-            .forgettable(None)
-            .filter(|_| self.level < Level::EVIDENCE)
-    }
-
     /// Records the dates of a transfer that has just run, and counts its ID in `ids`. Returns
     /// whether the ID must be kept for good. `is_at_limit` says that its sender has no room for that.
     #[inline(always)]

@@ -10,8 +10,8 @@ use mendlog_base::{Head, Position};
 use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{
-    Control, GaveUp, IncarnationFlags, Operation, RecordStore, Request, Restored, Restores,
-    StoreName, StoreRecord, StoreSet, StoreState,
+    Control, GaveUp, IncarnationFlags, Operation, RecordStore, Request, RequestId, Restored,
+    Restores, StoreName, StoreRecord, StoreSet, StoreState,
 };
 use mendlog_state::operations;
 use mendlog_store::{Batch, FileName};
@@ -94,6 +94,7 @@ pub(super) fn vouched_for_earlier(
     }
     let last = pool.source.last_block(kept.blocks, kept.hash)?;
     let generation = last.map_or(0, |it| Founding::generation_of(it.stamp().view));
+    vouched_for = vouched_for.min(before_unlogged_doubt(pool, kept, generation));
     others.retain(|it| {
         it.generation() > generation && pool.plans.iter().all(|plan| plan.founding != *it)
     });
@@ -102,6 +103,22 @@ pub(super) fn vouched_for_earlier(
         vouched_for = limit.map_or(vouched_for, |it| it.min(vouched_for));
     }
     Ok(vouched_for)
+}
+
+/// The last position of `kept` that no unlogged recovery doubts. `generation` is that of its last block.
+///
+/// The first builds of level 3 left a recovery's `Restored` entry to the primary, and kept its doubt in
+/// the incarnation's number. If no primary has logged it, the new entry must take over that doubt.
+fn before_unlogged_doubt(pool: &Pool, kept: Head, generation: u64) -> Position {
+    let unproven = pool.disks.iter().filter_map(|disk| {
+        let metadata = &disk.survey.evidence.metadata;
+        let founding = metadata
+            .founding()
+            .filter(|it| it.generation() > generation)?;
+        let view = metadata.state.critical.hard_state.view;
+        Founding::follows_loss(view).then(|| u64::from(founding.unproven()))
+    });
+    Position(kept.position.0.saturating_sub(unproven.max().unwrap_or(0)))
 }
 
 /// The last position of `kept` before any fork whose cursors the chosen log's restores accept.
@@ -196,11 +213,15 @@ pub(super) fn abandoned(
     Ok(found)
 }
 
-/// Builds the batch with a plan's controls. It gets the time of the entry before it, so that the
+/// Builds the batch with a plan's request of this `number`. It gets the time of the entry before it, so that the
 /// same plan always gives the same bytes, and no hold becomes overdue.
-pub(super) fn seal(founding: Founding, kept: Head, controls: Vec<Control>) -> Batch {
+pub(super) fn seal(founding: Founding, kept: Head, number: u64, controls: Vec<Control>) -> Batch {
     let operations: Vec<_> = controls.into_iter().map(Operation::Control).collect();
-    let request = Request::new(founding.restore_request(), &operations);
+    let id = RequestId {
+        number,
+        ..founding.restore_request()
+    };
+    let request = Request::new(id, &operations);
     let request = request.expect("a new incarnation is not 0");
     mendlog_state::seal(
         founding.ledger,

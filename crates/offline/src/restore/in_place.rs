@@ -348,11 +348,7 @@ impl Plan {
         (roster.incarnation, roster.since, roster.start) =
             (self.founding.incarnation, Default::default(), None);
         state.critical.roster = (roster.serial > 0).then_some(roster);
-        // The replica learns the level in force again when it loads its state.
-        state.critical.levels = RecordedLevels {
-            required: state.critical.levels.required.max(self.level),
-            in_force: self.founding.ledger.founding_level(),
-        };
+        state.critical.levels = RecordedLevels::at(self.level);
         state.critical.truncations = state.critical.truncations.wrapping_add(1);
         state.head = metadata.commit();
         state.commit = metadata.commit();

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
-//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening` |
+//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening`, `migration` |
 //! | Make sure of one ledger | `fence`, `publish` |
 //! | Write the disks | `marker`, and then `install` or `in_place` |
 //!
@@ -32,6 +32,7 @@ mod install;
 mod lineage;
 mod marker;
 mod metadata;
+mod migration;
 mod opening;
 mod plan;
 mod planner;

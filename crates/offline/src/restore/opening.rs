@@ -12,7 +12,7 @@ use mendlog_ledger::{Control, IncarnationFlags, Restored};
 use mendlog_store::Batch;
 
 use super::plan::Opening;
-use super::{Plan, RestoreError, Sources, entry, refusals};
+use super::{Plan, RestoreError, Sources, entry, migration, refusals};
 
 impl Opening {
     /// The batches that follow `kept` in the log of `founding`.
@@ -24,7 +24,7 @@ impl Opening {
         })];
         controls.extend(&self.gave_up);
         controls.extend(self.opens.then_some(Control::Open { incarnation }));
-        let mut batches = vec![entry::seal(founding, kept, controls)];
+        let mut batches = migration::seal(founding, kept, self.kept_level, controls);
         let end = |batches: &[Batch]| batches.last().map_or(kept, Batch::head);
         for &record in &self.records {
             batches.push(entry::seal_record(founding, end(&batches), record));

@@ -55,7 +55,7 @@ impl Settings {
 /// What the new cluster will hold. Every release reads this layout from the archive.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
-    /// The ledger's level at the end of the kept log.
+    /// The ledger's level after the plan's own entries.
     pub level: Level,
     /// The new cluster.
     pub cluster: Cluster,
@@ -97,6 +97,8 @@ pub struct Plan {
 #[derive(Clone, Debug)]
 pub(super) struct Opening {
     pub flags: IncarnationFlags,
+    /// The level at the end of the kept log.
+    pub kept_level: Level,
     /// The first entry. Its incarnation is not filled in.
     pub restored: Restored,
     pub gave_up: Vec<Control>,

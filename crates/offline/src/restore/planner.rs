@@ -16,7 +16,7 @@ use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
     Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
-    abandoned, cautions, entry, in_place, refusals, undone,
+    abandoned, cautions, entry, in_place, migration, refusals, undone,
 };
 
 impl Plan {
@@ -61,7 +61,8 @@ impl Plan {
         let mut chain = chosen.chain.clone();
         let partial = chain.cut(&pool.source, target)?;
         let kept = partial.as_ref().map_or(chain.end(), Batch::head);
-        let level = level_at(pool, chosen.base, &chosen.controls, kept)?;
+        let kept_level = level_at(pool, chosen.base, &chosen.controls, kept)?;
+        RestoreError::expect_level(kept_level)?;
 
         // The chosen log's incarnation may never have reached the archive.
         let owners = archived
@@ -83,7 +84,7 @@ impl Plan {
         };
         let needed = Quorums::of(pool.cluster.replicas).witnesses();
         let mut plan = Self {
-            level: RestoreError::expect_level(level)?,
+            level: Level::NEWEST,
             cluster: settings.cluster(&pool.cluster),
             founding: pool.founding(chosen.incarnation),
             parent,
@@ -105,7 +106,8 @@ impl Plan {
             report: None,
             opening: None,
         };
-        let report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
+        let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
+        migration::disclose(&mut report, kept_level);
         let refused = match settings.forgets_refusals {
             true => Vec::new(),
             false => refusals::cut_off(walk, &plan, &chosen)?,
@@ -217,7 +219,8 @@ impl Plan {
             is_unpublished: !self.has_archive && !self.is_rehearsal,
         };
         let mut cursors = CursorLimits::NONE;
-        if self.level >= Level::SAFEGUARDS {
+        let kept_level = migration::kept_level(&report);
+        if kept_level >= Level::SAFEGUARDS {
             cursors.unproven = flags.unproven;
             let shared = entry::abandoned(pool, walk, self.parent, self.chain.end(), kept)?;
             let slots = cursors.abandoned.iter_mut().zip(shared);
@@ -225,7 +228,7 @@ impl Plan {
         }
         let parent_hash = parent_block(&pool.source, &chosen.chain, kept)?;
         let needs_stores = !self.is_rehearsal && !settings.is_self_contained;
-        let records = match self.level >= Level::FINALITY && needs_stores {
+        let records = match needs_stores {
             true => entry::store_records(pool, chosen, kept, &settings.named_stores)?,
             false => Vec::new(),
         };
@@ -258,9 +261,7 @@ impl Plan {
             _ => None,
         });
         let undone = undone.flatten();
-        if let Some((first, last)) = undone.clone().min().zip(undone.max())
-            && self.level >= Level::FINALITY
-        {
+        if let Some((first, last)) = undone.clone().min().zip(undone.max()) {
             controls.push(Control::GaveUp(GaveUp {
                 token: report.token.0,
                 loss: GaveUp::RESTRICTIONS,
@@ -271,6 +272,7 @@ impl Plan {
         controls.extend(list.controls(report.token, self.level));
         self.opening = Some(Opening {
             flags,
+            kept_level,
             restored: Restored {
                 incarnation: 0,
                 parent: chosen.incarnation,

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use mendlog_base::{Head, Level, Position};
+use mendlog_base::{Head, Position};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{
     Author, Caller, Operation, Outcome, Request, RequestId, Step, Transfer, TransferId, Withheld,
@@ -40,10 +40,7 @@ pub(super) fn cut_off(
     chosen: &Chosen,
 ) -> Result<Vec<Entry>, RestoreError> {
     let mut found = Found::default();
-    if plan.level >= Level::EVIDENCE
-        && plan.target != Target::End
-        && plan.kept.position < chosen.tip.position
-    {
+    if plan.target != Target::End && plan.kept.position < chosen.tip.position {
         unless_missing(replay(walk, plan, chosen, &mut found))?;
     }
     found.end_chain();

@@ -1,7 +1,7 @@
 //! What a [`Plan`](super::Plan) tells the operator. The command line turns it into text.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Hash, Head, Level, Position, ReplicaId, ReplicaSet, View};
 use mendlog_checker::{Census, Loss, LossKind, Token, Unknown};
 use mendlog_vsr::Quorums;
 
@@ -110,6 +110,12 @@ pub enum Caution {
         "members {0:?} had been replaced, and are founders again in the new cluster; issue them new certificates before you start it, since the old ones may be denied, and no quorum could then form"
     )]
     ReplacedFounders(ReplicaSet),
+    /// The kept log ends at this level, and the plan raises it to the newest.
+    #[error(
+        "this plan raises the ledger from level {0} to level {newest}, which no earlier release can run; take the steps in CHANGELOG.md for each level in between before `mendlog open`",
+        newest = Level::NEWEST
+    )]
+    Migration(Level),
 }
 
 /// What a plan does to one disk.
@@ -156,7 +162,8 @@ impl Report {
             && self.census.clusters.len() == 1
             && self.census.unread_stores.is_empty()
             && !self.census.unknowns.iter().any(is_ever_known);
-        let loses_nothing = |it: &Caution| matches!(it, Caution::ReplacedFounders(_));
+        let loses_nothing =
+            |it: &Caution| matches!(it, Caution::ReplacedFounders(_) | Caution::Migration(_));
         !(has_majority && keeps_all && self.cautions.iter().all(loses_nothing))
     }
 

@@ -58,8 +58,8 @@ pub(crate) struct Facts<'a> {
     pub stored: Option<Roster>,
     /// The roster in the machine's watermark.
     pub remembered: Option<Roster>,
-    /// The last entry that is known to be committed, if a roster can be stored.
-    pub held: Option<Position>,
+    /// The last entry that is known to be committed.
+    pub held: Position,
     /// Whether a hash has shown that the view's log extends this disk's.
     pub is_anchored: bool,
     pub trust: Trust,
@@ -311,7 +311,7 @@ impl Members {
         for roster in self.logged.into_iter().chain(proven) {
             let stored = KnownRoster::on_disk(self.sure.seats(), cx.founding, self.to_store);
             if claims::is_later(&roster, &stored.roster)
-                && facts.held >= Some(roster.since)
+                && facts.held >= roster.since
                 && roster.holder(cx.me) == Some(cx.member)
             {
                 self.to_store = Some(roster);

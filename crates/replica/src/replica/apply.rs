@@ -206,9 +206,6 @@ impl Apply {
 
     /// Hashes applied batches into the receipt tree, and signs the tree.
     pub fn poll_receipts(&mut self, cx: &mut Context, repairer: &Repairer, permits: &Permits) {
-        if cx.levels.in_force() < Level::RECEIPTS {
-            return;
-        }
         // Sign only while this replica may answer reads. Until then its disk may be a fork of the
         // ledger that no peer has yet contradicted (rule 17).
         let is_trusted = permits.reads.is_ok();

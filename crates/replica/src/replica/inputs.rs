@@ -211,7 +211,6 @@ impl Replica {
             | Body::NamedClearance { .. }
             | Body::CommitRecorded { .. }
             | Body::Environment(_) => {}
-            Body::FirstLook(_) | Body::ServingSince { .. } => {}
         }
     }
 

@@ -143,7 +143,7 @@ impl Replica {
     /// may have yet to record. It is above [`level`](Self::level) while a raise is in the log and
     /// has not been applied.
     pub fn required_level(&self) -> Level {
-        self.replication.recorded_levels(&self.cx).required
+        self.cx.levels.recorded().required
     }
 
     /// Passes the current time to every owner that keeps time.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mendlog_base::{Level, Machines};
+use mendlog_base::Machines;
 use mendlog_boundary::stored_notes::StoredNotes;
 use mendlog_datadir::superblock::{Recovered, Superblock};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
@@ -136,11 +136,7 @@ impl Replica {
             state.critical.hard_state.vouched = None;
         }
         let was_seated = stored.roster.is_seat(stored.place_of(member));
-        if was_seated
-            && !known.roster.is_seat(me)
-            && !earlier.is_some_and(Members::is_unproven)
-            && state.critical.levels.required >= Level::FINALITY
-        {
+        if was_seated && !known.roster.is_seat(me) && !earlier.is_some_and(Members::is_unproven) {
             // It may have promised a view that never started, and a standby cannot make the others pass that.
             // The superblock that drops the promise also says that it is retired.
             state.critical.hard_state.view = state.critical.hard_state.log_view;

@@ -74,8 +74,6 @@ impl Replica {
         }
         let (node, log) = (self.replication.node(), self.replication.log());
         let held = log.commit().max(log.heard_commit());
-        // Below this level, a superblock has no room for a roster.
-        let has_room = self.required_level() >= Level::FINALITY;
         let facts = Facts {
             stored: self
                 .replication
@@ -83,7 +81,7 @@ impl Replica {
                 .critical()
                 .and_then(|it| it.roster),
             remembered: (self.replication.watermarks().file().get()).map(|it| it.roster),
-            held: has_room.then_some(held.position),
+            held: held.position,
             is_anchored: log.is_anchored(),
             trust: match node.is_caught_up() {
                 true if node.active_view().is_some() && self.support.fencing.is_cleared() => {
@@ -185,7 +183,7 @@ impl Replica {
             _ => return Err(MemberRefusal::NotLeading),
         };
         // During the upgrade, a change would leave no trace that the earlier release needs after a rollback.
-        if self.level() < self.cx.offered.clamp(Level::FINALITY, Level::V6) {
+        if self.level() < self.cx.offered.min(Level::V6) {
             return Err(MemberRefusal::LevelTooLow);
         }
         let gossip = self.support.cluster.peers().gossip(&self.cx);

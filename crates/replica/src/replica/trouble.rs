@@ -11,9 +11,7 @@ use super::stalemate;
 use crate::archive::Unsettled;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
-use crate::request::{
-    IdRoom, WindowRoom, budget_notice, raise_notice, undated_ids_notice, unverifiable_notice,
-};
+use crate::request::{IdRoom, WindowRoom, budget_notice, undated_ids_notice, unverifiable_notice};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -161,15 +159,6 @@ impl Replica {
             .and_then(|it| {
                 unverifiable_notice(&senders, !is_level_6 && it.stats().forgot_early_ids)
             });
-        let awaits_raise =
-            levels.in_force() < Level::EVIDENCE && levels.claim().offered >= Level::EVIDENCE;
-        let raise = state_machine.filter(|_| awaits_raise).and_then(|it| {
-            let next = self.replication.log().head().position + 1;
-            raise_notice(
-                &senders,
-                it.next_horizon(next, logged) != it.next_safe_horizon(next, logged),
-            )
-        });
         let deadline = self
             .replication
             .leadership()
@@ -179,15 +168,7 @@ impl Replica {
             let clocks = self.support.cluster.clocks();
             clocks.expiry_warning(&self.cx, reachable, logged, deadline)
         });
-        let notices = [
-            clocks,
-            expiry,
-            id_window,
-            undated,
-            budget,
-            unverifiable,
-            raise,
-        ];
+        let notices = [clocks, expiry, id_window, undated, budget, unverifiable];
         notices.into_iter().flatten().collect()
     }
 

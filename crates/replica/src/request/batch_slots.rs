@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use mendlog_base::{Head, Level};
+use mendlog_base::Head;
 use mendlog_state::{Receipt, RequestResult};
 
 use super::{ByFrontend, Origin};
@@ -17,10 +17,6 @@ use crate::message::{Body, CallId, SlotList};
 
 /// On the primary, tells each other frontend which requests of the batch that ends at `head` are its own.
 pub(super) fn announce(cx: &mut Context, head: Head, origins: &[Origin]) {
-    // The previous release would answer even what a new view applies before it is recorded.
-    if cx.levels.in_force() < Level::FINALITY {
-        return;
-    }
     let mut frontends = ByFrontend::default();
     for (nth, &origin) in (0..).zip(origins) {
         if origin.replica != cx.me {

@@ -19,7 +19,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::{Head, Instant, Level, ReplicaId, Timestamp, View};
+use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_ledger::{Caller, Credentials, Denials, Request};
 use mendlog_state::{Query, Receipt, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
@@ -457,7 +457,6 @@ impl Frontend {
         &mut self,
         cx: &mut Context,
         view: View,
-        primary_offers: Level,
         halt: Option<Rejection>,
         read_clocks: impl FnOnce(&Context) -> Option<Timestamp>,
     ) {
@@ -478,16 +477,8 @@ impl Frontend {
         }
         if !outgoing.is_empty() {
             self.forward_at = cx.now + cx.tuning.forward_interval();
-            let is_wanted =
-                cx.levels.in_force() >= Level::FINALITY && cx.members.primary_of(view) != cx.me;
+            let is_wanted = cx.members.primary_of(view) != cx.me;
             let upper_bound = is_wanted.then(|| read_clocks(cx)).flatten();
-            // Only the primary knows whether a write will come after a raise. But one of the level 4
-            // release would log an author at any level.
-            if cx.levels.in_force() < Level::FINALITY && primary_offers < Level::EVIDENCE {
-                outgoing
-                    .iter_mut()
-                    .for_each(|(_, request)| request.omit_level_4_author());
-            }
             send(cx, view, self.denials.revision(), upper_bound, outgoing);
         }
     }

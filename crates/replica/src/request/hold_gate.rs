@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_ledger::{HoldStep, Request};
 use mendlog_state::StateMachine;
 use mendlog_vsr::BootId;
@@ -48,12 +48,10 @@ impl HoldGate {
         if cx.peers().is_empty() {
             return requests;
         }
-        let are_posts_timed = cx.levels.in_force() >= Level::FINALITY;
         let mut kept = BTreeMap::<_, Vec<_>>::new();
         let keep_if_timed = |(call, request): (CallId, Request)| {
             let step = request
                 .first_hold_step()
-                .filter(|&step| step == HoldStep::Place || are_posts_timed)
                 .filter(|_| !state_machine.is_some_and(|it| it.has_run(request.id())));
             let Some(step) = step else {
                 return Some((call, request));

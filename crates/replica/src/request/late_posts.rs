@@ -3,7 +3,7 @@
 //! The ledger refuses a post by its entry's time. While the time is in doubt, entries are stamped
 //! with the lower bound, so a post that is really late could be accepted. So could a firm hold.
 
-use mendlog_base::{Level, Timestamp};
+use mendlog_base::Timestamp;
 use mendlog_ledger::Request;
 use mendlog_state::StateMachine;
 
@@ -42,6 +42,6 @@ impl DoubtedTime {
             None => self.has_unapplied_holds,
         };
         let deadlines = state_machine.deadlines_of_posts(request);
-        deadlines.into_iter().any(is_in_doubt) && state_machine.stats().level >= Level::FINALITY
+        deadlines.into_iter().any(is_in_doubt)
     }
 }

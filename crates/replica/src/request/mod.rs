@@ -25,7 +25,6 @@ mod id_room;
 mod inflight_dedup;
 mod late_posts;
 mod old_reads;
-mod own_raise;
 mod page_limits;
 mod queries;
 mod rate_limits;
@@ -53,9 +52,7 @@ pub(crate) use id_room::IdRoom;
 pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
-pub(crate) use undated_ids::{
-    budget_notice, raise_notice, undated_ids_notice, unverifiable_notice,
-};
+pub(crate) use undated_ids::{budget_notice, undated_ids_notice, unverifiable_notice};
 pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;

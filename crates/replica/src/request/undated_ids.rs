@@ -90,26 +90,6 @@ pub(crate) fn unverifiable_notice(senders: &[UndatedIds], is_everyone: bool) -> 
     ))
 }
 
-/// What to tell the operator of a ledger that could be raised to level 5, and has not been.
-/// `is_window_held` says whether the ID window is waiting for that.
-pub(crate) fn raise_notice(senders: &[UndatedIds], is_window_held: bool) -> Option<String> {
-    let named = Vec::from_iter(senders.iter().filter(|it| it.has_dated_random).map(name));
-    let held = is_window_held.then(|| {
-        "the ID window is growing, so that no ID is forgotten before `mendlog level raise 5`"
-            .to_owned()
-    });
-    let choice = (!named.is_empty()).then(|| {
-        format!(
-            "from level 5, random IDs with dates count toward the limit of undated IDs, and they have been sent by {}; \
-             give each enough room with `mendlog limits set --undated-ids`",
-            named.join(", ")
-        )
-    });
-    held.into_iter()
-        .chain(choice)
-        .reduce(|a, b| format!("{a}; {b}"))
-}
-
 fn name(ids: &UndatedIds) -> String {
     match ids.sender {
         Caller::Bank(bank) => format!("bank {}", bank.0),

@@ -8,8 +8,8 @@ use mendlog_base::{Instant, Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
 use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources};
 use mendlog_replica::{
-    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Message, Now, Rejection,
-    Replica, Reply, Tuning,
+    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Message, Now, OpenError,
+    Rejection, Replica, Reply, Tuning,
 };
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::{Geometry, MemoryDisk};
@@ -69,6 +69,18 @@ impl Host {
         offered: Level,
         wall: Timestamp,
     ) -> Self {
+        Self::try_start_in(cluster, me, disk, bucket, offered, wall).unwrap()
+    }
+
+    /// Like [`start_in`](Self::start_in), but returns the replica's refusal of its disk.
+    pub fn try_start_in(
+        cluster: Cluster,
+        me: ReplicaId,
+        disk: &Arc<MemoryDisk>,
+        bucket: &Arc<MemoryBucket>,
+        offered: Level,
+        wall: Timestamp,
+    ) -> Result<Self, OpenError> {
         let config = Config {
             cluster,
             expected_founding: None,
@@ -94,7 +106,7 @@ impl Host {
             instant: Instant(0),
             wall,
         };
-        let replica = Replica::open(config, disk.clone(), wall.0 + u64::from(me.0), now).unwrap();
+        let replica = Replica::open(config, disk.clone(), wall.0 + u64::from(me.0), now)?;
         let mut host = Self {
             replica,
             now,
@@ -103,7 +115,7 @@ impl Host {
             reply: None,
         };
         host.run_for(Duration::from_secs(1));
-        host
+        Ok(host)
     }
 
     /// Lets time pass, and carries out the replica's effects.

@@ -2,9 +2,11 @@
 //! `testing/golden/`. A failure here means that an upgrade or a rollback would break. Fix the code,
 //! and never the golden files.
 
+mod contents;
 mod dump;
 mod host;
 mod members;
+mod migration;
 mod script;
 
 use std::collections::BTreeSet;
@@ -13,11 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::MemoryBucket;
-use mendlog_base::{Hash, Level, Position, ReplicaId};
+use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, Step, TransferId, TransferKind};
 
-use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential, Survey};
-use mendlog_replica::{Call, WaitKind};
+use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
@@ -51,17 +52,34 @@ impl Golden {
 
     /// Loads the golden ledger of each released level.
     fn all() -> impl Iterator<Item = Self> {
-        (Level::FIRST.0..=RELEASED.0).map(Level).map(|level| Self {
+        (Level::FIRST.0..=RELEASED.0).map(Level).map(Self::of)
+    }
+
+    fn of(level: Level) -> Self {
+        Self {
             level,
             disk: dump::to_disk(&Self::text(level, "directory.txt")),
             bucket: dump::to_bucket(&Self::text(level, "archive.txt")),
-        })
+        }
     }
 
-    /// Starts this build on the ledger, with its wall clock an hour after the ledger's founding.
-    fn start(&self) -> Host {
+    /// Loads those on which this build starts without a migration.
+    fn served() -> impl Iterator<Item = Self> {
+        Self::all().filter(|it| it.level >= Level::OLDEST_SERVED)
+    }
+
+    /// Starts this build on the disk, with its wall clock an hour after the ledger's founding.
+    fn start_as_it_is(&self) -> Host {
         let wall = FOUNDED_AT + Duration::from_secs(3600);
         Host::start(&self.disk, &self.bucket, Level::NEWEST, wall)
+    }
+
+    /// The same, after a migration if the ledger needs one.
+    fn start(&self) -> Host {
+        match self.level >= Level::OLDEST_SERVED {
+            true => self.start_as_it_is(),
+            false => self.migrate(),
+        }
     }
 
     /// Asserts that the line of this ledger's `facts.txt` that starts with `name` continues with
@@ -76,6 +94,12 @@ impl Golden {
             "{name} at level {}",
             self.level
         );
+    }
+
+    /// The position of the last entry that the release logged.
+    fn end(&self) -> Position {
+        let facts = Self::text(self.level, "facts.txt");
+        Position(facts.split(' ').nth(1).unwrap().parse().unwrap())
     }
 
     /// A hash of every entry's receipt, and of the consistency proof from every size of the tree.
@@ -136,6 +160,8 @@ fn a_golden_directory_verifies_and_starts_in_the_same_state() {
     for golden in Golden::all() {
         let verification = mendlog_offline::verify(golden.disk.clone()).unwrap();
         assert!(verification.damage.is_empty(), "{verification:?}");
+    }
+    for golden in Golden::served() {
         // Start with the clock at the time when the ledger was created. With a later clock the
         // replica could log a move of the ID window, which would change its state hash.
         let mut host = Host::start(&golden.disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
@@ -148,33 +174,6 @@ fn a_golden_directory_verifies_and_starts_in_the_same_state() {
 fn a_golden_archive_replays_to_the_same_tables_and_state() {
     for golden in Golden::all() {
         golden.expect("state:", &replay(&golden.bucket));
-    }
-}
-
-#[test]
-fn a_golden_archive_is_restored_with_every_entry_and_outcome() {
-    for golden in Golden::all() {
-        let archive = dump::to_bucket(&dump::of_bucket(&golden.bucket));
-        let mut before = Host::start(&golden.disk, &archive, Level::NEWEST, FOUNDED_AT);
-        let original = read_log(&mut before);
-        let (plan, disk) = host::restore(&golden.bucket);
-        let (ledger, incarnation) = (plan.founding.ledger, plan.founding.incarnation);
-        let record = format!("{ledger}-{incarnation:016x}/filled-0");
-        assert!(golden.bucket.with_objects(|it| it.contains_key(&record)));
-        let verification = mendlog_offline::verify(disk.clone()).unwrap();
-        assert!(verification.damage.is_empty(), "{verification:?}");
-        let mut host = Host::start(&disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
-        assert_eq!(
-            read_log(&mut host)[..plan.kept.position.0 as usize],
-            original
-        );
-        assert_eq!(host.replica.status().level, golden.level);
-        let accounts = Query::AccountList {
-            bank: None,
-            after: None,
-            limit: 1000,
-        };
-        assert_eq!(host.read(accounts.clone()), before.read(accounts));
     }
 }
 
@@ -216,15 +215,17 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
             host.write(from_bank(id, &[transfer(id, TransferKind::Immediate)]));
         }
         host.run_for(Duration::from_secs(30));
-        assert_eq!(table_kinds(&golden.disk), kinds);
-        assert_eq!(host.replica.status().required_level, golden.level);
+        if golden.level >= Level::OLDEST_SERVED {
+            assert_eq!(table_kinds(&golden.disk), kinds);
+            assert_eq!(host.replica.status().required_level, golden.level);
+        }
         assert_eq!(replay(&golden.bucket), host.state());
     }
 }
 
 #[test]
 fn a_golden_ledger_gives_the_same_receipts_and_consistency_proofs() {
-    for golden in Golden::all().filter(|golden| golden.level >= Level::RECEIPTS) {
+    for golden in Golden::served() {
         golden.expect("proofs:", &golden.proofs());
     }
 }
@@ -264,6 +265,10 @@ fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
             panic!("that is not the list of proposals");
         };
         let proposals: Vec<_> = approvals.proposals().map(|it| it.position).collect();
+        if golden.level < Level::OLDEST_SERVED {
+            assert_eq!(proposals, [], "a plan closes every proposal");
+            continue;
+        }
         let [open] = proposals[..] else {
             panic!("the open proposals are {proposals:?}");
         };
@@ -276,49 +281,6 @@ fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
                 [outcome]
             );
         }
-    }
-}
-
-/// The first builds of level 3 left that entry to the primary. These disks have three entries, and
-/// had lost their superblocks.
-#[test]
-fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts() {
-    for (level, vouched_for) in [(Level(2), 3), (Level(3), 0)] {
-        let path = Golden::path(level, &format!("../recovered-at-level-{level}.txt"));
-        let disk = dump::to_disk(&std::fs::read_to_string(path).unwrap());
-        let survey = Survey::take(disk.clone(), None).unwrap();
-        assert_eq!(survey.level(), Some(Level::SAFEGUARDS));
-
-        let cluster = survey.cluster().clone();
-        let bucket = Arc::default();
-        let mut host = Host::start_in(
-            cluster,
-            ReplicaId(0),
-            &disk,
-            &bucket,
-            Level::NEWEST,
-            FOUNDED_AT,
-        );
-        host.run_for(Duration::from_secs(5));
-        // These disks are days older than the host's clock, and its store is empty.
-        for kind in [WaitKind::Time, WaitKind::Store] {
-            let wait = host.replica.status().wait.expect("the start is in doubt");
-            assert_eq!(wait.decision.kind, kind);
-            host.call(Call::EndWait(wait.decision));
-            host.run_for(Duration::from_secs(5));
-        }
-        let Found::Restores(restores) = host.read(Query::Restores) else {
-            panic!("that is not the list of restores");
-        };
-        assert_eq!(restores.restored_at(), Some(Position(4)));
-        assert!(!restores.is_closed());
-        assert!(restores.check_cursor(0, Position(vouched_for)).is_ok());
-        assert!(restores.check_cursor(0, Position(vouched_for + 1)).is_err());
-        let status = host.replica.status();
-        assert_eq!(
-            [status.required_level, status.level],
-            [Level::SAFEGUARDS; 2]
-        );
     }
 }
 
@@ -343,7 +305,8 @@ fn the_first_golden_ledger_has_every_kind_of_table_and_entry_of_its_level() {
             _ => (bytes[0] & 7, 0),
         }
     };
-    let log = read_log(&mut golden.start());
+    let mut log = read_log(&mut golden.start());
+    log.truncate(golden.end().0 as usize);
     let logged: BTreeSet<_> = log
         .iter()
         .filter_map(|entry| Some(code(entry.result?.0)))
@@ -364,7 +327,7 @@ fn write_the_golden_ledger_of_the_newest_level() {
         .expect("this level already has golden files, which must not change");
     let write = |file: &str, text: String| std::fs::write(Golden::path(level, file), text).unwrap();
 
-    let (disk, bucket) = script::run(Level::NEWEST);
+    let (disk, bucket) = script::run();
     write("directory.txt", dump::of_disk(&disk));
     write("archive.txt", dump::of_bucket(&bucket));
     let golden = Golden {
@@ -374,6 +337,15 @@ fn write_the_golden_ledger_of_the_newest_level() {
     };
     let state = replay(&golden.bucket);
     let proofs = golden.proofs();
-    write("facts.txt", format!("state: {state}\nproofs: {proofs}\n"));
+    let mut host = Host::start(&golden.disk, &golden.bucket, level, FOUNDED_AT);
+    let end = host.replica.status().applied;
+    let entries = contents::entries(&mut host, end, true);
+    let balances = contents::balances(&mut host);
+    write(
+        "facts.txt",
+        format!(
+            "state: {state}\nproofs: {proofs}\nentries: {end} {entries}\nbalances: {balances}\n"
+        ),
+    );
     members::record(write);
 }

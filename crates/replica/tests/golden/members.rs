@@ -7,6 +7,7 @@ use std::time::Duration;
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Control, MemberAddress, MemberKey, Operation, Outcome};
+use mendlog_offline::restore::{Assignment, Member, Plan, Sequential, Settings, Sources, Survey};
 use mendlog_replica::{Call, CallToken, Cluster, MemberChange, Reply, Role};
 use mendlog_store::MemoryDisk;
 
@@ -148,6 +149,61 @@ pub fn record(write: impl Fn(&str, String)) {
     write("members-facts.txt", format!("{state}\n{described}\n"));
 }
 
+/// Recovers the disks of the seated members, and asserts that those then serve in the same seats.
+fn assert_migrates_with_its_members(
+    mut members: Members,
+    disks: &[Arc<MemoryDisk>],
+    described: &str,
+) {
+    let leaver = (0..SEATS).find(|it| described.contains(&format!("({it}, {SUCCESSOR})")));
+    let leaver = ReplicaId(leaver.unwrap());
+    let member = |(replica, disk): (ReplicaId, &Arc<MemoryDisk>)| Member {
+        disk: disk.clone(),
+        assignment: Assignment {
+            cluster: cluster(),
+            replica,
+            label: 1,
+        },
+    };
+    let all = Vec::from_iter((0..=SEATS).map(ReplicaId).zip(disks).map(member));
+    let seated = Vec::from_iter(
+        all.iter()
+            .filter(|it| it.assignment.replica != leaver)
+            .cloned(),
+    );
+    let survey = |it: &Member| Survey::take(it.disk.clone(), Some(&it.assignment)).unwrap();
+    let sources = Sources {
+        buckets: vec![members.bucket.clone()],
+        surveys: seated.iter().map(survey).collect(),
+        ..Sources::default()
+    };
+    let settings = Settings {
+        is_in_place: true,
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    plan.claim_members(&seated).unwrap();
+    plan.publish(&sources, &Sequential).unwrap();
+    for member in &seated {
+        plan.apply(&sources, member).unwrap();
+    }
+    assert_eq!(plan.seat_of(SUCCESSOR), Some(leaver));
+
+    for (member, disk) in disks.iter().enumerate() {
+        let disk = if member == leaver.index() {
+            &Arc::default()
+        } else {
+            disk
+        };
+        members.start(disk, FOUNDED_AT + Duration::from_secs(3600));
+    }
+    members.settle();
+    members.control(100, move_successor(100));
+    let successor = members.hosts[SUCCESSOR.index()].replica.status();
+    assert!(matches!(successor.role, Role::Primary | Role::Backup));
+    assert_eq!(successor.level, Level::NEWEST);
+}
+
 #[test]
 fn a_golden_cluster_starts_with_the_members_that_it_changed_to() {
     for level in (Level::FINALITY.0..=RELEASED.0).map(Level) {
@@ -159,12 +215,19 @@ fn a_golden_cluster_starts_with_the_members_that_it_changed_to() {
             bucket: dump::to_bucket(&text("archive")),
         };
         assert_eq!(replay(&members.bucket), state);
-
-        for member in 0..=SEATS {
-            let disk = dump::to_disk(&text(&format!("directory-{member}")));
+        let disks = (0..=SEATS).map(|it| dump::to_disk(&text(&format!("directory-{it}"))));
+        let disks = Vec::from_iter(disks);
+        for disk in &disks {
             let verification = mendlog_offline::verify(disk.clone()).unwrap();
             assert!(verification.damage.is_empty(), "{verification:?}");
-            members.start(&disk, FOUNDED_AT + Duration::from_secs(3600));
+        }
+        if level < Level::OLDEST_SERVED {
+            assert_migrates_with_its_members(members, &disks, described);
+            continue;
+        }
+
+        for disk in &disks {
+            members.start(disk, FOUNDED_AT + Duration::from_secs(3600));
         }
         members.settle();
         for member in 0..members.hosts.len() {

@@ -79,7 +79,7 @@ struct Script {
 }
 
 /// Founds a ledger as `release`, and returns its disk and its archive at the end of the script.
-pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
+pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     let disk = Arc::new(MemoryDisk::default());
     let bucket = Arc::new(MemoryBucket::default());
     let id_window = IdWindow {
@@ -87,21 +87,16 @@ pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
         entries: 8,
     };
     mendlog_offline::format(&*disk, &host::cluster(), ReplicaId(0), Some(id_window), 1).unwrap();
+    let offered = Level::NEWEST;
     let host = Host::start(&disk, &bucket, offered, FOUNDED_AT);
     let mut script = Script { host, requests: 0 };
     script.open_accounts([1, 2, 3, 4, 5]);
     script.pay();
     script.send_controls(offered);
-    if offered >= Level::RECEIPTS {
-        script.fill_receipt_tree();
-    }
-    if offered >= Level::SAFEGUARDS {
-        script.meet_safeguards();
-    }
-    if offered >= Level::FINALITY {
-        script.hold_firmly();
-        script.use_roles();
-    }
+    script.fill_receipt_tree();
+    script.meet_safeguards();
+    script.hold_firmly();
+    script.use_roles();
     script.fill(100..104);
 
     let (plan, disk) = host::restore(&bucket);
@@ -109,10 +104,8 @@ pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.control(&[Control::Open {
         incarnation: plan.founding.incarnation,
     }]);
-    if offered >= Level::FINALITY {
-        // The restore has closed the earlier proposal.
-        script.take_step(Step::Proposes, Outcome::Proposed);
-    }
+    // The restore has closed the earlier proposal.
+    script.take_step(Step::Proposes, Outcome::Proposed);
     script.fill(200..214);
     (disk, bucket)
 }

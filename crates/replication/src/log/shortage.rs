@@ -39,7 +39,7 @@ impl Shortage {
             caught_up.filter(|(_, it)| it.missing_blocks == 0 && it.commit.blocks >= commit.blocks);
         let applied = holding.filter(|(_, it)| it.applied >= commit.position);
         let level = applied.map(|(_, it)| it.level).min()?;
-        (level >= Level::FINALITY).then_some(Self { commit, level })
+        Some(Self { commit, level })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use mendlog_base::{Head, Instant, Level};
+use mendlog_base::{Head, Instant};
 use mendlog_datadir::superblock::{SideRecord, State};
 use mendlog_store::superblock::{DirectoryId, SideWriter};
 
@@ -28,10 +28,9 @@ impl SideRecorder {
         }
     }
 
-    /// Whether a side record may stand in for a superblock. Every release that can start on the disk
-    /// must be one that reads it.
-    pub fn is_usable(&self, cx: &Context, durable: &State) -> bool {
-        durable.critical.levels.in_force >= Level::FINALITY && cx.now >= self.not_before
+    /// Whether a side record may stand in for a superblock.
+    pub fn is_usable(&self, cx: &Context) -> bool {
+        cx.now >= self.not_before
     }
 
     /// Starts to record `commit` for the `durable` superblock and for one with `next_head`, unless

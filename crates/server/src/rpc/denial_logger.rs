@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use mendlog_base::Level;
 use mendlog_ledger::{
     Caller, ClientId, Control, MAX_ITEMS, Operation, Request, RequestId, Subject,
 };
@@ -25,9 +24,6 @@ pub(super) async fn run(shared: Arc<Shared>, dispatcher: Arc<Dispatcher>) {
     loop {
         tokio::time::sleep(TLS_RELOAD_PERIOD / 4).await;
         let mut unlogged = shared.security.unlogged_denials();
-        if unlogged.is_empty() || shared.replica.status().await.level < Level::FINALITY {
-            continue;
-        }
         let deny = |subject| {
             Operation::Control(Control::SetAccess {
                 subject,

@@ -102,15 +102,17 @@ impl Ledger {
         caller_context: &CallerContext,
         restored_at: Position,
     ) -> Result<Option<GaveUp>, ConnectError> {
+        // A plan that migrates a ledger from below level 4 logs the raise first.
         let next = Query::Log {
             after: restored_at,
-            limit: 1,
+            limit: 2,
         };
         let Found::Log { entries, .. } = read(&self.dispatcher, caller_context, next).await?.found
         else {
             return Err(encode::mismatch());
         };
-        Ok(match entries.first().and_then(|it| it.result) {
+        let mut results = entries.iter().filter_map(|it| it.result);
+        Ok(match results.find(|it| it.0.raises_level().is_none()) {
             Some((Operation::Control(Control::GaveUp(it)), _))
                 if it.loss == GaveUp::RESTRICTIONS =>
             {

@@ -464,6 +464,11 @@ impl Replay<'_> {
                     );
                     self.run(Caller::Operator, &operations, coverage).len()
                 }
+                (Some(id), Some((raise @ Operation::Control(Control::RaiseLevel(_)), _)))
+                    if self.history.recoveries.contains(&(id.client.0 as u64)) =>
+                {
+                    self.run(Caller::Operator, &[raise], coverage).len()
+                }
                 (Some(id), Some(_)) => self.run_request(id, coverage),
                 (None, Some((Operation::Control(Control::RecordStore(change)), outcome))) => {
                     if outcome == Outcome::Accepted {
@@ -540,14 +545,6 @@ impl Replay<'_> {
             .get(&id)
             .into_iter()
             .flat_map(|write| &write.contents);
-        // The primary may raise a ledger to level 3 by itself.
-        let is_own_raise = id.caller == mendlog_ledger::Caller::Operator
-            && id.client.0.to_be_bytes() == *b"raise to level 3"
-            && operations
-                == [Operation::Control(mendlog_ledger::Control::RaiseLevel(
-                    mendlog_base::Level::SAFEGUARDS,
-                ))];
-        let own_raise = is_own_raise.then(|| Request::new(id, &operations).unwrap());
         let annexes = rest
             .iter()
             .map(|entry| entry.annex.get())
@@ -564,14 +561,13 @@ impl Replay<'_> {
                 request.operations().eq(operations.iter().copied())
                     && request.annexed_items().map(|it| it.1).eq(annexes.clone())
             });
-        let unsent = own_raise.or_else(|| self.kept_refusals(id, &rest[..operations.len()]));
+        let unsent = self.kept_refusals(id, &rest[..operations.len()]);
         let Some(request) = sent.map(|it| &it.0).or(unsent.as_ref()) else {
             Guarantee::Verified.broken(format_args!(
                 "no client sent the request at position {first}"
             ));
         };
-        let records_author = self.model.level() >= Level::FINALITY || request.has_controls();
-        let author = request.author().filter(|_| records_author);
+        let author = request.author();
         ensure!(
             rest[..operations.len()]
                 .iter()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_base::{Hash, Level, ReplicaId};
+use mendlog_base::{Hash, ReplicaId};
 use mendlog_offline::restore::Token;
 use mendlog_replica::{Blocked, Call, Reply, Role, Wait, WaitKind};
 
@@ -167,14 +167,8 @@ impl Cluster {
         let processes = self.running().iter().map(|it| self.process_of(it));
         let new = processes.filter(|it| !self.operator.served.contains(it));
         let mut buckets = self.world.buckets.iter();
-        // Such a log records no stores, so it cannot show that an empty one has never been used.
-        let mut levels = self.running().iter().map(|it| self.status(it.0).level);
-        let doubts_empty = levels.all(|it| it < Level::FINALITY);
         new.count() >= 2 * setup.quorum() - usize::from(setup.replicas)
-            && buckets.any(|it| {
-                it.name == store
-                    && (it.service().is_faulty() || doubts_empty && it.keys("").is_empty())
-            })
+            && buckets.any(|it| it.name == store && it.service().is_faulty())
     }
 
     fn has_unsound_disk(&self) -> bool {

@@ -91,6 +91,7 @@ impl Cluster {
         self.world
             .history
             .observe_recovery(plan.founding.incarnation);
+        self.world.observe_migration(plan.level);
         let id = ReplicaId(replica);
         let before = self.world.blocks_in_log(plan, id);
         let member = [Member {

@@ -286,6 +286,7 @@ impl World {
         self.history.forget_from(unchanged + 1);
         self.real_time.forget_from(unchanged + 1);
         self.history.observe_recovery(plan.founding.incarnation);
+        self.observe_migration(plan.level);
         self.restart_archive_checker();
         let floor = self.highest_floor(members);
         self.check_floor(OPERATOR, floor.epochs(self.setup.geometry));

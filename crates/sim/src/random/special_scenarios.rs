@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use std::cell::Cell;
 
-use mendlog_base::{Level, ReplicaSet};
+use mendlog_base::ReplicaSet;
 use mendlog_ledger::{AccountId, Operation};
 use mendlog_replica::{Call, Rejection, Role, Status};
 use mendlog_state::Query;
@@ -39,16 +39,10 @@ impl Nemesis {
     }
 
     /// Takes all the room on some disks while writes are in flight, and then restarts some
-    /// replicas, before and after the overflow areas are damaged. From level 3, reads must continue.
+    /// replicas, before and after the overflow areas are damaged. Reads must continue.
     fn restart_on_full_disks(&mut self, cluster: &mut Cluster) {
         await_health(cluster);
         let all = cluster.all();
-        if all
-            .iter()
-            .any(|&it| cluster.status(it).level < Level::SAFEGUARDS)
-        {
-            return;
-        }
         let counts = [(); 2].map(|()| 1 + self.rng.below(all.len()));
         let [full, restarted] = counts.map(|count| self.rng.several(count, all.clone()));
         cluster

@@ -14,14 +14,12 @@ use crate::{CrashKind, Mark, Rng, World, millis};
 /// The operator's client ID, which no simulated client uses.
 const CLIENT: ClientId = ClientId(0x0075_7067_7261_6465);
 
-/// Lower seeds always upgrade from level 3, so that those which once failed keep their workloads.
-const FIRST_SEED_FROM_LEVEL_4: u64 = 10_000_000_000_000;
+/// The level of the previous release.
+const PREVIOUS: Level = Level::OLDEST_SERVED;
 
-/// The state of the simulated operator who upgrades and downgrades replicas. `previous` is the
-/// release before the newest.
+/// The state of the simulated operator who upgrades and downgrades replicas.
 pub(super) struct Upgrades {
     rng: Rng,
-    previous: Level,
     /// The mean time between the operator's steps.
     gap: Duration,
     next_at: Duration,
@@ -40,22 +38,14 @@ impl Upgrades {
         if seed < 1000 || !rng.one_in(3) {
             return None;
         }
-        let previous = if seed < FIRST_SEED_FROM_LEVEL_4 || rng.one_in(4) {
-            Level::SAFEGUARDS
-        } else if rng.one_in(3) {
-            Level::FINALITY
-        } else {
-            Level::EVIDENCE
-        };
         world.levels.rolls_forward = true;
         let share_of_old = rng.of(&[0.0, 0.2, 0.2, 0.5, 1.0]);
         for machine in &mut world.machines {
             if rng.chance(share_of_old) {
-                machine.offered = previous;
+                machine.offered = PREVIOUS;
             }
         }
         Some(Self {
-            previous,
             gap: millis(rng.of(&[50, 150, 400])),
             next_at: Duration::ZERO,
             requests: 0,
@@ -81,7 +71,7 @@ impl Upgrades {
             .pick(world.those(|it| it.offered != Level::NEWEST).iter());
         if std::mem::take(&mut self.is_racing) || self.rng.one_in(6) {
             world.coverage.reach(Mark::ReleaseRolledBack);
-            self.restart(world, anyone, self.previous);
+            self.restart(world, anyone, PREVIOUS);
         } else if let Some(old) = old.filter(|_| !self.rng.one_in(4)) {
             self.restart(world, old, Level::NEWEST);
         } else {
@@ -121,7 +111,7 @@ impl Upgrades {
     /// gets upgraded, only if it hears enough newer replicas. Otherwise it would stay up without
     /// serving.
     pub(super) fn prepare_core(&self, world: &mut World, core: ReplicaSet) {
-        if world.levels.highest_required > self.previous {
+        if world.levels.highest_required > PREVIOUS {
             let old = world.those(|it| it.offered != Level::NEWEST);
             for replica in core.iter().filter(|&it| old.contains(it)) {
                 world.roll_forward(replica);

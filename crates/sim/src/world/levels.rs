@@ -4,7 +4,7 @@
 //!
 //! - A raise is logged only if every replica has offered its level.
 //! - No process holds data of a level that it does not offer.
-//! - A replica claims a level only if the committed log reaches it.
+//! - A replica claims a level only if the committed log, or a plan, reaches it.
 //! - A raise reaches a disk only after that disk's superblock requires its level.
 //! - A process stops, or refuses to start, over its level only if the cluster has begun a raise.
 //!
@@ -44,6 +44,8 @@ pub(crate) struct LevelChecker {
     /// The highest level that any replica has required, which it does from the moment that a raise
     /// enters its log.
     pub highest_required: Level,
+    /// The level to which a recovery or a restore has raised the ledger.
+    planned: Level,
     /// Whether a simulated operator installs the newest release on any machine that needs it.
     pub rolls_forward: bool,
 }
@@ -53,22 +55,30 @@ impl World {
     pub(super) fn observe_release(&mut self, me: ReplicaId, offered: Level) {
         let seen = &mut self.levels.machines[me.index()];
         seen.offered = seen.offered.max(offered);
-        seen.claimed = Level::FIRST;
+        seen.claimed = Level::OLDEST_SERVED;
         seen.is_outdated = false;
         // Do not rely on the last flush that was seen. The disk may have been rolled back or
         // replaced since then, or an unflushed superblock may have survived a power cut.
         seen.required_on_disk = required_level(&self.machines[me.index()].disk.drive().medium);
     }
 
+    /// Records that a plan leaves the ledger at `level`, for which the operator installs the newest release.
+    pub(crate) fn observe_migration(&mut self, level: Level) {
+        self.levels.planned = level;
+        self.levels.highest_required = level;
+        for machine in &mut self.machines {
+            machine.offered = Level::NEWEST;
+        }
+    }
+
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
     /// message that the receiver's wire version lacks. A process that offers an earlier level
-    /// speaks the version of the release that added that level.
+    /// speaks the oldest version that this release can run beside.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
         let spoken = match receiver.map_or(Level::NEWEST, |process| process.offered) {
             Level::NEWEST => WireVersion::NEWEST,
-            Level::EVIDENCE => WireVersion::EVIDENCE,
-            _ => WireVersion::FINALITY,
+            _ => WireVersion::OLDEST,
         };
         message.since() <= spoken
     }
@@ -87,7 +97,7 @@ impl World {
             Guarantee::Compatible,
             "replica {me} holds data of level {required}, which it does not offer"
         );
-        if required > self.levels.highest_required {
+        if required > self.levels.highest_required.max(Level::OLDEST_SERVED) {
             ensure!(
                 self.has_everyone_offered(required),
                 Guarantee::Compatible,
@@ -100,7 +110,7 @@ impl World {
             let founded_at = founding.map_or(claimed, |it| it.ledger.founding_level());
             let raises = self.truth.committed().iter().filter_map(raised_level);
             ensure!(
-                claimed <= raises.fold(founded_at, Level::max),
+                claimed <= raises.fold(founded_at.max(self.levels.planned), Level::max),
                 Guarantee::Compatible,
                 "replica {me} claims level {claimed}, but no raise to it is committed"
             );

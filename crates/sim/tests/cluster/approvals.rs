@@ -1,6 +1,6 @@
 //! The two-person rule, and the authors of entries. The model checks every outcome and author.
 
-use mendlog_base::{Level, Position};
+use mendlog_base::Position;
 use mendlog_ledger::{
     AccountId, Author, BankId, BankStatus, Caller, CertificateSerial, Control, Currency, Holder,
     Limit, MAX_ITEMS, MAX_PROPOSALS, Name, Operation, Outcome, Request, SetLimit, Step, Subject,
@@ -260,35 +260,6 @@ fn a_ledger_with_a_standby_and_an_open_proposal_starts_from_its_checkpoint() {
     assert_eq!(approve(cluster, ALICE, &proposal), Outcome::Accepted);
     assert_eq!(cluster.balance(2), 7);
     cluster.assert_converges().assert_guarantees_hold();
-}
-
-#[test]
-fn below_level_4_a_name_is_refused_and_only_controls_record_a_certificate() {
-    let cluster = &mut before_the_raise(Setup::of(6));
-    let named = request(cluster, ALICE, Step::Alone, &[pay(1)]);
-    assert_eq!(
-        cluster.ask(B, Call::Write(named)).err(),
-        Some(Rejection::LevelTooLow(Level::FINALITY))
-    );
-    assert_eq!(alone(cluster, NOBODY, pay(1)), Outcome::Accepted);
-    assert_eq!(cluster.read_log().pop().unwrap().author, None);
-    cluster.assert_guarantees_hold();
-}
-
-#[test]
-fn a_transfer_that_is_logged_just_after_the_raise_to_level_4_has_its_author() {
-    let cluster = &mut before_the_raise(Setup::of(6));
-    let primary = cluster.run_for(mendlog_sim::seconds(1)).primary();
-    let raise = cluster.request_all([Operation::Control(Control::RaiseLevel(Level::FINALITY))]);
-    cluster.call(primary, Call::Write(raise));
-    let payment = request(cluster, NOBODY, Step::Alone, &[pay(1)]);
-    cluster
-        .ask((primary + 1) % 6, Call::Write(payment))
-        .unwrap();
-    let last = cluster.read_log().pop().unwrap();
-    assert!(last.result.unwrap().0.as_transfer().is_some());
-    assert_eq!(last.author.as_deref(), Some(&author(NOBODY, Step::Alone)));
-    cluster.assert_guarantees_hold();
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Attachments, long references and notes, in all that depends on the sizes of entries.
 
-use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::{
     Annex, BankId, Caller, Control, Limit, Operation, Outcome, Request, RequestId, SetLimit,
     Transfer, TransferKind,
@@ -169,41 +169,6 @@ fn a_bank_over_its_rate_of_attachments_can_still_pay_and_retry() {
     assert_eq!(send(&mut cluster, transfer(1, 2, 1), 0), Ok(()));
     assert_eq!(cluster.write(&first), receipt);
     assert_eq!(cluster.balance(2), 2);
-}
-
-#[test]
-fn attachments_notes_and_long_references_wait_for_level_4() {
-    let mut cluster = Cluster::formatted(Setup::of(6));
-    cluster.install(ALL, Level::SAFEGUARDS).start(ALL);
-    cluster.commit_all((1..=2).map(|id| Operation::Account(mendlog_sim::account(id))));
-    cluster
-        .assert_converges()
-        .stop(ALL)
-        .install(ALL, Level::NEWEST)
-        .start(ALL)
-        .assert_serves()
-        .assert_converges();
-    let plain = cluster.request(transfer(1, 2, 1));
-    let long = Request::with_annexes(
-        plain.id(),
-        &Vec::from_iter(plain.operations()),
-        [Annex::new(&"£".repeat(18), &[])],
-    );
-    let requests = [
-        long.unwrap(),
-        request(&mut cluster, note(), &[0]),
-        request(&mut cluster, transfer(1, 2, 1), &[1]),
-    ];
-    for request in &requests {
-        assert_eq!(
-            cluster.ask(F, Call::Write(request.clone())),
-            Err(Rejection::LevelTooLow(Level::FINALITY))
-        );
-    }
-    cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::FINALITY))]);
-    for request in &requests {
-        assert_eq!(*cluster.write(request).outcomes, [Outcome::Accepted]);
-    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The cluster clock: holds must expire on time although some clocks are wrong.
 //! `assert_guarantees_hold` checks each expiry against real time.
 
-use mendlog_base::{Level, ReplicaId, Timestamp};
+use mendlog_base::{ReplicaId, Timestamp};
 use mendlog_ledger::{Operation, Outcome, Transfer};
 use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability, WaitKind};
 use mendlog_sim::{
@@ -591,13 +591,8 @@ fn the_status_says_that_the_logs_time_is_ahead_of_the_clocks() {
 /// clocks stand still. When it wakes, a hold reaches it before its peers' messages do.
 #[test]
 fn a_hold_that_reaches_a_suspended_primary_as_it_wakes_lasts_its_timeout() {
-    // Peers of the previous release send their clocks only in gossip.
-    let previous = Level::RECEIPTS;
-    for (phase, offered) in (0..10).flat_map(|it| [(it, Level::NEWEST), (it, previous)]) {
+    for phase in 0..10 {
         let mut cluster = Cluster::formatted(Setup::of(6));
-        for replica in [B, C, D] {
-            cluster.world.machine(ReplicaId(replica)).offered = offered;
-        }
         cluster.nominate(A).start(ALL).run_until_leading(A).heal();
         cluster.commit_all([1, 2].map(|id| Operation::Account(account(id))));
         cluster.stop([E, F]).run_for(seconds(1) + millis(7) * phase);
@@ -675,17 +670,6 @@ fn a_date_is_allowed_only_as_far_as_the_clocks_leave_possible_and_the_logs_time_
         assert!(matches!(found, Found::Transfers(entries, _) if entries.len() == 1));
         cluster.assert_guarantees_hold();
     }
-}
-
-#[test]
-fn no_date_is_allowed_before_level_3() {
-    let mut cluster = before_the_raise(Setup::of(6));
-    restart_late_with_two_slow_clocks(&mut cluster);
-    let request = cluster.request(dated(&cluster, 3));
-    let logged = cluster.status(A).commit;
-
-    assert!(cluster.ask(A, Call::Write(request)).is_err());
-    assert_eq!(cluster.status(A).commit, logged);
 }
 
 #[test]

@@ -789,7 +789,7 @@ fn before_the_upgrade() -> Cluster {
         ..Setup::of(6)
     });
     cluster
-        .install(ALL, Level::SAFEGUARDS)
+        .install(ALL, Level::OLDEST_SERVED)
         .start(ALL)
         .assert_serves()
         .assert_archived();
@@ -800,7 +800,7 @@ fn before_the_upgrade() -> Cluster {
 fn an_upgrade_and_a_roll_back_wait_for_no_store() {
     let mut cluster = before_the_upgrade();
     cluster.bucket(0).service().hangs_for = replicas(ALL);
-    for level in [Level::NEWEST, Level::SAFEGUARDS] {
+    for level in [Level::NEWEST, Level::OLDEST_SERVED] {
         for replica in ALL {
             cluster
                 .stop([replica])
@@ -812,68 +812,6 @@ fn an_upgrade_and_a_roll_back_wait_for_no_store() {
                 .assert_converges();
         }
     }
-}
-
-#[test]
-fn before_the_raise_a_cold_start_awaits_a_store_that_only_a_rolling_restart_may_leave_out() {
-    let five = [A, B, C, D, E];
-    for is_rolling in [false, true] {
-        let mut cluster = before_the_upgrade();
-        cluster.crash(ALL).install(five, Level::NEWEST);
-        cluster
-            .start(five)
-            .assert_serves()
-            .assert_archived()
-            .run_for(seconds(5));
-        cluster.world.omits_archive = true;
-
-        if is_rolling {
-            for replica in five {
-                cluster.reboot([replica]).run_for(seconds(3));
-            }
-        } else {
-            cluster.reboot(five).assert_waits(WaitKind::Store);
-            cluster.end_wait(WaitKind::Store).run_for(seconds(3));
-        }
-
-        cluster.reboot(five).assert_serves();
-    }
-}
-
-#[test]
-fn before_the_raise_an_empty_store_is_no_answer_and_accepting_old_disks_is_logged() {
-    let upgraded = || {
-        let mut cluster = before_the_upgrade();
-        cluster.crash(ALL).install([A, B, C, D, E], Level::NEWEST);
-        cluster
-    };
-    let five = [A, B, C, D, E];
-    let mut later = upgraded();
-    let objects = later
-        .start(five)
-        .assert_serves()
-        .assert_archived()
-        .bucket(0)
-        .remove("");
-    let mut cluster = upgraded();
-    cluster.bucket(0).remove("");
-    let end = cluster
-        .start(five)
-        .assert_waits(WaitKind::Store)
-        .status(A)
-        .commit;
-    cluster
-        .bucket(0)
-        .objects
-        .with_objects(|it| it.extend(objects));
-
-    cluster
-        .assert_waits(WaitKind::OldDisks)
-        .end_wait(WaitKind::OldDisks);
-
-    let status = cluster.run_for(seconds(1)).status(A);
-    assert_eq!((status.level, status.commit), (Level::SAFEGUARDS, end + 2));
-    cluster.assert_serves();
 }
 
 #[test]
@@ -914,28 +852,6 @@ fn known_bug_k58_five_replicas_serve_although_the_sixth_has_a_copys_store() {
         Ok(()),
         "one wrong store halts the start"
     );
-}
-
-#[test]
-fn the_simulated_operator_waives_a_store_that_was_never_reached_before_the_raise() {
-    let mut cluster = Cluster::formatted(Setup {
-        buckets: 1,
-        ..Setup::of(6)
-    });
-    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.always_end_waits(WaitKind::Store);
-    cluster
-        .install(ALL, Level::SAFEGUARDS)
-        .start(ALL)
-        .assert_serves();
-    let five = [A, B, C, D, E];
-    cluster
-        .crash(ALL)
-        .install(five, Level::NEWEST)
-        .bucket(0)
-        .heal();
-
-    cluster.start(five).assert_serves();
 }
 
 #[test]
@@ -995,36 +911,6 @@ fn old_disks_halt_for_a_recovered_cluster_whose_origin_is_lost() {
     });
 
     assert_halts_for_old_disks(&mut cluster);
-}
-
-/// Old disks whose store has a recovered cluster's log, which ends with its plan. That plan kept
-/// `payments` that the disks lack. The earlier level logs nothing after a plan.
-fn beside_an_idle_recovered_cluster(payments: u64) -> Cluster {
-    let [mut cluster, mut later] = [(); 2].map(|()| before_the_upgrade());
-    cluster.crash(ALL).install([A, B, C, D, E], Level::NEWEST);
-    later.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    for _ in 0..payments {
-        later.assert_serves();
-    }
-    let plan = crate::recovery::recover_without_the_archive(later.crash(ALL));
-    later.bucket(0).heal();
-    later.start(ALL).run_for(seconds(5)).assert_archived();
-    assert_eq!(later.status(A).commit, plan.head().position);
-    take_store(&mut cluster, &later);
-    cluster
-}
-
-#[test]
-fn a_log_that_ends_with_its_plan_halts_only_disks_that_lack_what_it_kept() {
-    let five = [A, B, C, D, E];
-    for (payments, wait) in [(0, None), (3, Some(WaitKind::OldDisks))] {
-        let mut cluster = beside_an_idle_recovered_cluster(payments);
-
-        let served = time_until_served(cluster.start(five), &five, seconds(4));
-
-        assert_eq!(cluster.status(A).wait.map(|it| it.decision.kind), wait);
-        assert_eq!(served.is_some(), wait.is_none());
-    }
 }
 
 #[test]

@@ -104,26 +104,16 @@ pub fn newest(cluster: &Cluster, replica: u8, kind: TableKind) -> FileName {
     )
 }
 
-/// Starts replicas of the newest release, on a ledger that is still at level 2.
+/// Starts replicas of the newest release, led by A, on a ledger that is still at the previous level.
 pub fn before_the_raise(setup: Setup) -> Cluster {
     let mut cluster = Cluster::formatted(setup);
     let all = cluster.all();
-    cluster.install(all.clone(), Level::RECEIPTS);
-    let accounts = (1..=4).map(|id| Operation::Account(account(id)));
-    cluster.start(all.clone()).commit_all(accounts);
-    // A cap keeps the primary from raising the level unasked.
-    cluster.commit_all([Operation::Control(
-        mendlog_ledger::Control::SetNetDebitCap {
-            bank: mendlog_ledger::BankId(99),
-            currency: account(1).currency,
-            cap: Some(0),
-        },
-    )]);
-    cluster.assert_converges().stop(all.clone());
-    cluster
-        .install(all.clone(), Level::NEWEST)
-        .nominate(A)
-        .start(all);
-    cluster.run_until_leading(A).heal().assert_converges();
+    let last = *all.last().unwrap();
+    cluster.install([last], Level::OLDEST_SERVED);
+    cluster.nominate(A).start(all).run_until_leading(A).heal();
+    cluster.commit_all((1..=4).map(|id| Operation::Account(account(id))));
+    cluster.assert_converges().stop([last]);
+    cluster.install([last], Level::NEWEST).start([last]);
+    cluster.run_until_caught_up(last).assert_converges();
     cluster
 }

@@ -8,13 +8,13 @@ use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::restore::{self, Sequential, Settings};
 use mendlog_offline::restore::{LossKind, Plan, RestoreError};
-use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection, WaitKind};
+use mendlog_replica::{Call, Event, Lane, Rejection, WaitKind};
 use mendlog_sim::{
-    Cluster, Corruption, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account,
+    Cluster, Corruption, Image, Messages, Paid, Setup, SimulatedDisk, account,
     check_write_to_full_disks, millis, seconds, transfer,
 };
 use mendlog_state::Query;
-use mendlog_store::{BLOCK_SIZE, FileName, TableKind, superblock};
+use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 
 use crate::fixtures::*;
 use crate::recovery::{dropped_before_any_plan, given_up};
@@ -215,8 +215,7 @@ fn a_random_run_fails_if_disks_that_stayed_full_take_a_write() {
 fn a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint() {
     let mut setup = Setup::of(3);
     setup.geometry.segment_blocks = 32;
-    restart_on_full_disks_after(8, before_the_raise(setup.clone()));
-    // From level 4, the fourth segment brings a checkpoint.
+    // The fourth segment brings a checkpoint.
     restart_on_full_disks_after(3, Cluster::led_by(A, setup));
 }
 
@@ -395,44 +394,11 @@ fn a_recovery_beside_disks_that_have_vouched_survives_a_power_cut_at_any_step() 
 }
 
 #[test]
-fn a_full_disk_vouches_for_a_view_at_level_2() {
-    let cluster = before_the_raise(with_a_small_window());
-    let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
-    assert_eq!(balance_at(&mut cluster, B), Some(100));
-
-    make_room(&mut cluster, [E]).assert_served_by([B, C, D]);
-}
-
-#[test]
-fn full_disks_that_missed_the_raise_vouch_and_keep_the_older_release_out() {
-    let mut cluster = before_the_raise(with_a_small_window());
-    cluster.leave_room([E, F], 0).run_for(seconds(2));
-    let raise = Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS));
-    cluster.commit_blocks(100).commit_all([raise]);
-    let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
-    assert_eq!(balance_at(&mut cluster, B), Some(100));
-
-    cluster.reboot([B, C, D, E, F]).run_for(seconds(5));
-    assert_eq!(balance_at(&mut cluster, B), Some(100));
-    for it in [E, F] {
-        let disk = SimulatedDisk::new(cluster.disk_image(it).medium, Rng::new(0));
-        let newest = superblock::read(&disk).newest.unwrap();
-        let recorded = RecordedLog::from_contents(&newest.contents).unwrap();
-        assert!(recorded.vouched.is_some());
-        assert_eq!(recorded.required_level, Level::SAFEGUARDS);
-    }
-
-    make_room(&mut cluster, ALL).start([A]);
-    cluster.assert_serves().assert_repairs();
-    cluster.assert_guarantees_hold();
-}
-
-#[test]
 fn reads_go_on_beside_two_full_disks_if_the_primary_dies_as_it_acknowledges_the_raise() {
     for restarted in [&[][..], &ALL[1..]] {
         let mut cluster = before_the_raise(with_a_small_window());
         cluster.leave_room([E, F], 0).run_for(seconds(2));
-        let raise = Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS));
+        let raise = Operation::Control(Control::RaiseLevel(Level::NEWEST));
         let request = cluster.commit_blocks(100).request_all([raise]);
         cluster.ask(A, Call::Write(request)).unwrap();
 
@@ -448,7 +414,7 @@ fn reads_go_on_beside_two_full_disks_if_the_primary_dies_as_it_acknowledges_the_
 fn a_raise_enters_an_overflow_area_only_after_the_superblock_requires_its_level() {
     let mut cluster = before_the_raise(with_a_small_window());
     cluster.leave_room([E, F], 0).run_for(seconds(2));
-    let raise = Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS));
+    let raise = Operation::Control(Control::RaiseLevel(Level::NEWEST));
     let request = cluster.commit_blocks(100).settle().request_all([raise]);
     cluster.stall([A], Lane::Log).call(A, Call::Write(request));
     cluster.run_for(millis(20)).crash([A]);

@@ -3,7 +3,7 @@
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Outcome, Transfer, TransferKind};
 use mendlog_replica::{Call, Lane, Rejection, Unavailability};
-use mendlog_sim::{Cluster, CrashKind, Messages, Setup, hold, millis, seconds, transfer};
+use mendlog_sim::{Cluster, CrashKind, Messages, hold, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -55,14 +55,6 @@ fn a_late_post_is_refused_before_the_expiry_is_logged_and_before_any_mismatch() 
     }
     assert_eq!(cluster.status(A).open_holds, 1);
     assert_eq!(cluster.unstall(ALL, Lane::Read).balance(2), 0);
-}
-
-#[test]
-fn below_level_4_a_hold_can_be_posted_until_its_expiry_is_logged() {
-    let mut cluster = before_the_raise(Setup::of(6));
-    let post = place(&mut cluster, 3);
-    pass_the_deadline_with_no_expiry(&mut cluster);
-    assert_eq!(outcome_of(&mut cluster, post), Outcome::Accepted);
 }
 
 #[test]

@@ -156,48 +156,45 @@ fn only_a_client_id_that_is_new_counts_however_many_requests_it_starts_with() {
 
 #[test]
 fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_disk() {
-    // Level 4 writes its snapshots in another way.
-    for level in [mendlog_base::Level::SAFEGUARDS, mendlog_base::Level::NEWEST] {
-        let mut cluster = Cluster::formatted(Setup::of(6).tiny());
-        cluster.install(ALL, level).nominate(A).start(ALL);
-        cluster.commit_all((1..=4).map(|id| Operation::Account(mendlog_sim::account(id))));
-        cluster.assert_converges().heal();
-        set_limit(&mut cluster, 1, Limit::OpenHolds, 3);
-        set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 4);
-        let first = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 2);
-        let position = cluster.write(&first).first;
-        cluster
-            .commit_blocks(12)
-            .assert_converges()
-            .run_for(seconds(1));
-        assert!(
-            ALL.into_iter()
-                .all(|replica| cluster.status(replica).checkpoint > position)
-        );
+    let mut cluster = Cluster::formatted(Setup::of(6).tiny());
+    cluster.nominate(A).start(ALL);
+    cluster.commit_all((1..=4).map(|id| Operation::Account(mendlog_sim::account(id))));
+    cluster.assert_converges().heal();
+    set_limit(&mut cluster, 1, Limit::OpenHolds, 3);
+    set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 4);
+    let first = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 2);
+    let position = cluster.write(&first).first;
+    cluster
+        .commit_blocks(12)
+        .assert_converges()
+        .run_for(seconds(1));
+    assert!(
+        ALL.into_iter()
+            .all(|replica| cluster.status(replica).checkpoint > position)
+    );
 
-        cluster.crash(ALL).wipe([F]).start(ALL).assert_converges();
-        let second = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 3);
-        assert_eq!(
-            *cluster.write(&second).outcomes,
-            [
-                Outcome::Accepted,
-                Outcome::TooManyHolds,
-                Outcome::TooManyHolds
-            ]
-        );
-        assert_eq!(
-            pay(&mut cluster, 1, 1, 4),
-            Err(Rejection::TransferRateLimit)
-        );
-        let Found::Limits(banks) = cluster.read(Query::Limits(Some(BankId(1)))) else {
-            panic!()
-        };
-        assert_eq!((banks[0].open_holds, banks[0].limits[0].value), (3, 3));
-        assert_eq!(
-            *cluster.assert_converges().status(F).holds_by_bank,
-            [(BankId(1), 3)]
-        );
-    }
+    cluster.crash(ALL).wipe([F]).start(ALL).assert_converges();
+    let second = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 3);
+    assert_eq!(
+        *cluster.write(&second).outcomes,
+        [
+            Outcome::Accepted,
+            Outcome::TooManyHolds,
+            Outcome::TooManyHolds
+        ]
+    );
+    assert_eq!(
+        pay(&mut cluster, 1, 1, 4),
+        Err(Rejection::TransferRateLimit)
+    );
+    let Found::Limits(banks) = cluster.read(Query::Limits(Some(BankId(1)))) else {
+        panic!()
+    };
+    assert_eq!((banks[0].open_holds, banks[0].limits[0].value), (3, 3));
+    assert_eq!(
+        *cluster.assert_converges().status(F).holds_by_bank,
+        [(BankId(1), 3)]
+    );
 }
 
 #[test]

@@ -38,7 +38,6 @@ mod named_by_date;
 mod offline_tools;
 mod old_reads;
 mod operator_steps;
-mod own_raise;
 mod placement;
 mod pruning;
 mod readiness;

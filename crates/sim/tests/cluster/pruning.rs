@@ -448,7 +448,7 @@ fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoi
 /// Requires four replicas to serve with the archive down, although one of them was away while the
 /// rest pruned. If `loses_notes`, they have since lost the hashes that they kept for it.
 fn assert_four_serve_after_pruning(loses_notes: bool) {
-    let mut cluster = before_the_raise(archived(6, Duration::ZERO));
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
     let paid = cluster.commit(transfer(1, 2, 100));
     let left_at = cluster.commit_blocks(8).assert_converges().status(F).commit;
     let position = left_at + 2 * EPOCH_BLOCKS as u64;
@@ -485,7 +485,7 @@ fn assert_four_serve_after_pruning(loses_notes: bool) {
 }
 
 #[test]
-fn four_serve_without_the_archive_at_level_2_if_this_release_did_the_pruning() {
+fn four_serve_without_the_archive_although_one_was_away_during_the_pruning() {
     assert_four_serve_after_pruning(false);
 }
 
@@ -1018,7 +1018,7 @@ fn after_forging_a_banks_epoch(level: Level, forged: u8) -> Cluster {
 
 #[test]
 fn no_history_is_pruned_behind_a_checkpoint_that_cannot_be_parsed() {
-    for level in [Level::NEWEST, Level::FINALITY, Level::SAFEGUARDS] {
+    for level in [Level::NEWEST, Level::OLDEST_SERVED] {
         let sound = after_forging_a_banks_epoch(level, 0).status(A);
         assert!(sound.pruned > Position(0), "level {level}");
 

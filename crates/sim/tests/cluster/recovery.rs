@@ -1420,11 +1420,6 @@ fn a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position() 
 }
 
 #[test]
-fn a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
-    assert_refuses_cursor_at_abandoned_entry(before_the_raise(Setup::of(6)));
-}
-
-#[test]
 fn a_second_recovery_keeps_the_doubt_of_a_first_whose_entry_its_disks_never_got() {
     let mut cluster = six();
     cluster.assert_converges().run_for(millis(200));

@@ -957,19 +957,13 @@ fn a_cursor_is_refused_among_restored_entries_that_may_never_have_been_committed
 }
 
 #[test]
-fn a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
-    let is_accepted = accepts_cursor_at_uncommitted_entry(before_the_raise(Setup::of(6)));
-    assert!(!is_accepted, "a cursor at a replaced entry is accepted");
-}
-
-#[test]
 fn a_restore_to_an_entry_that_may_never_have_been_committed_still_refuses_cursors_there() {
     let setup = || Setup {
         buckets: 1,
         ..Setup::of(6)
     };
-    for (is_level_2, is_salvaged) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut cluster = match is_level_2 {
+    for (is_migrated, is_salvaged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = match is_migrated {
             true => before_the_raise(setup()),
             false => Cluster::led_by(A, setup()),
         };

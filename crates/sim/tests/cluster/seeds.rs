@@ -94,8 +94,8 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
 #[test]
 fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_raised() {
     let mut coverage = Coverage::default();
-    let from_level_4 = run(10_000_000_000_000..10_000_000_000_030, 6);
-    for run in run(1000..1060, 6).into_iter().chain(from_level_4) {
+    let more = run(10_000_000_000_000..10_000_000_000_030, 6);
+    for run in run(1000..1060, 6).into_iter().chain(more) {
         coverage.add(&run.coverage);
     }
     for mark in [

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mendlog_archive::OutageCause;
-use mendlog_base::{Level, Position};
+use mendlog_base::Position;
 use mendlog_ledger::{
     Account, BankId, BankStatus, Control, Operation, Outcome, Reason, Transfer, TransferKind,
 };
@@ -170,43 +170,6 @@ fn a_lost_payment_cannot_be_returned_although_another_was_kept_in_its_place() {
         let outcome = return_a_replaced_payment(Cluster::led_by(A, setup), is_salvaged);
         assert_eq!(outcome, Outcome::OriginalNotFound);
     }
-}
-
-#[test]
-fn the_seals_that_a_recovery_voids_change_only_with_the_raise_to_level_3() {
-    let mut cluster = before_the_raise(Setup::of(6));
-    let proven = cluster.commit(transfer(1, 2, 50)).position;
-    let of_proven = return_of(&mut cluster, proven);
-    cluster.assert_converges().run_for(seconds(3));
-    let kept = cluster.write_uncommitted(A, [], transfer(1, 2, 7)).position;
-    let lost = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
-    let of_lost = return_of(&mut cluster, lost.position);
-    cluster.crash(ALL).wipe([B, C, D, E, F]).recover(ALL);
-    let at_level_2 = return_of(cluster.start(ALL), kept);
-
-    let operations = [
-        Operation::Transfer(at_level_2),
-        Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS)),
-    ];
-    for operation in operations {
-        assert_eq!(
-            cluster.commit_all([operation]).outcomes[..],
-            [Outcome::Accepted]
-        );
-    }
-    let at_level_3 = return_of(cluster.reboot(ALL), kept);
-    assert_ne!(at_level_3.kind, at_level_2.kind);
-    let returns = [of_proven, of_lost].map(Operation::Transfer);
-    assert_eq!(
-        cluster.commit_all(returns).outcomes[..],
-        [Outcome::Accepted, Outcome::OriginalNotFound]
-    );
-    // The new seal does not let the payment be returned twice over.
-    let Found::Returnable(Some(payment)) = cluster.read(Query::Returnable(kept)) else {
-        panic!("it was paid");
-    };
-    assert_eq!(payment.remaining, 2);
-    cluster.assert_converges().assert_guarantees_hold();
 }
 
 #[test]

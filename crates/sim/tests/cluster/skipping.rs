@@ -234,11 +234,11 @@ fn a_backup_needs_no_archive_if_its_peers_prune_what_it_skipped() {
 fn rule_18_a_backup_that_skips_a_raise_records_its_level() {
     let mut cluster = before_the_raise(setup());
     pay_through_c(withhold_batches(&mut cluster), 40);
-    let raise = Operation::Control(Control::RaiseLevel(Level::FINALITY));
+    let raise = Operation::Control(Control::RaiseLevel(Level::NEWEST));
     cluster.commit_all([raise]);
-    assert!(cluster.status(F).required_level < Level::FINALITY);
+    assert!(cluster.status(F).required_level < Level::NEWEST);
     make_f_skip(&mut cluster);
-    assert_eq!(cluster.status(F).required_level, Level::FINALITY);
+    assert_eq!(cluster.status(F).required_level, Level::NEWEST);
 }
 
 /// Only A, B, C and F are up. F has restarted, and its disk has filled before it had its checkpoint.

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use mendlog_archive::{MemoryBucket, OutageCause};
-use mendlog_base::Level;
 use mendlog_ledger::{Control, Operation, StoreState};
 use mendlog_offline::restore::{ArchiveCheck, History, Plan, Replay, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 use mendlog_store::MemoryDisk;
 
 use crate::fixtures::*;
-use crate::pruning::{archived, pass_epochs, prune};
+use crate::pruning::{archived, pass_epochs};
 use crate::stores::{drop_store, pruned, state, until};
 
 fn with_stores(buckets: u8) -> Cluster {
@@ -112,20 +111,6 @@ fn only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof() {
     let (mut cluster, _) = pruned(2);
     lose_a_store_and_part_of_the_other(&mut cluster);
     cluster.commit_all(ACCEPT);
-
-    assert_the_drop_needs_a_consent(cluster);
-}
-
-#[test]
-fn at_level_4_an_earlier_consent_does_not_excuse_a_drops_proof() {
-    let mut cluster = Cluster::formatted(archived(6, seconds(0)));
-    cluster.install(ALL, Level::FINALITY).start(ALL);
-    cluster.commit_all((1..=4).map(|id| Operation::Account(mendlog_sim::account(id))));
-    let paid = cluster.commit(transfer(1, 2, 100));
-    prune(&mut cluster, ALL, paid.position + 80).assert_archived();
-    cluster.commit_all(ACCEPT);
-    lose_a_store_and_part_of_the_other(&mut cluster);
-    assert_eq!(cluster.status(C).level, Level::FINALITY);
 
     assert_the_drop_needs_a_consent(cluster);
 }

@@ -23,15 +23,6 @@ fn with_bucket() -> Cluster {
     cluster
 }
 
-fn with_bucket_at_level_2() -> Cluster {
-    let mut cluster = before_the_raise(Setup {
-        buckets: 1,
-        ..Setup::of(6)
-    });
-    cluster.assert_archived();
-    cluster
-}
-
 /// Publishes a restore whose new disks are on other machines.
 fn restore_elsewhere(cluster: &mut Cluster) {
     let sources = cluster.restore_sources([]);
@@ -175,18 +166,17 @@ fn salvage_without_the_archive(cluster: &mut Cluster, target: Target) -> Plan {
 
 #[test]
 fn disks_that_missed_a_restore_are_not_revived_by_salvaging_them() {
-    for mut cluster in [with_bucket(), with_bucket_at_level_2()] {
-        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-        cluster.assert_serves().crash(ALL).bucket(0).heal();
-        restore_elsewhere(&mut cluster);
-        salvage_without_the_archive(&mut cluster, Target::End);
+    let mut cluster = with_bucket();
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.assert_serves().crash(ALL).bucket(0).heal();
+    restore_elsewhere(&mut cluster);
+    salvage_without_the_archive(&mut cluster, Target::End);
 
-        cluster.start(ALL).run_for(seconds(7));
-        assert!(
-            is_superseded(&cluster, A),
-            "a second restored cluster runs beside the first"
-        );
-    }
+    cluster.start(ALL).run_for(seconds(7));
+    assert!(
+        is_superseded(&cluster, A),
+        "a second restored cluster runs beside the first"
+    );
 }
 
 #[test]
@@ -277,7 +267,7 @@ fn two_restores_of_one_log_from_different_stores_notice_each_other() {
 
 #[test]
 fn a_restore_whose_number_only_seems_to_have_flags_does_not_stop_its_own_cluster() {
-    let mut cluster = with_bucket_at_level_2();
+    let mut cluster = with_bucket();
     let old = cluster.destroy_all_disks();
     let sources = cluster.restore_sources(&old);
     let mut disks_alone = sources.clone();
@@ -447,11 +437,6 @@ fn replaced_disks_stop_even_after_several_recoveries_without_the_archive() {
     for recoveries in 2..=3 {
         assert_stops_after_recoveries(with_bucket(), recoveries);
     }
-}
-
-#[test]
-fn replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive() {
-    assert_stops_after_recoveries(with_bucket_at_level_2(), 2);
 }
 
 #[test]

@@ -2,8 +2,7 @@
 //! one holds payments that nobody gave up.
 
 use mendlog_archive::OutageCause;
-use mendlog_base::{Level, Position};
-use mendlog_ledger::{Control, Operation};
+use mendlog_base::Position;
 use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::WaitKind;
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
@@ -259,47 +258,6 @@ fn a_record_of_a_fork_makes_a_cold_start_look_behind_the_archived_epochs() {
     archive.put_forked(0).unwrap();
 
     cluster.start(ALL).assert_waits(WaitKind::OldDisks);
-}
-
-#[test]
-fn entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_the_raise() {
-    let setup = Setup {
-        buckets: 1,
-        ..Setup::of(6)
-    };
-    let mut cluster = Cluster::formatted(setup);
-    cluster
-        .install(ALL, Level::SAFEGUARDS)
-        .start(ALL)
-        .assert_serves();
-    let mirror = cluster
-        .assert_archived()
-        .bucket(0)
-        .objects
-        .with_objects(|it| it.clone());
-    cluster
-        .assert_serves()
-        .assert_archived()
-        .destroy_all_disks();
-    let all = cluster.bucket(0).remove("");
-    cluster.bucket(0).objects.with_objects(|it| *it = mirror);
-    let plan = cluster.restore(&Default::default(), &[]);
-    cluster.bucket(0).objects.with_objects(|it| it.extend(all));
-    cluster.start(ALL).open(&plan).assert_serves();
-
-    cluster
-        .stop(ALL)
-        .install(ALL, Level::NEWEST)
-        .start(ALL)
-        .assert_serves()
-        .run_for(seconds(5));
-    cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::FINALITY))]);
-
-    cluster
-        .assert_converges()
-        .crash(ALL)
-        .start(ALL)
-        .assert_serves();
 }
 
 #[test]

@@ -83,25 +83,6 @@ impl StateMachine {
             .take_while(|&horizon| stats.window.allows(horizon, position, time))
             .last()
     }
-
-    /// Like [`Self::next_horizon`], but stops short of any ID that the ledger's level would forget,
-    /// and that a raise to level 5 would keep.
-    pub fn next_safe_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {
-        let furthest = self.next_horizon(position, time)?;
-        let stats = self.stats();
-        let catalog = self.catalog();
-        let time_after = |epochs| catalog.end_of_epochs(epochs).map(|end| end.time);
-        let now = stats.window.horizon.epochs;
-        let at_risk = stats
-            .ids_awaiting_raise
-            .filter(|it| time_after(now) <= Some(*it.end()));
-        let Some(at_risk) = at_risk else {
-            return Some(furthest);
-        };
-        let safe =
-            (now + 1..=furthest.epochs).take_while(|&it| time_after(it) < Some(*at_risk.start()));
-        horizon_after(&catalog, stats.window, safe.last()?)
-    }
 }
 
 /// How many epochs may leave the ID window, given how much has been archived. A late retry is

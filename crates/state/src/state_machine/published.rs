@@ -144,8 +144,6 @@ pub struct Stats {
     pub archive: ArchiveMarks,
     /// The ID window's minimum size and its current start.
     pub window: WindowState,
-    /// See [`Ledger::ids_awaiting_raise`].
-    pub ids_awaiting_raise: Option<std::ops::RangeInclusive<Timestamp>>,
     /// See [`Ledger::id_budget`].
     pub id_budget: Option<IdBudget>,
     /// See [`Ledger::forgot_early_ids`].
@@ -155,8 +153,6 @@ pub struct Stats {
     pub has_key: bool,
     /// The level whose rules the next batch is applied under.
     pub level: Level,
-    /// Whether the ledger is below level 3, and a raise to that level could stop no bank.
-    pub is_ready_for_safeguards: bool,
 }
 
 impl Stats {
@@ -178,12 +174,9 @@ impl Stats {
             closed: ledger.restores().is_closed(),
             archive,
             window: ledger.window(),
-            ids_awaiting_raise: ledger.ids_awaiting_raise(),
             id_budget: ledger.id_budget(),
             forgot_early_ids: ledger.forgot_early_ids(),
             has_key: ledger.key().is_some(),
-            is_ready_for_safeguards: level < Level::SAFEGUARDS
-                && !ledger.has_caps_or_own_accounts(),
             level,
         }
     }

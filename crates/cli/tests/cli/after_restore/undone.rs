@@ -84,13 +84,6 @@ async fn the_question_outlives_plans_that_cannot_read_the_denial() {
 }
 
 #[tokio::test]
-async fn the_command_asks_on_behalf_of_the_previous_release() {
-    let (cluster, _) = without_its_denial(&["--max-level=4"]).await;
-
-    assert_opening_asks(&cluster, "the plan undid denials");
-}
-
-#[tokio::test]
 async fn a_plan_names_limits_and_caps_but_not_what_was_only_proposed() {
     let mut cluster = with_holders(1).await;
     let kept = end_of_log(&cluster).await;

@@ -81,22 +81,6 @@ async fn a_bank_cannot_get_round_its_cap_by_funding() {
 }
 
 #[tokio::test]
-async fn funding_is_refused_below_level_4() {
-    let mut cluster = Cluster::formatted(1);
-    cluster
-        .add_flags(["--max-level=3".into()])
-        .start([0])
-        .settle()
-        .await;
-    crate::load::open_accounts(&cluster.client()).await;
-
-    let ran = cluster.run("pay --funding --from 1 --to 2 --amount 5");
-
-    assert!(ran.stderr.contains("needs level 4"), "{ran:?}");
-    assert_eq!(balance(&cluster, 2), 0);
-}
-
-#[tokio::test]
 async fn funding_is_sent_and_read_as_json_and_only_on_an_immediate_transfer() {
     let cluster = Cluster::of(1).await;
     crate::load::open_accounts(&cluster.client()).await;

@@ -53,7 +53,7 @@ async fn a_certificate_is_issued_by_the_ca_whose_key_signs_it() {
 async fn an_upgrade_is_not_ready_while_a_standby_is_old_or_a_voter_is_down() {
     let mut cluster = Cluster::formatted(4);
     cluster.make_room_for(5);
-    cluster.add_flags(["--max-level=4".to_owned()]);
+    cluster.add_flags(["--max-level=5".to_owned()]);
     cluster.start(0..4).settle().await;
     let add = format!("member add 4 {}", cluster.peer_address(4));
     cluster.run(&add).assert_ok();
@@ -68,18 +68,18 @@ async fn an_upgrade_is_not_ready_while_a_standby_is_old_or_a_voter_is_down() {
     };
     shows(&cluster, "member list", "whole").await;
 
-    let raise = cluster.run("level raise 5");
+    let raise = cluster.run("level raise 6");
     assert!(
         raise.stderr.contains("do not offer that level"),
         "{raise:?}"
     );
 
     cluster.stop([4]).start([4]);
-    shows(&cluster, "status", "every replica offers 5").await;
+    shows(&cluster, "status", "every replica offers 6").await;
     shows(&cluster, "status", " standby ").await;
     let status = cluster.stop([3]).run("status").stdout;
     assert!(!status.contains("every replica offers"), "{status}");
-    assert!(status.contains("risk below level 5"), "{status}");
+    assert!(status.contains("risk below level 6"), "{status}");
 }
 
 #[tokio::test]

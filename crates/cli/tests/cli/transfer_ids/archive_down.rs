@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use mendlog_client::{Change, Uuid};
 
-use super::once::{at_level, raise};
+use super::once::at_level;
 use super::{banks, hold, pay};
 use crate::cluster::{Cluster, eventually};
 use crate::id_window::{choose_id_with_date, forget};
@@ -129,9 +129,7 @@ async fn a_pruned_hold_is_listed_while_the_archive_is_down() {
 #[tokio::test]
 #[should_panic(expected = "the payment needs the archive")]
 async fn known_bug_k63_a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down() {
-    let mut cluster = at_level(3).await;
-    forget(&cluster).await;
-    raise(&mut cluster, 5).await;
+    let (mut cluster, _) = crate::old_ids::migrated().await;
     prune_and_lose_the_store(&mut cluster).await;
 
     let line = "pay --from 1 --to 2 --amount 5";

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use mendlog_client::{Client, Outcome, Receipt, Sender, Transfer, Uuid, new_transfer_id};
 
 use super::archive_down::prune;
-use super::once::{at_level, raise};
+use super::once::at_level;
 use super::pay;
 use crate::cluster::Cluster;
 use crate::id_window::forget;
@@ -22,22 +22,13 @@ use crate::roles::run_as;
 /// When an attempt is made.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Stage {
-    /// At level 4, over an ID window before the raise.
-    LongBeforeRaise,
-    BeforeRaise,
-    AfterRaise,
+    InWindow,
     AfterWindow,
     /// Another window later, when only the archive has the earlier attempts.
     Pruned,
 }
 
-const STAGES: [Stage; 5] = [
-    Stage::LongBeforeRaise,
-    Stage::BeforeRaise,
-    Stage::AfterRaise,
-    Stage::AfterWindow,
-    Stage::Pruned,
-];
+const STAGES: [Stage; 3] = [Stage::InWindow, Stage::AfterWindow, Stage::Pruned];
 
 /// The kind of ID, and who gives it a `created_at`. Nobody changes a transfer's date when repeating it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -102,7 +93,6 @@ fn histories(dating: Dating) -> Vec<History> {
         for &second in all.iter().filter(|it| it.stage >= first.stage) {
             let repeats = all.iter().filter(|it| {
                 it.stage >= second.stage
-                    && it.stage >= Stage::AfterRaise
                     && !it.is_frozen
                     && [first.accounts, second.accounts].contains(&it.accounts)
             });
@@ -175,7 +165,7 @@ impl History {
         true_ones.map(|it| it.1.position).collect()
     }
 
-    /// Whether a different transfer has taken the ID too, after the window or below level 5. It is from the
+    /// Whether a different transfer has taken the ID too, after the window. It is from the
     /// same bank's accounts, or was paid for a sender whose own attempt was refused.
     fn is_reused(&self, asked: &Attempt) -> bool {
         let is_own = |it: &Attempt| (it.sender, it.accounts) == (asked.sender, asked.accounts);
@@ -202,7 +192,7 @@ impl History {
     fn fault_of(&self, sent: &Transfer, answer: Receipt) -> Option<&'static str> {
         let attempt = self.attempts[self.made.len()];
         let truth = self.truth(&attempt);
-        if attempt.stage < Stage::AfterRaise || truth.contains(&answer.position) {
+        if truth.contains(&answer.position) {
             return None;
         }
         match answer.outcome {
@@ -210,10 +200,7 @@ impl History {
             Outcome::DuplicateId if self.is_reused(&attempt) => None,
             Outcome::DuplicateId if !truth.is_empty() => Some("a repeat is called a conflict"),
             Outcome::DuplicateId => {
-                let is_taken = self.so_far().any(|(other, ..)| {
-                    attempt.is_rival_of(other)
-                        || other.sender == OPERATOR && other.stage < Stage::AfterRaise
-                });
+                let is_taken = self.so_far().any(|(other, ..)| attempt.is_rival_of(other));
                 (!is_taken).then_some("a free ID is called a conflict")
             }
             _ if answer.earlier => Some("a repeat gets an untrue outcome"),
@@ -306,11 +293,9 @@ async fn look_up(
             let found = BTreeSet::from_iter(found.iter().map(|it| it.position));
             for history in asked {
                 let mut own = history.so_far().filter(|it| it.0.sender == caller);
-                if own.any(|(attempt, _, told)| {
+                if own.any(|(attempt, ..)| {
                     let truth = history.truth(attempt);
-                    // Below level 5, another sender's attempt was another payment.
-                    (attempt.stage >= Stage::AfterRaise || is_decision(&told))
-                        && !truth.is_empty()
+                    !truth.is_empty()
                         && !truth.iter().any(|it| found.contains(it))
                         && !history.is_hidden(attempt, &found, operator_forgets)
                 }) {
@@ -324,15 +309,13 @@ async fn look_up(
 
 /// Runs every history. `with_date` has the senders with `id-with-date`.
 async fn check(dating: Dating, with_date: &[Option<u32>]) {
-    let mut cluster = at_level(4).await;
+    let mut cluster = at_level(5).await;
     let mut histories = histories(dating);
     let mut faults = Faults::new();
     for stage in STAGES {
         match stage {
-            Stage::LongBeforeRaise => {}
-            Stage::BeforeRaise | Stage::AfterWindow => forget(&cluster).await,
-            Stage::AfterRaise => {
-                raise(&mut cluster, 5).await;
+            Stage::AfterWindow => forget(&cluster).await,
+            Stage::InWindow => {
                 for &sender in with_date {
                     crate::id_window::choose_id_with_date(&cluster, sender).await;
                 }
@@ -343,7 +326,7 @@ async fn check(dating: Dating, with_date: &[Option<u32>]) {
             send(&cluster, &mut histories, (stage, nth), &mut faults).await;
         }
         // Searches take most of the time. By the last stage there are attempts of every age.
-        if matches!(stage, Stage::AfterRaise | Stage::Pruned) {
+        if matches!(stage, Stage::InWindow | Stage::Pruned) {
             for caller in [OPERATOR, 1, 2] {
                 look_up(
                     &cluster,

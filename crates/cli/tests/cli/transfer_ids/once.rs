@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use mendlog_client::{Account, AccountId, Change, Error, Outcome, Transfer, Uuid};
 
 use super::{banks, hold, outcome, pay};
-use crate::cluster::{Cluster, Ran, eventually};
+use crate::cluster::{Cluster, Ran};
 use crate::id_window::{choose_id_with_date, forget};
 use crate::load::pay_all;
 use crate::roles::run_as;
@@ -41,9 +41,16 @@ pub async fn balance(cluster: &Cluster, account: u64) -> i64 {
     account.unwrap().unwrap().balance
 }
 
+/// The same at level 5, where every sender has chosen that a random ID with a date is forgotten.
+async fn forgetting_dated_ids() -> Cluster {
+    let cluster = at_level(5).await;
+    choose_id_with_date(&cluster, None).await;
+    cluster
+}
+
 #[tokio::test]
 async fn a_forgotten_id_is_neither_paid_again_by_a_proposal_nor_hidden_by_another_sender() {
-    let cluster = at_level(4).await;
+    let cluster = forgetting_dated_ids().await;
     let [payer, _, hostile] = banks(&cluster);
     let dated = |amount| pay(1, 2, amount).with_id_and_date(Uuid::new_v4(), SystemTime::now());
     let (operators, payers) = (dated(5000), dated(70_000));
@@ -76,45 +83,6 @@ async fn a_forgotten_id_is_neither_paid_again_by_a_proposal_nor_hidden_by_anothe
     for holder in ["bank-1", "bank-2", "operator"] {
         let shown = run_as(&cluster, holder, &format!("lookup {} --json", payers.id)).assert_ok();
         assert!(shown.contains(r#""amount":70000"#), "{holder}: {shown}");
-    }
-}
-
-#[tokio::test]
-async fn a_post_or_void_of_one_senders_hold_never_closes_anothers() {
-    let cluster = at_level(4).await;
-    let [payer, ..] = banks(&cluster);
-    let (refused, voided) = (hold(1, 2, 100), hold(1, 2, 100));
-    payer
-        .submit(vec![refused.clone().linked(), pay(1, 99, 1)])
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap_err();
-    payer
-        .submit(vec![voided.clone(), voided.void()])
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
-    for banks in [refused, voided] {
-        assert_eq!(
-            outcome(&cluster.client(), banks.clone()).await,
-            Outcome::Accepted
-        );
-        for verb in ["post", "void"] {
-            run_as(
-                &cluster,
-                "bank-2",
-                &format!("{verb} {} --sender 1", banks.id),
-            )
-            .assert_fails(4, "nothing was sent");
-        }
-        run_as(
-            &cluster,
-            "bank-2",
-            &format!("post {} --sender operator", banks.id),
-        )
-        .assert_ok();
     }
 }
 
@@ -173,15 +141,12 @@ async fn a_bank_and_the_operator_make_one_payment_under_one_id() {
 
 #[tokio::test]
 async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
-    for (level, choice, first, second) in [
-        (5, Some(Some(1)), "bank-1", "operator"),
-        (5, Some(None), "operator", "bank-1"),
-        (4, None, "bank-1", "operator"),
+    for (whose, first, second) in [
+        (Some(1), "bank-1", "operator"),
+        (None, "operator", "bank-1"),
     ] {
-        let mut cluster = at_level(level).await;
-        if let Some(whose) = choice {
-            choose_id_with_date(&cluster, whose).await;
-        }
+        let cluster = at_level(5).await;
+        choose_id_with_date(&cluster, whose).await;
         let id = Uuid::new_v4();
         let payer = cluster.client_as(&format!("certs/{first}"));
         payer
@@ -189,9 +154,6 @@ async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
             .await
             .unwrap();
         forget(&cluster).await;
-        if level < 5 {
-            raise(&mut cluster, 5).await;
-        }
 
         let line = |amount, id| format!("pay --from 1 --to 2 --amount {amount} --id {id}");
         let said = run_as(&cluster, second, &line(5, id)).assert_ok();
@@ -205,60 +167,8 @@ async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
 }
 
 #[tokio::test]
-async fn an_upgrade_forgets_no_id_before_the_raise_or_after_it() {
-    for level in [3, 4] {
-        let mut cluster = at_level(level).await;
-        forget(&cluster).await;
-        let [payer, ..] = banks(&cluster);
-        let [undated, dated] = [5, 70].map(|amount| pay(1, 2, amount).with_id(Uuid::new_v4()));
-        let version_7 = pay(1, 2, 900).with_id(pay(1, 2, 1).id);
-        pay_all(
-            &payer,
-            vec![undated.clone(), dated_now(&dated), version_7.clone()],
-        )
-        .await;
-
-        let mut flags = (cluster.flags)(0);
-        flags.retain(|it| !it.starts_with("--max-level"));
-        cluster.flags = Box::new(move |_| flags.clone());
-        cluster.kill([0]).start([0]).settle().await;
-        let operator = cluster.client();
-        for _ in 0..35 {
-            pay_all(&operator, (0..10_000).map(|_| pay(3, 4, 1)).collect()).await;
-        }
-        eventually(async || {
-            operator.pay(pay(3, 4, 1)).await.unwrap();
-            let notices = cluster.replica(0).status().await.unwrap().notices.concat();
-            notices
-                .contains("the ID window is growing")
-                .then_some(())
-                .ok_or(notices)
-        })
-        .await;
-        assert!(payer.transfer(dated.id).await.unwrap().is_some());
-
-        let raise = run_as(&cluster, "operator", "level raise 5");
-        // Below level 4 the ledger does not record who dates random IDs.
-        assert_eq!(
-            raise.stderr.contains("sent by bank 1;"),
-            level == 4,
-            "{}",
-            raise.stderr
-        );
-        raise.assert_ok();
-        for _ in 0..2 {
-            forget(&cluster).await;
-            pay_all(&payer, vec![undated.clone(), dated_now(&dated)]).await;
-            assert_eq!(outcome(&payer, version_7.clone()).await, Outcome::Accepted);
-            assert_eq!(balance(&cluster, 2).await, 975, "level {level}");
-            cluster.kill([0]).start([0]).settle().await;
-        }
-    }
-}
-
-#[tokio::test]
 async fn the_commands_say_what_became_of_a_payment_from_before_the_window() {
-    let cluster = at_level(4).await;
+    let cluster = forgetting_dated_ids().await;
     let [payer, payee, _] = banks(&cluster);
     let (held, retried, reused) = (
         hold(1, 2, 100),
@@ -292,89 +202,6 @@ async fn a_closed_account_is_not_reported_as_already_open() {
     cluster.run(create).assert_ok();
     cluster.run("account close 7").assert_ok();
     cluster.run(create).assert_fails(3, "never used again");
-}
-
-/// Has Alice propose what a command line would send, and returns the command line that grants it.
-fn propose(cluster: &Cluster, line: &str) -> String {
-    let said = run_as(
-        cluster,
-        "operator-alice",
-        &format!("{line} --propose --json"),
-    )
-    .assert_ok();
-    let said: serde_json::Value = serde_json::from_str(&said).unwrap();
-    format!("approval grant {}", said["position"])
-}
-
-#[tokio::test]
-async fn a_proposed_post_does_not_close_a_hold_that_was_placed_after_it() {
-    let cluster = at_level(4).await;
-    let [payer, ..] = banks(&cluster);
-    let meant = hold(1, 2, 10);
-    cluster.client().pay(meant.clone()).await.unwrap();
-    let grant = propose(&cluster, &format!("post {} --sender operator", meant.id));
-    pay_all(
-        &payer,
-        vec![meant.void(), hold(1, 2, 999).with_id(meant.id)],
-    )
-    .await;
-    run_as(&cluster, "operator-bob", &grant).assert_fails(6, "since the proposal");
-
-    let grant = propose(&cluster, &format!("post {} --sender 1", meant.id));
-    run_as(&cluster, "operator-bob", &grant).assert_ok();
-    assert_eq!(balance(&cluster, 2).await, 999);
-}
-
-#[tokio::test]
-async fn new_version_7_ids_are_granted_and_looked_up_without_searching_level_3_history() {
-    let mut cluster = at_level(3).await;
-    forget(&cluster).await;
-    raise(&mut cluster, 4).await;
-
-    // A search for this many IDs would be refused as too long.
-    let payments = Vec::from_iter((0..3000).map(|_| pay(1, 2, 1)));
-    let ids = Vec::from_iter(payments.iter().map(|it| it.id.to_string())).join(" ");
-    let alice = cluster.client_as("certs/operator-alice");
-    let position = alice
-        .propose(Change::Transfers(payments))
-        .await
-        .unwrap()
-        .first_position;
-    run_as(
-        &cluster,
-        "operator-bob",
-        &format!("approval grant {position} --deadline 60s"),
-    )
-    .assert_ok();
-    run_as(&cluster, "bank-2", &format!("lookup {ids} --deadline 60s")).assert_ok();
-}
-
-#[tokio::test]
-async fn a_bank_does_not_pay_again_what_the_operator_paid_below_level_5() {
-    let mut cluster = at_level(4).await;
-    let [dated, random] = [pay(1, 2, 5), pay(1, 2, 70).with_id(Uuid::new_v4())];
-    let first = cluster.client().pay(dated.clone()).await.unwrap();
-    let second = cluster.client().pay(random.clone()).await.unwrap();
-    raise(&mut cluster, 5).await;
-    let [payer, ..] = banks(&cluster);
-    assert_eq!(payer.pay(dated.clone()).await.unwrap(), first);
-    assert_eq!(payer.pay(random.clone()).await.unwrap(), second);
-
-    forget(&cluster).await;
-    cluster.kill([0]).start([0]).settle().await;
-    let found = payer
-        .find_transfers(Some(mendlog_client::Sender::Own), &[dated.id])
-        .await;
-    assert_eq!(found.unwrap().entries[0].position, first);
-    assert_eq!(payer.pay(dated).await.unwrap(), first);
-    assert_eq!(payer.pay(random.clone()).await.unwrap(), second);
-    let changed = payer.pay(pay(1, 2, 6).with_id(random.id)).await;
-    assert!(matches!(changed, Err(Error::IdConflict(_))), "{changed:?}");
-    let onward = banks(&cluster)[1]
-        .pay(pay(2, 3, 6).with_id(random.id))
-        .await;
-    assert!(matches!(onward, Err(Error::IdConflict(_))), "{onward:?}");
-    assert_eq!(balance(&cluster, 2).await, 75);
 }
 
 #[tokio::test]
@@ -427,24 +254,6 @@ async fn the_search_before_a_write_finds_what_the_other_sender_has_paid_within_t
     let position = banks(&cluster)[0].pay(payment.clone()).await.unwrap();
     let found = cluster.client().earlier_receipts(&[payment]).await.unwrap();
     assert_eq!(found[0].map(|it| it.position), Some(position));
-}
-
-#[tokio::test]
-async fn a_hold_that_is_open_at_the_raise_keeps_its_id() {
-    let mut cluster = at_level(4).await;
-    let held = hold(1, 2, 5).with_id(Uuid::new_v4());
-    let first = cluster.client().pay(dated_now(&held)).await.unwrap();
-    forget(&cluster).await;
-    raise(&mut cluster, 5).await;
-    cluster.client().pay(held.post(5)).await.unwrap();
-    let again = cluster.client().pay(dated_now(&held)).await.unwrap();
-    assert_eq!(again, first, "the hold was placed again");
-    forget(&cluster).await;
-    cluster.kill([0]).start([0]).settle().await;
-    for sender in [cluster.client(), cluster.client_as("certs/bank-1")] {
-        let again = sender.pay(dated_now(&held)).await.unwrap();
-        assert_eq!(again, first, "the hold was placed again");
-    }
 }
 
 #[tokio::test]
@@ -523,20 +332,6 @@ async fn an_id_that_an_operator_at_its_limit_loses_is_taken_for_the_rest_of_that
     let (taken, unused) = (Outcome::DuplicateId, Outcome::TooManyUndatedIds);
     assert_eq!(outcomes, [taken, taken, taken, unused, taken], "{answer:?}");
     assert_eq!(balance(&cluster, 2).await, 10);
-}
-
-#[tokio::test]
-async fn an_id_that_the_operator_used_for_other_banks_gets_an_answer() {
-    let mut cluster = at_level(4).await;
-    let id = Uuid::new_v4();
-    cluster
-        .client()
-        .pay(pay(1, 2, 5).with_id(id))
-        .await
-        .unwrap();
-    raise(&mut cluster, 5).await;
-    let answer = banks(&cluster)[2].pay(pay(3, 4, 1).with_id(id)).await;
-    assert!(matches!(answer, Err(Error::IdConflict(_))), "{answer:?}");
 }
 
 /// Restarts the replica so that it offers exactly `level`, and raises the ledger to that.

@@ -1,10 +1,10 @@
 //! What a bank and the operator are told, and can find, when both use one ID.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
-use mendlog_client::{Client, Error, HoldState, Outcome, Search, Sender, Uuid};
+use mendlog_client::{Client, HoldState, Outcome, Search, Sender, Uuid};
 
-use super::once::{at_level, balance, dated_now, raise};
+use super::once::{at_level, balance, dated_now};
 use super::{banks, hold, outcome, pay};
 use crate::cluster::Cluster;
 use crate::id_window::{choose_id_with_date, forget};
@@ -18,11 +18,6 @@ async fn own_uses(client: &Client, id: Uuid) -> Vec<u64> {
 
 fn operate(cluster: &Cluster, line: &str) -> String {
     run_as(cluster, "operator", line).assert_ok()
-}
-
-fn id_dated(date: SystemTime) -> Uuid {
-    let milliseconds = date.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-    Uuid::from_u64_pair(milliseconds << 16 | 0x7000, 1 << 63)
 }
 
 #[tokio::test]
@@ -127,14 +122,13 @@ async fn the_operators_late_repeat_of_a_second_leg_is_no_conflict() {
 
 #[tokio::test]
 async fn a_look_up_tells_a_bank_of_its_own_standing_and_not_of_the_payees() {
-    let mut cluster = at_level(4).await;
+    let cluster = at_level(5).await;
     let payments = [pay(1, 4, 5), pay(1, 4, 5), pay(1, 2, 5), pay(1, 4, 5)];
     let send = async |cluster: &Cluster, nth: usize| {
         outcome(&cluster.client(), payments[nth].clone()).await
     };
     operate(&cluster, "account close 4");
     assert_eq!(send(&cluster, 0).await, Outcome::AccountClosed);
-    raise(&mut cluster, 5).await;
     assert_eq!(send(&cluster, 1).await, Outcome::AccountClosed);
     operate(&cluster, "bank suspend 2");
     assert_eq!(send(&cluster, 2).await, Outcome::BankSuspended);
@@ -148,58 +142,6 @@ async fn a_look_up_tells_a_bank_of_its_own_standing_and_not_of_the_payees() {
         .outcomes;
     assert_eq!(told[..3], [Outcome::CounterpartyUnavailable; 3]);
     assert_eq!(told[3], Outcome::AccountFrozen);
-}
-
-#[tokio::test]
-async fn the_operators_id_from_before_the_raise_does_not_hide_a_banks_own_payment() {
-    let mut cluster = at_level(4).await;
-    let payments = [2, 3].map(|to| dated_now(&pay(1, to, 5).with_id(Uuid::new_v4())));
-    let first = banks(&cluster)[0]
-        .submit(payments.to_vec())
-        .await
-        .unwrap()
-        .first_position;
-    forget(&cluster).await;
-    for (onward, payment) in [pay(2, 3, 5), pay(3, 1, 5)].into_iter().zip(&payments) {
-        cluster
-            .client()
-            .pay(dated_now(&onward.with_id(payment.id)))
-            .await
-            .unwrap();
-    }
-    raise(&mut cluster, 5).await;
-    for (payment, position) in payments.into_iter().zip(first..) {
-        assert_eq!(banks(&cluster)[0].pay(payment).await.unwrap(), position);
-    }
-}
-
-#[tokio::test]
-async fn a_bank_is_shown_nothing_of_the_operators_old_transfer_between_other_banks() {
-    let mut cluster = at_level(4).await;
-    let id = Uuid::new_v4();
-    cluster
-        .client()
-        .pay(pay(1, 2, 5).with_id(id))
-        .await
-        .unwrap();
-    raise(&mut cluster, 5).await;
-    let [.., other] = banks(&cluster);
-    assert!(own_uses(&other, id).await.is_empty());
-    let Err(Error::IdConflict(receipt)) = other.pay(pay(3, 4, 1).with_id(id)).await else {
-        panic!("the ID is taken");
-    };
-    assert!(!receipt.earlier);
-    assert_eq!(own_uses(&other, id).await, [receipt.position]);
-}
-
-#[tokio::test]
-async fn a_bank_finds_the_dated_random_id_that_the_operator_paid_before_the_raise() {
-    let mut cluster = at_level(4).await;
-    let payment = dated_now(&pay(1, 2, 5).with_id(Uuid::new_v4()));
-    let position = cluster.client().pay(payment.clone()).await.unwrap();
-    forget(&cluster).await;
-    raise(&mut cluster, 5).await;
-    assert_eq!(own_uses(&banks(&cluster)[0], payment.id).await, [position]);
 }
 
 #[tokio::test]
@@ -230,36 +172,6 @@ async fn the_operators_refusal_for_an_account_that_was_not_open_is_the_banks_too
         );
     }
     assert_eq!(balance(&cluster, 9).await, 99);
-}
-
-#[tokio::test]
-async fn an_old_open_hold_keeps_an_id_whose_date_is_far_ahead() {
-    let mut cluster = at_level(3).await;
-    let id = id_dated(SystemTime::now() + Duration::from_secs(1 << 30));
-    let held = hold(1, 2, 5).with_id(id);
-    let first = cluster.client().pay(held.clone()).await.unwrap();
-    forget(&cluster).await;
-    raise(&mut cluster, 4).await;
-    raise(&mut cluster, 5).await;
-    cluster.client().pay(held.post(5)).await.unwrap();
-    assert_eq!(cluster.client().pay(held).await.unwrap(), first);
-}
-
-#[tokio::test]
-async fn the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near() {
-    let mut cluster = at_level(4).await;
-    let near_at = SystemTime::now() + Duration::from_secs(5);
-    let payment = pay(1, 2, 5).with_id(id_dated(near_at + Duration::from_secs(3600)));
-    let first = cluster.client().pay(payment.clone()).await.unwrap();
-    raise(&mut cluster, 5).await;
-    tokio::time::sleep(
-        near_at
-            .duration_since(SystemTime::now())
-            .unwrap_or_default(),
-    )
-    .await;
-    forget(&cluster).await;
-    assert_eq!(banks(&cluster)[0].pay(payment).await.unwrap(), first);
 }
 
 #[tokio::test]
@@ -363,7 +275,8 @@ async fn a_bank_finds_an_old_refusal_for_an_account_that_was_not_open() {
 
 #[tokio::test]
 async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
-    let mut cluster = at_level(4).await;
+    let cluster = at_level(5).await;
+    choose_id_with_date(&cluster, None).await;
     let ids = [(); 4].map(|()| Uuid::new_v4());
     let (operators, banks_own) = ids.split_at(2);
     let leg = |debit, id| dated_now(&pay(debit, debit + 1, 5).with_id(id));
@@ -377,7 +290,6 @@ async fn a_paid_leg_does_not_let_a_command_pay_a_forgotten_leg_again() {
     for id in ids {
         banks(&cluster)[1].pay(leg(2, id)).await.unwrap();
     }
-    raise(&mut cluster, 5).await;
     for sender in [None, Some(2)] {
         choose_id_with_date(&cluster, sender).await;
     }

@@ -1,7 +1,5 @@
 //! The order of writes to the log and the superblock (rule 13), and what the superblock records.
 
-use mendlog_base::Level;
-use mendlog_datadir::RecordedLevels;
 use mendlog_datadir::superblock::{Critical, State};
 
 use super::Replication;
@@ -48,7 +46,7 @@ impl Replication {
     fn wanted_superblock(&self, cx: &Context, support: &Support) -> State {
         let checkpoints = support.apply.checkpoints();
         let critical = Critical {
-            levels: self.recorded_levels(cx),
+            levels: cx.levels.recorded(),
             hard_state: self.node.hard_state(),
             truncations: self.log.truncations(),
             checkpoint: checkpoints.current,
@@ -75,16 +73,6 @@ impl Replication {
             continued_from: support.fencing.halted_at(),
             last_move: support.fencing.environments().last_move(),
         }
-    }
-
-    /// The levels that the superblock should record. A disk that vouches for a view requires the
-    /// level that allows it, even if its log lacks the raise.
-    pub fn recorded_levels(&self, cx: &Context) -> RecordedLevels {
-        let mut levels = cx.levels.recorded();
-        if self.node.hard_state().vouched.is_some() {
-            levels.required = levels.required.max(Level::SAFEGUARDS);
-        }
-        levels
     }
 
     /// Checks rule 13: the log is never written beside a superblock that relies on its end marks, and

@@ -325,7 +325,6 @@ impl Replication {
     pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         self.commit_recorder.hear(from, message);
         self.watermarks.hear(from, message);
-        self.node.set_earlier_peers(self.watermarks.earlier_peers());
     }
 
     /// Handles a message of the protocol, or one that carries batches.

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use mendlog_base::{Head, Level, ReplicaId, ReplicaSet};
+use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_datadir::{Shortfall, Watermark};
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{BootId, Report};
@@ -25,8 +25,6 @@ pub(in crate::replica) struct Watermarks {
     is_compared: bool,
     /// What each peer has last said. It still counts once the peer is down.
     claims: [Option<(BootId, WatermarkClaim)>; ReplicaId::LIMIT as usize],
-    /// The peers that may run the previous release, which makes no claims.
-    earlier: ReplicaSet,
     /// The watermark that the last log which this replica examined as a candidate has left.
     contradicted: Option<Head>,
     note: Note,
@@ -50,7 +48,6 @@ impl Watermarks {
             has_founding_file,
             is_compared: false,
             claims: Default::default(),
-            earlier: ReplicaSet::NONE,
             contradicted: noted.filter(|it| it.is_forked).map(|it| it.head),
             note,
             noted,
@@ -64,10 +61,6 @@ impl Watermarks {
 
     /// Records what an accepted message says about its sender's machine.
     pub fn hear(&mut self, from: ReplicaId, message: &Message) {
-        self.earlier = match message.levels.offered < Level::EVIDENCE {
-            true => self.earlier.with(from),
-            false => self.earlier.without(from),
-        };
         if let Body::Watermark(claim) = &message.body {
             self.claims[from.index()] = Some((message.boot, **claim));
         }
@@ -85,11 +78,6 @@ impl Watermarks {
         if reach(claim) > known.and_then(|it| reach(&it.1)) {
             *known = Some((message.boot, **claim));
         }
-    }
-
-    /// The peers that may run the previous release.
-    pub fn earlier_peers(&self) -> ReplicaSet {
-        self.earlier
     }
 
     /// Tells these peers what this machine remembers.
@@ -143,11 +131,9 @@ impl Watermarks {
     /// Whether one of these voters has yet to say what its machine remembers.
     pub fn awaits_claim(&self, cx: &Context, voters: &[(ReplicaId, Report)]) -> bool {
         let owes = |&(voter, report): &(ReplicaId, Report)| {
-            voter != cx.me
-                && !self.earlier.contains(voter)
-                && self.claims[voter.index()].is_none_or(|it| it.0 != report.boot)
+            voter != cx.me && self.claims[voter.index()].is_none_or(|it| it.0 != report.boot)
         };
-        self.are_in_use() && cx.offered >= Level::EVIDENCE && voters.iter().any(owes)
+        self.are_in_use() && voters.iter().any(owes)
     }
 
     /// Whether no machine of `present` has ever served this ledger, and one that is absent may know of

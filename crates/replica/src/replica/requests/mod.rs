@@ -308,12 +308,7 @@ impl Requests {
             && support.permits.forwarding.is_ok()
         {
             let read_clocks = |cx: &Context| support.cluster.latest_time(cx, replication.log());
-            let offered = support
-                .cluster
-                .peers()
-                .offered_by(cx, cx.members.primary_of(view));
-            self.frontend
-                .forward(cx, view, offered, refusal, read_clocks);
+            self.frontend.forward(cx, view, refusal, read_clocks);
         }
         self.deliver_loopback(cx, replication, support);
         self.admit_holds(cx, replication, support);

@@ -2,7 +2,7 @@
 //!
 //! Each of these gets a batch of its own, and goes before the queued requests.
 
-use mendlog_base::{Head, Instant, Level, Timestamp, View};
+use mendlog_base::{Head, Instant, Timestamp, View};
 use mendlog_ledger::{
     Control, CursorLimits, IdWindow, Operation, Request, RequestId, Restored, StoreState,
 };
@@ -10,8 +10,8 @@ use mendlog_state::StateMachine;
 
 use super::PrimaryState;
 use crate::context::Context;
-use crate::request::{Origin, own_raise};
-use crate::{Founding, Rejection, Unavailability};
+use crate::request::Origin;
+use crate::{Founding, Rejection};
 
 /// The control entries of one view.
 #[derive(Default)]
@@ -22,8 +22,6 @@ pub(super) struct Controls {
     /// The raises that were refused within the last call timeout. Another copy of one may still be
     /// on its way, and must be refused too, since the operator was told that it is not logged.
     refused_raises: Vec<(Instant, RequestId, Rejection)>,
-    /// Whether this primary has logged a raise of its own.
-    has_raised: bool,
     /// The log length, in blocks, at the end of the last batch with a control entry that this
     /// primary generated itself.
     control_end: u64,
@@ -33,7 +31,6 @@ pub(super) struct Controls {
 pub(super) enum OwnEntry {
     /// The request that records a recovery.
     Recovery(Founding, Request),
-    Raise(Request),
     Control(Control),
 }
 
@@ -59,15 +56,6 @@ impl Controls {
                 founding,
                 recovery_request(founding, primary),
             ));
-        }
-        if !self.has_raised
-            && primary
-                .controls_only
-                .is_none_or(|it| it == Rejection::Unavailable(Unavailability::Closed))
-            && let Some(raise) = own_raise::due(cx, primary.peers, primary.state_machine)
-        {
-            self.has_raised = true;
-            return Some(OwnEntry::Raise(raise));
         }
         primary
             .control
@@ -129,11 +117,11 @@ impl Controls {
 fn recovery_request(founding: Founding, primary: &PrimaryState) -> Request {
     let applied = primary.state_machine.stats();
     let incarnation = founding.incarnation;
-    let mut cursors = CursorLimits::NONE;
-    if applied.level >= Level::SAFEGUARDS {
-        cursors.unproven = founding.unproven();
-        cursors.is_recovery = true;
-    }
+    let cursors = CursorLimits {
+        unproven: founding.unproven(),
+        is_recovery: true,
+        ..CursorLimits::NONE
+    };
     let restored = Control::Restored(Restored {
         incarnation,
         parent: applied.incarnation,
@@ -152,26 +140,21 @@ fn recovery_request(founding: Founding, primary: &PrimaryState) -> Request {
 
 /// The control entry to log next for the ID window, if any: one that changes its size, or one
 /// that moves its start (the horizon) forward.
-fn id_window_control(cx: &Context, primary: &PrimaryState, time: Timestamp) -> Option<Control> {
+fn id_window_control(_cx: &Context, primary: &PrimaryState, time: Timestamp) -> Option<Control> {
     let position = primary.head.position + 1;
     let window = primary.state_machine.stats().window;
     let is_due = |&new: &IdWindow| new != window.policy && window.allows_policy(new, position);
     if let Some(policy) = primary.id_window.filter(is_due) {
         return Some(Control::SetIdWindow(policy));
     }
-    // A replica that `--max-level` keeps below level 5 has no raise to wait for.
-    let horizon = match cx.levels.claim().offered >= Level::EVIDENCE {
-        true => primary.state_machine.next_safe_horizon(position, time),
-        false => primary.state_machine.next_horizon(position, time),
-    }?;
-    // The IDs that leave the window can be found only in a store. Below level 4 none is recorded.
+    let horizon = primary.state_machine.next_horizon(position, time)?;
+    // The IDs that leave the window can be found only in a store.
     let stores = primary.state_machine.stores();
     let has_store = stores
         .records()
         .iter()
         .any(|it| it.state == StoreState::InUse);
-    let may_forget = has_store || primary.state_machine.stats().level < Level::FINALITY;
-    may_forget.then_some(Control::MoveHorizon(horizon))
+    has_store.then_some(Control::MoveHorizon(horizon))
 }
 
 /// This replica's founding, if a recovery that may have given up entries made it, and the applied log

@@ -20,11 +20,10 @@ mod expiry;
 mod intake;
 mod stamper;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{Control, IdWindow, Operation, QueueId, Request, Transfer};
 use mendlog_state::{KnownDuplicates, RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::Batch;
@@ -352,7 +351,6 @@ impl Sequencer {
                 &[request],
                 &[],
             ),
-            OwnEntry::Raise(request) => self.build_batch(cx, primary, &[request], &[]),
             OwnEntry::Control(control) => {
                 seal_control(cx.store.ledger(), primary.head, self.view, time, control)
             }
@@ -388,12 +386,6 @@ impl Sequencer {
 
     /// Seals queued requests and expiries, if a batch of them is due.
     fn seal_requests(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
-        // Whether a transfer is logged with its author depends on the outcome of a raise before it.
-        let is_below_level_4 = primary.state_machine.stats().level < Level::FINALITY;
-        let reaches_level_4 = |it: &Request| it.raises_level() >= Some(Level::FINALITY);
-        if is_below_level_4 && self.batcher.unapplied().any(reaches_level_4) {
-            return None;
-        }
         let queue = self.intake.ready();
         let has_expiries = !self.expiry.found().is_empty();
         if !self.batcher.is_batch_due(cx, primary, queue, has_expiries) {
@@ -421,14 +413,7 @@ impl Sequencer {
             cx.wake = cx.now;
             return None;
         }
-        let mut logged = Cow::from(requests);
-        if is_below_level_4 && requests.iter().any(|it| it.author().is_some()) {
-            logged
-                .to_mut()
-                .iter_mut()
-                .for_each(Request::omit_level_4_author);
-        }
-        let batch = self.build_batch(cx, primary, &logged, self.expiry.found());
+        let batch = self.build_batch(cx, primary, requests, self.expiry.found());
         if requests.iter().any(Request::sets_access) {
             self.denials_end = batch.head().blocks;
         }

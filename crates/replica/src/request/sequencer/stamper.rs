@@ -1,7 +1,7 @@
 //! Chooses each batch's timestamp, and says which requests cannot be decided while the clocks
 //! disagree. See `docs/design/time.md`.
 
-use mendlog_base::{Instant, Level, Timestamp};
+use mendlog_base::{Instant, Timestamp};
 use mendlog_ledger::{Control, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Request};
 
 use super::{PrimaryState, Taken};
@@ -116,10 +116,7 @@ impl Stamper {
     ) -> Taken {
         let stats = primary.state_machine.stats();
         let latest_date = stats.window.latest_date(self.time);
-        let possible = primary
-            .time
-            .possible
-            .filter(|_| stats.level >= Level::SAFEGUARDS);
+        let possible = primary.time.possible;
         let allowable = possible.map(|it| (it + MAX_DATE_LEAD).min(self.time + MAX_ALLOWED_LEAD));
         let mut kept = Taken::default();
         for (origin, request) in origins.into_iter().zip(requests) {
@@ -130,7 +127,7 @@ impl Stamper {
             let in_ids = request
                 .operations()
                 .filter_map(|it| it.as_transfer()?.id.date())
-                .filter(|&date| stats.level >= Level::FINALITY && Some(date) <= allowable);
+                .filter(|&date| Some(date) <= allowable);
             let date = dates.chain(in_ids).max();
             let is_early = date > Some(latest_date);
             let is_refused = request.has_holds()

@@ -62,20 +62,6 @@ fn a_second_loss_in_the_same_epochs_needs_a_consent_of_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "payments go on after a loss that nobody accepted")]
-fn known_bug_k111_a_second_loss_needs_a_consent_of_its_own_at_level_4() {
-    let (mut cluster, second) = after_an_accepted_loss(Level::FINALITY);
-
-    lose(&cluster, second);
-
-    assert!(read_entry(&mut cluster, second).is_err());
-    assert!(
-        after_a_scrub(&mut cluster).is_err(),
-        "payments go on after a loss that nobody accepted"
-    );
-}
-
-#[test]
 fn replaying_a_consent_gives_up_nothing_more() {
     let (mut cluster, second) = after_an_accepted_loss(Level::EVIDENCE);
     cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs: 4 })]);
@@ -99,19 +85,4 @@ fn each_store_gets_the_notes_again_and_losing_them_all_asks_again() {
 
     assert_eq!(after_a_scrub(&mut cluster), Err(Rejection::DataLoss));
     accept(&mut cluster);
-}
-
-#[test]
-fn a_consent_from_level_4_covers_what_is_missing_at_the_raise() {
-    let (mut cluster, second) = after_an_accepted_loss(Level::FINALITY);
-    cluster.stop(ALL).install(ALL, Level::EVIDENCE).start(ALL);
-    cluster.assert_serves().run_for(seconds(5));
-    // The release of level 4 wrote none.
-    cluster.bucket(0).remove("/lost/");
-    cluster.bucket(1).remove("/lost/");
-
-    cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::EVIDENCE))]);
-
-    assert_eq!(after_a_scrub(&mut cluster), Ok(()));
-    assert_losing_halts(&mut cluster, second);
 }

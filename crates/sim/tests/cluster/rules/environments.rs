@@ -426,7 +426,7 @@ fn rule_17_addresses_change_on_full_disks_and_beside_the_previous_release() {
         let old = images(cluster.run_for(seconds(3)));
         cluster.crash(ALL).readdress(ALL, SECOND);
         if is_mixed {
-            cluster.install([B, D, E], Level::RECEIPTS);
+            cluster.install([B, D, E], Level::OLDEST_SERVED);
         }
         cluster.start(ALL).assert_converges().run_for(seconds(3));
         let x = leave_only_e_with_a_payment(&mut cluster, &old);
@@ -435,10 +435,8 @@ fn rule_17_addresses_change_on_full_disks_and_beside_the_previous_release() {
             forget(&mut cluster, [D, F], &NoteKind::ALL).leave_room([D, F], 0);
         }
         cluster.install(ALL, Level::NEWEST).start(ALL);
-        // The old disks lack the last cold start, unless the earlier release left it unnamed on E.
-        if !is_mixed {
-            cluster.accept_log();
-        }
+        // The old disks lack the last cold start.
+        cluster.accept_log();
         cluster.assert_served_by([A, B, C, E]);
         cluster.stop([D, F]).assert_holds(x);
     }
@@ -652,26 +650,6 @@ fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
 fn rule_17_a_copy_with_nothing_of_its_own_drops_no_acked_payment_when_four_start() {
     let (mut cluster, x) = with_an_acked_payment_that_a_copy_lacks(&[B, F]);
     cluster.start([A, B, C, F]).assert_holds(x);
-}
-
-#[test]
-fn rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release() {
-    let mut cluster = before_the_raise(Setup::of(6));
-    let before = cluster.run_for(seconds(3)).disk_image(E);
-    move_to(&mut cluster, SECOND);
-    for offered in [Level::RECEIPTS, Level::NEWEST] {
-        cluster.crash(ALL).install(ALL, offered).start(ALL);
-        cluster.assert_converges().run_for(seconds(1));
-    }
-    let old = images(&cluster);
-    let x = leave_only_e_with_a_payment(&mut cluster, &old);
-
-    roll_back_note(&mut cluster, E, &before);
-    assert!(
-        cluster.start(ALL).run_for(seconds(10)).leader().is_some(),
-        "six replicas with their own disks have no primary"
-    );
-    cluster.assert_converges().assert_holds(x);
 }
 
 /// Ends the wait of three replicas beside an empty disk. No disk's addresses may be in doubt.

@@ -1,9 +1,9 @@
 //! A firm hold waits for no reading of the clocks, and still cannot be posted late.
 
-use mendlog_base::{Level, ReplicaId};
+use mendlog_base::ReplicaId;
 use mendlog_ledger::{Outcome, Transfer, TransferId, TransferKind};
 use mendlog_replica::{Call, Rejection, Unavailability};
-use mendlog_sim::{Clock, Cluster, CrashKind, Messages, Setup, millis, seconds, transfer};
+use mendlog_sim::{Clock, Cluster, CrashKind, Messages, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -45,16 +45,6 @@ fn a_firm_hold_is_answered_as_quickly_as_a_payment() {
     });
     assert!(waits[1] <= waits[0] + millis(3), "{waits:?}");
     assert_eq!(cluster.run_for(seconds(1)).status(A).open_holds, 1);
-}
-
-#[test]
-fn a_firm_hold_is_not_logged_below_level_4() {
-    let mut cluster = before_the_raise(Setup::of(6));
-    let request = cluster.request(firm(&cluster, 600)[0]);
-    assert_eq!(
-        cluster.ask(B, Call::Write(request)),
-        Err(Rejection::LevelTooLow(Level::FINALITY))
-    );
 }
 
 /// The primary may take the late hold, since it reads no clock for that. But it must take no post.

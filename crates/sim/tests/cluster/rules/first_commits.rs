@@ -296,7 +296,7 @@ fn on_the_previous_release(replicas: u8) -> Cluster {
 fn previous_release_with(setup: Setup) -> Cluster {
     let mut cluster = before_the_raise(setup);
     let all = cluster.all();
-    let older = Level::RECEIPTS;
+    let older = Level::OLDEST_SERVED;
     cluster.stop(all.clone()).install(all.clone(), older);
     cluster.nominate(A).start(all).run_until_leading(A).heal();
     cluster
@@ -411,7 +411,7 @@ fn the_last_holder_leads_a_start_beside_a_stale_tail_and_an_old_disk_from_before
 }
 
 #[test]
-fn rule_17_a_copy_among_four_replaces_no_payment_at_level_2() {
+fn rule_17_a_copy_among_four_replaces_no_payment_before_the_raise() {
     let start = || on_the_previous_release(6);
     let mut cluster = start();
     let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
@@ -552,7 +552,9 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
     cluster.balance(1);
 
     let started = [primary, others[0], others[1], others[2]];
-    cluster.crash(ALL).install([others[1]], Level::RECEIPTS);
+    cluster
+        .crash(ALL)
+        .install([others[1]], Level::OLDEST_SERVED);
     cluster.nominate(primary).start(started);
     cluster.assert_served_by(started);
 }
@@ -569,7 +571,7 @@ fn with_a_refused_raise() -> Cluster {
     cluster.settle().crash([A, B]).heal().run_for(seconds(3));
     let refusal = Rejection::LevelNotOffered(replicas([A, B]));
     assert_eq!(cluster.ask(C, raise), Err(refusal));
-    let older = Level::RECEIPTS;
+    let older = Level::OLDEST_SERVED;
     cluster.crash(ALL).install([E, F], older);
     cluster
 }
@@ -715,28 +717,7 @@ fn look_up_payee() -> Call {
 }
 
 #[test]
-fn rule_12_a_read_misses_nothing_that_a_backup_has_shown_after_going_back_a_release() {
-    let mut cluster = before_the_raise(Setup::of(6));
-    cluster.run_for(seconds(1));
-    cluster.lose(Messages::of("record-commit").to([C, D, E, F]));
-    let payment = transfer(1, 2, 100);
-    let id = payment.id;
-    cluster.submit(A, payment);
-
-    // That release applies its superblock's commit point when it starts, and does not hold it back.
-    let older = Level::RECEIPTS;
-    cluster.settle().crash([B]).install([B], older);
-    cluster.start([B]).run_until_caught_up(B).settle();
-    assert!(cluster.status(A).applied < cluster.status(B).applied);
-    let at_backup = cluster.look_up(B, id);
-    let at_primary = cluster.settle().look_up(A, id);
-    cluster.settle().heal();
-    assert!(cluster.response(at_backup).is_ok() && cluster.response(at_primary).is_ok());
-    cluster.assert_guarantees_hold();
-}
-
-#[test]
-fn reads_go_on_at_level_2_if_a_backup_dies_beside_two_full_disks() {
+fn reads_go_on_before_the_raise_if_a_backup_dies_beside_two_full_disks() {
     let mut cluster = before_the_raise(Setup::of(6));
     cluster.leave_room([E, F], 0).commit_blocks(40);
     cluster.run_for(seconds(2));
@@ -792,58 +773,6 @@ fn a_recovery_does_not_bring_back_a_refused_raise_from_a_disk_with_no_superblock
     assert_eq!(plan.kept, plan.report().committed);
 }
 
-#[test]
-fn replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise() {
-    let mut cluster = with_a_refused_raise();
-    let report = cluster.recover(ALL);
-    assert_eq!(report.kept, report.report().committed);
-    cluster.start(ALL).assert_served_by([E, F]);
-}
-
-#[test]
-fn replicas_that_went_back_start_after_a_recovery_that_drops_a_damaged_raise() {
-    let mut cluster = with_a_refused_raise();
-    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0]
-        .last
-        .position;
-    let report = cluster.damage([A], raise).recover(ALL);
-    assert!(report.kept == report.report().committed && report.kept.position < raise);
-    cluster.start(ALL).assert_served_by([E, F]);
-}
-
-/// Recovers a cluster whose only copy of a refused raise is damaged. F has lost its superblock.
-fn recovered_from_a_damaged_raise_and_a_lost_superblock() -> Cluster {
-    let mut cluster = with_a_refused_raise();
-    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0]
-        .last
-        .position;
-    cluster
-        .damage([A], raise)
-        .lose_superblocks([F])
-        .recover(ALL);
-    cluster
-}
-
-#[test]
-fn a_replica_that_went_back_and_lost_its_superblock_starts_after_a_recovery() {
-    let mut cluster = recovered_from_a_damaged_raise_and_a_lost_superblock();
-    cluster.start(ALL).assert_served_by([E]).run_for(seconds(1));
-    assert!(
-        cluster.world.machines[usize::from(F)].is_up(),
-        "the older release refuses F's disk"
-    );
-}
-
-#[test]
-fn a_disk_that_a_dropped_raise_has_marked_can_go_back_once_the_newer_release_has_run_on_it() {
-    let mut cluster = recovered_from_a_damaged_raise_and_a_lost_superblock();
-    let older = Level::RECEIPTS;
-    cluster.install([F], Level::NEWEST).start(ALL);
-    cluster.assert_served_by([F]).run_for(seconds(1));
-    cluster.stop([F]).install([F], older).start([F]);
-    cluster.assert_served_by([F]);
-}
-
 /// B leads a view that commits a payment with C. It is then rolled back, and follows A, which has yet
 /// to notice. So a majority holds an entry that the later view has dropped. Then `rebooted` restart.
 fn old_disk_follows_a_deposed_primary(mut cluster: Cluster, rebooted: &[u8]) -> Cluster {
@@ -870,7 +799,7 @@ fn old_disk_follows_a_deposed_primary(mut cluster: Cluster, rebooted: &[u8]) -> 
 fn rule_8_one_old_disk_of_three_that_follows_a_deposed_primary_waits_and_loses_nothing() {
     let raised = || {
         let mut cluster = before_the_raise(Setup::of(3));
-        cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS))]);
+        cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::NEWEST))]);
         cluster
     };
     for (cluster, rebooted) in [
@@ -889,7 +818,7 @@ fn rule_8_one_old_disk_of_three_that_follows_a_deposed_primary_waits_and_loses_n
 fn rule_17_a_copy_of_three_that_has_been_raised_is_still_refused() {
     for candidate in [A, B] {
         let mut copy = before_the_raise(Setup::of(3));
-        let level = mendlog_base::Level::SAFEGUARDS;
+        let level = Level::NEWEST;
         change_views(&mut copy, 3).commit_all([Operation::Control(Control::RaiseLevel(level))]);
         assert_is_refused(on_the_previous_release(3), 0, &staging(copy), candidate);
     }

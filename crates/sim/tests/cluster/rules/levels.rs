@@ -2,16 +2,16 @@
 //! level that it does not offer.
 
 use mendlog_base::{Level, ReplicaId};
-use mendlog_ledger::{Account, AccountRange, BankId, Control, Operation, Outcome};
+use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Reply, StopReason};
 use mendlog_sim::{
-    Cluster, Fault, Files, Messages, Setup, account, hold, is_superblock, millis, replicas,
-    seconds, transfer,
+    Cluster, Fault, Files, Messages, Setup, account, is_superblock, millis, replicas, seconds,
+    transfer,
 };
 use mendlog_store::FileName;
 
-const OLD: Level = Level::SAFEGUARDS;
+const OLD: Level = Level::OLDEST_SERVED;
 const NEW: Level = Level::NEWEST;
 const OUTDATED: StopReason = StopReason::LevelNotOffered {
     level: NEW,
@@ -442,7 +442,7 @@ fn rule_18_a_disk_that_takes_a_peers_checkpoint_requires_its_level_at_once() {
 }
 
 #[test]
-fn a_restore_to_before_a_raise_gives_a_ledger_that_the_old_release_runs() {
+fn a_restore_to_before_a_raise_raises_the_ledger_again() {
     for keeps_raise in [false, true] {
         let mut cluster = ready_to_raise(Setup {
             buckets: 1,
@@ -462,15 +462,45 @@ fn a_restore_to_before_a_raise_gives_a_ledger_that_the_old_release_runs() {
             },
             &[],
         );
-        if keeps_raise {
-            assert_old_is_refused(&mut cluster, 0);
-        } else {
-            cluster.install(0..6, OLD);
-        }
+        assert_old_is_refused(&mut cluster, 0);
         cluster.start(0..6).open(&plan).assert_holds(paid);
-        assert_eq!(levels(&mut cluster), [plan.level; 6]);
-        assert_eq!(plan.level == NEW, keeps_raise);
+        assert_eq!(levels(&mut cluster), [NEW; 6]);
+        let mut log = cluster.read_log();
+        log.retain(|it| it.result.is_some_and(|it| it.0.raises_level().is_some()));
+        assert_eq!(log.len(), 1);
     }
+}
+
+#[test]
+fn a_recovery_raises_the_ledger_and_leaves_it_closed() {
+    let mut cluster = founded_with_old(0..6, Setup::of(6));
+    let paid = cluster.commit(transfer(1, 2, 5));
+
+    let plan = cluster.crash(0..6).recover(0..6);
+
+    assert!(plan.report().leaves_closed);
+    (0..6).for_each(|replica| assert_old_is_refused(&mut cluster, replica));
+    cluster.start(0..6).open(&plan).assert_holds(paid);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn the_raise_in_a_plan_does_not_give_the_ledger_a_key_that_anyone_could_compute() {
+    let mut cluster = Cluster::formatted(Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    });
+    cluster.install([5], OLD).start(0..6).run_for(seconds(5));
+    assert!(cluster.status(0).commit.0 > 0, "no store is recorded");
+    cluster.assert_archived().destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &[]);
+
+    cluster.start(0..6).run_for(seconds(5));
+    assert_eq!(cluster.status(0).receipts.first, None);
+    cluster.open(&plan).assert_serves();
+    assert!(cluster.status(0).receipts.first.is_some());
 }
 
 #[test]
@@ -478,13 +508,11 @@ fn a_control_of_a_higher_level_is_refused_only_if_no_copy_of_it_has_run() {
     let mut cluster = crate::fixtures::before_the_raise(Setup::of(6));
     let primary = cluster.primary();
     let behind = (primary + 1) % 6;
-    let request = cluster.request_all([Operation::Control(Control::SetAccountRange {
-        bank: BankId(1),
-        range: AccountRange::from_ends(100, 199),
-    })]);
+    let named = crate::id_window::named_now(&cluster, transfer(1, 2, 1));
+    let request = cluster.request(named);
     let call = Call::Write(request.clone());
     let end = cluster.status(primary).commit;
-    let refusal = Err(Rejection::LevelTooLow(Level::SAFEGUARDS));
+    let refusal = Err(Rejection::LevelTooLow(NEW));
     assert_eq!(cluster.ask(behind, call.clone()), refusal);
     assert_eq!(cluster.settle().status(primary).commit, end);
 
@@ -501,55 +529,4 @@ fn a_control_of_a_higher_level_is_refused_only_if_no_copy_of_it_has_run() {
         "{answer:?}"
     );
     cluster.assert_guarantees_hold();
-}
-
-#[test]
-fn the_cap_covers_new_holds_from_the_raise_on_and_after_a_restart() {
-    let mut cluster = crate::fixtures::before_the_raise(Setup::of(6));
-    let payer = account(1);
-    cluster.commit_all([Operation::Control(Control::SetNetDebitCap {
-        bank: payer.bank,
-        currency: payer.currency,
-        cap: Some(100),
-    })]);
-    cluster.commit_all([Operation::Account(Account {
-        bank: BankId(2),
-        ..account(9)
-    })]);
-    cluster.commit(transfer(9, 1, 1000));
-    let place_hold = |cluster: &mut Cluster| {
-        let request = cluster.request(hold(1, 9, 101, 3600));
-        cluster.write(&request).outcomes[0]
-    };
-    assert_eq!(place_hold(&mut cluster), Outcome::Accepted);
-    raise(&mut cluster).unwrap();
-    assert_eq!(place_hold(&mut cluster), Outcome::NetDebitCapExceeded);
-
-    // Restart from a checkpoint that is later than the raise.
-    let raised_at = cluster.status(0).commit;
-    while (0..6).any(|replica| cluster.status(replica).checkpoint <= raised_at) {
-        cluster.commit(transfer(3, 4, 1));
-    }
-    cluster.reboot(0..6);
-    assert_eq!(place_hold(&mut cluster), Outcome::NetDebitCapExceeded);
-    cluster.assert_guarantees_hold();
-}
-
-#[test]
-fn rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries() {
-    for old in [0..6, 0..4] {
-        let mut cluster = ready_to_raise(Setup::of(6));
-        cluster.run_for(millis(200)).stop([4, 5]);
-        let lost = cluster.commit(transfer(1, 2, 5000));
-        cluster.crash(0..6).wipe(0..4).recover(0..6);
-        let required = |cluster: &Cluster, replica| cluster.survey(replica).unwrap().level();
-        assert!((0..6).all(|it| required(&cluster, it) == Some(OLD)));
-
-        cluster.install(old, OLD).nominate(0).start(0..6);
-        cluster.assert_serves().heal().assert_converges();
-        assert!((0..6).all(|it| cluster.status(it).restored_at == Some(lost.position)));
-        roll(&mut cluster, 0..6, NEW);
-        roll(&mut cluster, 0..6, OLD);
-        assert_eq!(levels(&mut cluster), [OLD; 6]);
-    }
 }

@@ -3,7 +3,6 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use mendlog_base::Level;
 use mendlog_replica::{Call, Decision, Lane, Reply, WaitKind};
 use mendlog_sim::{
     Cluster, Coverage, Image, Mark, Messages, Paid, Setup, Trace, millis, seconds,
@@ -233,22 +232,14 @@ fn rule_19_a_replica_notes_a_cold_start_before_it_stores_an_entry() {
 }
 
 #[test]
-fn rule_19_a_lost_note_or_an_earlier_release_denies_no_cold_start() {
-    for is_note_lost in [true, false] {
-        let mut cluster = before_the_raise(Setup::of(6));
-        if !is_note_lost {
-            cluster.install([B], Level::SAFEGUARDS);
-        }
-        cluster.crash(ALL).nominate(A).start([A, B, C, D]);
-        let x = cluster.commit(transfer(1, 2, 100));
-        cluster.write_uncommitted(A, [], transfer(1, 2, 7));
-        cluster.crash(ALL).heal().install([B], Level::NEWEST);
-        if is_note_lost {
-            forget(&mut cluster, [B], &[NoteKind::Lineage]);
-        }
+fn rule_19_a_lost_note_denies_no_cold_start() {
+    let mut cluster = six();
+    cluster.crash(ALL).nominate(A).start([A, B, C, D]);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    forget(cluster.crash(ALL).heal(), [B], &[NoteKind::Lineage]);
 
-        cluster.start([A, B, E, F]).assert_serves().assert_holds(x);
-    }
+    cluster.start([A, B, E, F]).assert_serves().assert_holds(x);
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn with_a_copy_from_before_the_upgrade() -> [Cluster; 2] {
             spares: 2,
             ..Setup::of(6)
         });
-        it.install(0..6, Level::SAFEGUARDS).start(0..6);
+        it.install(0..6, Level::OLDEST_SERVED).start(0..6);
         it.commit_all((1..=4).map(|id| Operation::Account(account(id))));
         it.assert_converges();
         it

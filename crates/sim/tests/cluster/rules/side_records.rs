@@ -1,10 +1,8 @@
 //! Rule 17: a side record is as good a record of the commit point as a superblock is.
 
-use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_base::{Position, ReplicaId};
 use mendlog_replica::{Call, Lane, RecordedLog};
-use mendlog_sim::{
-    Cluster, Corruption, Files, Messages, Outage, Paid, Setup, millis, seconds, transfer,
-};
+use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, millis, seconds, transfer};
 use mendlog_store::{FileName, superblock};
 
 use crate::fixtures::*;
@@ -187,12 +185,4 @@ fn a_commit_is_recorded_while_every_log_is_being_written() {
     cluster.run_for(millis(10));
     cluster.release(Messages::of("prepare-ok"));
     assert!(cluster.run_for(millis(10)).is_answered(x) && !cluster.is_answered(y));
-}
-
-#[test]
-fn rule_18_no_side_record_is_written_while_an_earlier_release_could_start_on_the_disk() {
-    let mut cluster = Cluster::formatted(Setup::of(6));
-    cluster.install(ALL, Level::SAFEGUARDS).start(ALL);
-    cluster.assert_serves().assert_converges();
-    assert!(!(ALL.iter()).any(|&it| cluster.files(it).contains(&FileName::SideRecords)));
 }

@@ -1,0 +1,243 @@
+//! The IDs that a ledger used, and forgot, at levels 3 and 4 still stop a second payment once it has
+//! been migrated. `testing/golden/0.5.0/capture-ids.sh` says what that ledger holds.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use mendlog_client::{AccountId, Entry, Error, Outcome, Sender, Transfer, Uuid};
+
+use crate::cluster::{Cluster, Ran};
+use crate::id_window::forget;
+use crate::members::operate;
+use crate::migration::{carry_out, start_late, unpack};
+use crate::roles::run_as;
+
+/// A transfer of 5 from account 1 to account 2, which the release accepted.
+#[derive(Debug)]
+pub struct OldPayment {
+    /// `level-3`, `forgotten` or `recent`. Only the last was in the ID window at the migration.
+    pub stage: String,
+    /// `bank-1` or `operator`.
+    pub sender: String,
+    /// `version-7`, `undated`, `dated`, `far-ahead` or `hold`.
+    pub kind: String,
+    pub transfer: Transfer,
+}
+
+/// One replica with TLS and an ID window of two seconds, restored from that ledger's archive and opened.
+pub async fn migrated() -> (Cluster, Vec<OldPayment>) {
+    let mut cluster = unpack("ids", 1);
+    let archive = "--archive=file:///proc/self/cwd/archive";
+    carry_out(&cluster, &format!("restore --data 0 --gone 0 {archive}"));
+    cluster.certify();
+    start_late(cluster.add_flags([archive.into()]), operate).await;
+    operate(&cluster, "open").assert_ok();
+    let listed = fs::read_to_string(cluster.root().join("said/payments.txt")).unwrap();
+    (cluster, listed.lines().map(parse).collect())
+}
+
+/// The one of `payments` with this stage, sender and kind.
+pub fn find(payments: &[OldPayment], name: [&str; 3]) -> Transfer {
+    let is_named = |it: &&OldPayment| [&it.stage, &it.sender, &it.kind] == name;
+    payments.iter().find(is_named).unwrap().transfer.clone()
+}
+
+fn parse(line: &str) -> OldPayment {
+    let words = Vec::from_iter(line.split_whitespace());
+    let (from, to) = (AccountId(1), AccountId(2));
+    let transfer = match words[2] {
+        "hold" => Transfer::hold(from, to, 5, Duration::from_secs(30 * 86_400)),
+        _ => Transfer::new(from, to, 5),
+    };
+    let id: Uuid = words[3].parse().unwrap();
+    let date = |it: &&str| SystemTime::UNIX_EPOCH + Duration::from_secs(it.parse().unwrap());
+    OldPayment {
+        stage: words[0].into(),
+        sender: words[1].into(),
+        kind: words[2].into(),
+        transfer: match words.get(4).map(date) {
+            Some(date) => transfer.with_id_and_date(id, date),
+            None => transfer.with_id(id),
+        },
+    }
+}
+
+/// What has been paid from account 1.
+pub async fn spent(cluster: &Cluster) -> i64 {
+    let account = cluster.client().account(AccountId(1)).await.unwrap();
+    -account.unwrap().balance
+}
+
+/// Waits for the release's holds to expire, and asserts that no other has been placed.
+async fn assert_holds_nothing(cluster: &Cluster) {
+    crate::cluster::eventually(async || {
+        let account = cluster.client().account(AccountId(1)).await.unwrap();
+        let held = account.unwrap().held;
+        (held == 0).then_some(()).ok_or(format!("{held} is held"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_commands_pay_no_old_id_again_for_either_sender() {
+    let (cluster, payments) = migrated().await;
+    let before = spent(&cluster).await;
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        for payment in &payments {
+            let verb = match payment.kind.as_str() {
+                "hold" => "hold --timeout 30days",
+                _ => "pay",
+            };
+            let id = payment.transfer.id;
+            for sender in ["bank-1", "operator"] {
+                let line = format!("{verb} --from 1 --to 2 --amount 5 --id {id}");
+                let ran = run_as(&cluster, sender, &line);
+                let what = format!("{sender} repeats {payment:?}: {ran:?}");
+                assert!(matches!(ran.code, Some(0 | 6)), "{what}");
+                assert_eq!(spent(&cluster).await, before, "{what}");
+            }
+        }
+        assert_holds_nothing(&cluster).await;
+    }
+}
+
+/// Below level 4 the ledger kept no ID beyond the window, so only a date can stop those.
+#[tokio::test]
+async fn a_program_that_sends_an_old_transfer_again_pays_nothing() {
+    let (cluster, mut payments) = migrated().await;
+    payments.retain(|it| it.stage != "level-3" || !["undated", "far-ahead"].contains(&&*it.kind));
+    let before = spent(&cluster).await;
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        for payment in &payments {
+            for sender in ["bank-1", "operator"] {
+                let client = cluster.client_as(&format!("certs/{sender}"));
+                let answer = client.pay(payment.transfer.clone()).await;
+                if payment.stage == "recent" && ["dated", "hold"].contains(&&*payment.kind) {
+                    let again = payment.transfer.clone();
+                    let id = again.id;
+                    let _any = client
+                        .pay(again.with_id_and_date(id, SystemTime::now()))
+                        .await;
+                }
+                let what = format!("{sender} repeats {payment:?}: {answer:?}");
+                assert_eq!(spent(&cluster).await, before, "{what}");
+                let is_firsts_repeat = payment.stage == "recent" && payment.sender == sender;
+                assert!(
+                    answer.is_ok() || is_after_window || !is_firsts_repeat,
+                    "{what}"
+                );
+            }
+        }
+        assert_holds_nothing(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn only_a_party_is_shown_the_operators_old_transfer() {
+    let (cluster, payments) = migrated().await;
+    let uses = async |bank: u32, id| {
+        let client = cluster.client_as(&format!("certs/bank-{bank}"));
+        let found = client.find_transfers(Some(Sender::Own), &[id]).await;
+        found.unwrap().entries.len()
+    };
+    for stage in ["forgotten", "recent"] {
+        let id = find(&payments, [stage, "operator", "dated"]).id;
+        assert_eq!([uses(1, id).await, uses(3, id).await], [1, 0], "{stage}");
+    }
+
+    let id = find(&payments, ["recent", "operator", "undated"]).id;
+    let changed = Transfer::new(AccountId(1), AccountId(2), 6).with_id(id);
+    let answer = cluster.client_as("certs/bank-1").pay(changed).await;
+    assert!(matches!(answer, Err(Error::IdConflict(_))), "{answer:?}");
+}
+
+/// Below level 4 a leaf has the exact reason for a refusal.
+#[tokio::test]
+async fn a_payee_gets_no_receipt_that_shows_the_payers_lack_of_funds() {
+    let (cluster, _) = migrated().await;
+    let mut feed = cluster.client().read_log(0);
+    let entries = feed.next().await.unwrap().unwrap();
+    let is_refused = |it: &&Entry| it.outcome == Some(Outcome::InsufficientFunds);
+    let position = entries.iter().find(is_refused).unwrap().position;
+
+    let get = format!("receipt get --position {position}");
+    run_as(&cluster, "bank-3", &get).assert_ok();
+    assert_eq!(run_as(&cluster, "bank-2", &get).code, Some(4));
+}
+
+fn import(cluster: &Cluster, holder: &str, flags: &str, lines: &str) -> Ran {
+    let text = format!("from,to,amount,reference\n{lines}");
+    fs::write(cluster.root().join("file.csv"), text).unwrap();
+    run_as(cluster, holder, &format!("import file.csv {flags}"))
+}
+
+/// The line `1,2,5,000417`, as a spreadsheet saves it.
+const RESAVED: &str = "1,2,5,\"417\"\n";
+
+#[tokio::test]
+async fn a_file_that_was_imported_at_level_3_pays_nothing_again() {
+    let (cluster, _) = migrated().await;
+    let before = spent(&cluster).await;
+    let lines = "1,2,5,000417\n1,2,7,Rent\n";
+    for holder in ["bank-1", "operator"] {
+        let flags = "--name May-2027 --deadline 1h";
+        let said = import(&cluster, holder, flags, lines).assert_ok();
+        assert!(said.contains("0 accepted, 2 accepted earlier"), "{said}");
+        import(&cluster, holder, flags, RESAVED).assert_fails(2, "it resembles");
+    }
+    import(&cluster, "bank-1", "--name May-2027 --new", lines).assert_fails(2, "leave out --new");
+    assert_eq!(spent(&cluster).await, before);
+}
+
+#[tokio::test]
+async fn an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
+    let (cluster, _) = migrated().await;
+    let before = spent(&cluster).await;
+    for holder in ["bank-1", "operator"] {
+        for flags in ["", "--never-imported may"] {
+            let flags = format!("--name may --deadline 1h {flags}");
+            let ran = import(&cluster, holder, &flags, RESAVED);
+            assert_eq!(spent(&cluster).await, before, "it was paid twice");
+            ran.assert_fails(2, "line 2: it resembles");
+        }
+    }
+
+    // There are too many lines to search the archive for each, and the first is new.
+    let longer = format!("{}1,2,5,000417\n", "1,3,1,Fee\n".repeat(1999));
+    let ran = import(&cluster, "bank-1", "--name may --deadline 40s", &longer);
+    assert_eq!(spent(&cluster).await, before, "paid twice below new lines");
+    ran.assert_fails(6, "with --deadline ");
+    let said = import(&cluster, "operator", "--name may --deadline 1h", &longer).assert_ok();
+    assert!(said.contains("1999 accepted, 1 accepted earlier"), "{said}");
+    import(&cluster, "bank-1", "--name june --deadline 1h", RESAVED).assert_ok();
+    assert_eq!(spent(&cluster).await, before + 1999 + 5);
+}
+
+#[tokio::test]
+async fn a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word() {
+    let (cluster, _) = migrated().await;
+    let before = spent(&cluster).await;
+    let lines = String::from_iter((1..=1500).map(|it| format!("1,2,1,Salary {it}\n")));
+    let run = |flags: &str| {
+        import(
+            &cluster,
+            "bank-1",
+            &format!("{flags} --deadline 30s"),
+            &lines,
+        )
+    };
+
+    run("--name june").assert_fails(6, "give --never-imported \"june\"");
+    run("--name june --never-imported may").assert_fails(2, "the same name");
+    // A false word does not overrule a marker.
+    run("--name salaries --never-imported salaries").assert_fails(6, "with --deadline ");
+    assert_eq!(spent(&cluster).await, before);
+    run("--name june --never-imported june").assert_ok();
+    assert_eq!(spent(&cluster).await, before + 1500);
+}
