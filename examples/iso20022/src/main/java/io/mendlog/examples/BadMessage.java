@@ -19,8 +19,10 @@ final class BadMessage extends RuntimeException {
   static <T> T field(String name, Supplier<T> path) {
     try {
       return Objects.requireNonNull(path.get());
-    } catch (NullPointerException | IndexOutOfBoundsException | IllegalArgumentException absent) {
-      throw new BadMessage(name + " is missing or malformed");
+    } catch (NullPointerException | IndexOutOfBoundsException absent) {
+      throw new BadMessage(name + " is missing");
+    } catch (IllegalArgumentException malformed) {
+      throw new BadMessage(name + " is malformed");
     }
   }
 }

@@ -42,6 +42,7 @@ import java.util.stream.Stream;
 abstract class Gateway {
   private static final int SENDERS = 32;
   private static final int MAX_MESSAGE_BYTES = 4096;
+  private static final int MAX_FILE_BYTES = 65_536;
   private static final int POLL_MILLIS = 10;
   private static final int RETRY_MILLIS = 500;
   private static final Pattern UNDO_AFTER = Pattern.compile("you read after position (\\d+)");
@@ -265,7 +266,8 @@ abstract class Gateway {
 
   /** Gives the bank the pacs.002 for one of its own messages, which the labelled entry decided. */
   final void report(UUID id, String label, byte[] status) throws IOException {
-    out.deliver(id.toString(), "pacs.002", label, status, other -> !agree(status, other));
+    byte[] bare = Envelope.remove(status);
+    out.deliver(id.toString(), "pacs.002", label, bare, other -> !agree(bare, other));
   }
 
   private boolean agree(byte[] status, byte[] other) {
@@ -277,9 +279,13 @@ abstract class Gateway {
     }
   }
 
-  /** Gives the bank the message that tells it to credit a customer. */
+  /**
+   * Gives the bank the message that tells it to credit a customer. Another bank's envelope is left
+   * off, since nothing in it has been checked.
+   */
   final void deliver(UUID uetr, Entry entry, String kind, byte[] message) throws IOException {
-    out.deliver(uetr + "." + entry.position(), kind, label(entry), message, other -> false);
+    byte[] bare = Envelope.remove(message);
+    out.deliver(uetr + "." + entry.position(), kind, label(entry), bare, other -> false);
   }
 
   /** Sets aside a message from the feed that cannot be used, with what its entry really did. */
@@ -307,7 +313,11 @@ abstract class Gateway {
   final String nameOfHold(Transfer made) {
     boolean isOutgoing = made.debitAccount() == scheme.self.account();
     long other = isOutgoing ? made.creditAccount() : made.debitAccount();
-    return made.holdId().orElse(made.id()) + "." + Long.toUnsignedString(other) + ".xml";
+    return nameOfHold(made.holdId().orElse(made.id()), other);
+  }
+
+  static String nameOfHold(UUID id, long otherAccount) {
+    return id + "." + Long.toUnsignedString(otherAccount) + ".xml";
   }
 
   private static String reasonFor(Outcome outcome) {
@@ -341,8 +351,12 @@ abstract class Gateway {
   private static byte[] read(Path file) throws IOException {
     BadMessage.require(Files.isRegularFile(file), "it is not a regular file");
     try {
-      BadMessage.require(Files.size(file) <= MAX_MESSAGE_BYTES, "it is over 4,096 bytes");
-      return Files.readAllBytes(file);
+      BadMessage.require(
+          Files.size(file) <= MAX_FILE_BYTES,
+          "it is over 65,536 bytes: a message may have 4,096, and its envelope the rest");
+      byte[] message = Envelope.remove(Files.readAllBytes(file));
+      BadMessage.require(message.length <= MAX_MESSAGE_BYTES, "the message is over 4,096 bytes");
+      return message;
     } catch (AccessDeniedException | NoSuchFileException unreadable) {
       throw new BadMessage("it cannot be read: " + unreadable);
     }

@@ -8,6 +8,7 @@ import com.prowidesoftware.swift.model.mx.MxPacs00400109;
 import com.prowidesoftware.swift.model.mx.MxPacs00800108;
 import com.prowidesoftware.swift.model.mx.dic.ActiveCurrencyAndAmount;
 import com.prowidesoftware.swift.model.mx.dic.ActiveOrHistoricCurrencyAndAmount;
+import com.prowidesoftware.swift.model.mx.dic.BranchAndFinancialInstitutionIdentification6;
 import com.prowidesoftware.swift.model.mx.dic.FIToFICustomerCreditTransferV08;
 import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader90;
@@ -30,7 +31,11 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -89,22 +94,24 @@ final class Messages {
     }
   }
 
-  /** The parts of a pacs.004 that the gateways use. */
+  /** The parts of a pacs.004 that the gateways use. Its ID and its reason may be empty. */
   record Return(
       Subject subject,
       Quoted quoted,
       String id,
       Instant date,
-      Instant paymentDate,
+      Optional<Instant> paymentDate,
       long amount,
       String reason,
-      Scheme.Member payer) {
+      Optional<Scheme.Member> payer) {
     /** Requires that this message describes a return of the payment with this UETR. */
     Return describing(Transfer made, UUID uetr) {
       quoted.requirePayment(uetr, made.original().orElseThrow().amount());
       require(amount == made.amount(), "RtrdIntrBkSttlmAmt is not the ledger's amount");
       require(reason.equals(made.reason()), "RtrRsnInf is not the ledger's reason");
-      require(payer.account() == made.creditAccount(), "InstdAgt's account did not pay this");
+      require(
+          payer.stream().allMatch(it -> it.account() == made.creditAccount()),
+          "the account of the bank that it returns to did not pay this");
       return this;
     }
   }
@@ -126,17 +133,18 @@ final class Messages {
         header.getNbOfTxs(), header.getCtrlSum(), header.getTtlIntrBkSttlmAmt(), amount, scheme);
     var account = field("CdtrAcct", () -> it.getCdtrAcct().getId());
     require(account.getOthr() == null, "CdtrAcct must have an IBAN, and no other ID");
+    boolean isAccepted = it.getAccptncDtTm() != null;
     return new Payment(
         new Subject(
             PACS_008.name,
             shortText("MsgId", header::getMsgId),
             shortText("EndToEndId", () -> it.getPmtId().getEndToEndId()),
             uetr("UETR", () -> it.getPmtId().getUETR())),
-        date("AccptncDtTm", it::getAccptncDtTm),
+        isAccepted ? date("AccptncDtTm", it::getAccptncDtTm) : date("CreDtTm", header::getCreDtTm),
         amount,
-        scheme.member(field("DbtrAgt", () -> it.getDbtrAgt().getFinInstnId().getBICFI())),
-        scheme.member(field("CdtrAgt", () -> it.getCdtrAgt().getFinInstnId().getBICFI())),
-        field("CdtrAcct", account::getIBAN));
+        member("DbtrAgt", Stream.of(it.getDbtrAgt()), scheme),
+        member("CdtrAgt", Stream.of(it.getCdtrAgt()), scheme),
+        field("CdtrAcct's IBAN", account::getIBAN).toUpperCase(Locale.ROOT));
   }
 
   static Return readReturn(byte[] xml, Scheme scheme) {
@@ -160,18 +168,77 @@ final class Messages {
                 .toList());
     String endToEndId =
         quoted.endToEndIds().isEmpty() ? null : shortText("OrgnlEndToEndId", it::getOrgnlEndToEndId);
-    var reasons = it.getRtrRsnInf().stream().flatMap(given -> Stream.ofNullable(given.getRsn()));
     return new Return(
         new Subject(PACS_004.name, shortText("MsgId", header::getMsgId), endToEndId, quoted.uetr()),
         quoted,
-        field("RtrId", it::getRtrId),
+        Objects.requireNonNullElse(it.getRtrId(), ""),
         date("CreDtTm", header::getCreDtTm),
-        date(
-            "OrgnlIntrBkSttlmDt",
-            () -> it.getOrgnlIntrBkSttlmDt().atTime(12, 0).atOffset(ZoneOffset.UTC)),
+        paymentDate(message, it),
         amount,
-        soleReason("RtrRsnInf", reasons.map(ReturnReason5Choice::getCd)),
-        scheme.member(field("InstdAgt", () -> it.getInstdAgt().getFinInstnId().getBICFI())));
+        returnReason(message, it),
+        returnedTo(header, it, scheme));
+  }
+
+  /** When the payment was made, to within a day, from any of the places that a return has for it. */
+  private static Optional<Instant> paymentDate(PaymentReturnV09 message, PaymentTransaction112 it) {
+    var settled =
+        Stream.concat(
+                Stream.ofNullable(it.getOrgnlIntrBkSttlmDt()),
+                in(it.getOrgnlTxRef(), reference -> reference.getIntrBkSttlmDt()))
+            .map(day -> day.atTime(12, 0).atOffset(ZoneOffset.UTC));
+    var created =
+        Stream.concat(
+            in(it.getOrgnlGrpInf(), group -> group.getOrgnlCreDtTm()),
+            in(message.getOrgnlGrpInf(), group -> group.getOrgnlCreDtTm()));
+    return Stream.concat(settled, created)
+        .findFirst()
+        .map(given -> date("the payment's date", () -> given));
+  }
+
+  /** The first reason that has a code, which is all that the ledger records. */
+  private static String returnReason(PaymentReturnV09 message, PaymentTransaction112 it) {
+    var ofGroup = in(message.getOrgnlGrpInf(), group -> group.getRtrRsnInf()).flatMap(List::stream);
+    return Stream.concat(it.getRtrRsnInf().stream(), ofGroup)
+        .flatMap(given -> in(given.getRsn(), ReturnReason5Choice::getCd))
+        .findFirst()
+        .orElse("");
+  }
+
+  /** The bank that made the payment, if the return names it. */
+  private static Optional<Scheme.Member> returnedTo(
+      GroupHeader90 header, PaymentTransaction112 it, Scheme scheme) {
+    var instructed = Stream.of(it.getInstdAgt(), header.getInstdAgt()).filter(Objects::nonNull);
+    var ofPayment =
+        Stream.concat(
+            in(it.getOrgnlTxRef(), reference -> reference.getDbtrAgt()),
+            in(it.getRtrChain(), chain -> chain.getCdtrAgt()));
+    // InstdAgt may be the clearing house, which is no member. Every member that is named must agree.
+    var agents = Stream.concat(instructed, ofPayment).toList();
+    if (agents.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(member("the payer's agent", agents.stream(), scheme));
+  }
+
+  private static Scheme.Member member(
+      String name, Stream<BranchAndFinancialInstitutionIdentification6> agents, Scheme scheme) {
+    var ids =
+        agents
+            .map(agent -> agent.getFinInstnId())
+            .flatMap(
+                bank ->
+                    Stream.of(
+                        Stream.ofNullable(bank.getBICFI()),
+                        in(bank.getClrSysMmbId(), id -> id.getMmbId()),
+                        Stream.ofNullable(bank.getLEI()),
+                        in(bank.getOthr(), other -> other.getId())))
+            .flatMap(Function.identity());
+    return scheme.member(name, ids.distinct().toList());
+  }
+
+  /** An optional element of an optional element. */
+  private static <P, T> Stream<T> in(P parent, Function<P, T> child) {
+    return Stream.ofNullable(parent).flatMap(it -> Stream.ofNullable(child.apply(it)));
   }
 
   static Status readStatus(byte[] xml, Scheme scheme) {
@@ -288,7 +355,7 @@ final class Messages {
 
   private static Stream<ActiveOrHistoricCurrencyAndAmount> amountIn(
       OriginalTransactionReference28 reference) {
-    return Stream.ofNullable(reference).flatMap(it -> Stream.ofNullable(it.getIntrBkSttlmAmt()));
+    return in(reference, it -> it.getIntrBkSttlmAmt());
   }
 
   private static long minorUnits(ActiveOrHistoricCurrencyAndAmount amount, Scheme scheme) {

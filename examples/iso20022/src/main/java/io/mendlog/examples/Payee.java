@@ -11,9 +11,12 @@ import io.mendlog.client.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +28,7 @@ import java.util.regex.Pattern;
  */
 public final class Payee extends Gateway {
   private static final int HOLDS_PER_PAGE = 100;
-  private static final Pattern IBAN = Pattern.compile("[A-Z]{2}\\d{2}[A-Z0-9]{1,30}");
+  private static final Pattern IBAN = Pattern.compile("[A-Z]{2}\\d{2}[a-zA-Z0-9]{1,30}");
 
   /** What an editor or a spreadsheet may put around an IBAN, or between its groups. */
   private static final Pattern PADDING = Pattern.compile("[\\h\\uFEFF\"]|[,;]+$");
@@ -46,7 +49,7 @@ public final class Payee extends Gateway {
     for (String line : new String(Files.readAllBytes(file), UTF_8).lines().toList()) {
       String iban = PADDING.matcher(line).replaceAll("").split("#", 2)[0];
       if (IBAN.matcher(iban).matches()) {
-        ibans.add(iban);
+        ibans.add(iban.toUpperCase(Locale.ROOT));
       } else if (!iban.isEmpty()) {
         throw new IOException(
             file + " must be UTF-8, with one IBAN or a # comment on each line, but has: " + line);
@@ -163,9 +166,12 @@ public final class Payee extends Gateway {
   void send(byte[] message) throws IOException, InterruptedException {
     Messages.Return wanted = Messages.readReturn(message, scheme);
     UUID uetr = wanted.subject().uetr();
-    int payer = wanted.payer().bank();
+    Scheme.Member member = wanted.payer().orElseGet(() -> payerOf(uetr));
+    int payer = member.bank();
+    Optional<Instant> given = wanted.paymentDate();
+    Instant paymentDate = given.isPresent() ? given.get() : dateOf(uetr, member);
     Transfer transfer =
-        Client.await(ledger.returnable(Sender.bank(payer), uetr, wanted.paymentDate()))
+        Client.await(ledger.returnable(Sender.bank(payer), uetr, paymentDate))
             .payBack(wanted.amount())
             .withId(idFor("return " + payer + " " + uetr + " " + wanted.id()), wanted.date())
             .withReason(wanted.reason())
@@ -174,6 +180,28 @@ public final class Payee extends Gateway {
         transfer.debitAccount() == scheme.self.account(),
         "that payment was not made to this gateway's account");
     pay(transfer, wanted.describing(transfer, originalId(transfer)).subject());
+  }
+
+  /** The member that paid under a UETR, for a return that does not say. */
+  private Scheme.Member payerOf(UUID uetr) {
+    List<Scheme.Member> payers =
+        scheme.members().stream()
+            .filter(member -> payments.has(nameOfHold(uetr, member.account())))
+            .toList();
+    BadMessage.require(
+        payers.size() == 1,
+        "it needs InstdAgt, since this gateway has had payments with its UETR from %d banks"
+            .formatted(payers.size()));
+    return payers.get(0);
+  }
+
+  /** The date of a member's payment, for a return that does not say. */
+  private Instant dateOf(UUID uetr, Scheme.Member payer) throws IOException {
+    byte[] message = payments.get(nameOfHold(uetr, payer.account())).orElse(new byte[0]);
+    BadMessage.require(
+        message.length > 0,
+        "it needs OrgnlIntrBkSttlmDt, since this gateway has had no payment with its UETR");
+    return Messages.readPayment(message, scheme).date();
   }
 
   private void confirmReturn(Entry entry, Transfer made) throws IOException {

@@ -4,26 +4,41 @@ import io.mendlog.client.AccountState;
 import io.mendlog.client.Client;
 import io.mendlog.client.Tls;
 import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** A gateway's settings: how to reach the ledger, and who the scheme's members are. */
 final class Scheme {
   /** A bank's number in the ledger, and its settlement account. */
   record Member(int bank, long account) {}
 
+  private static final Pattern BRANCH_BIC =
+      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{5}");
+
   private final Properties settings = new Properties();
+  private final Map<String, Member> members = new HashMap<>();
   final Currency currency;
   final Duration timeout;
   final Member self;
 
   Scheme(Path file) throws IOException {
-    try (var reader = Files.newBufferedReader(file)) {
-      settings.load(reader);
+    settings.load(new StringReader(Files.readString(file).replaceFirst("^\\uFEFF", "")));
+    for (String key : settings.stringPropertyNames()) {
+      if (key.endsWith(".bank") || key.endsWith(".account")) {
+        addMember(key.substring(0, key.lastIndexOf('.')));
+      }
     }
     currency = Currency.getInstance(setting("currency"));
     if (currency.getDefaultFractionDigits() < 0) {
@@ -31,7 +46,7 @@ final class Scheme {
           "ISO 4217 gives " + currency + " no minor unit, so its amounts cannot be converted");
     }
     timeout = Duration.ofSeconds(Long.parseLong(setting("timeout-seconds")));
-    self = member(setting("bic"));
+    self = member("the setting bic", List.of(setting("bic")));
   }
 
   Client connect() {
@@ -52,12 +67,45 @@ final class Scheme {
                         .formatted(self.bank(), currency, self.account())));
   }
 
-  /** The member with a BIC. A branch that has no settings of its own has its head office's. */
-  Member member(String bic) {
-    boolean isUnlistedBranch = bic.length() == 11 && !settings.containsKey(bic + ".bank");
-    String key = isUnlistedBranch ? bic.substring(0, 8) : bic;
-    return new Member(
-        Integer.parseInt(setting(key + ".bank")), Long.parseLong(setting(key + ".account")));
+  private void addMember(String id) {
+    var member =
+        new Member(
+            BadMessage.field(id + ".bank", () -> Integer.parseInt(setting(id + ".bank"))),
+            BadMessage.field(
+                id + ".account", () -> Long.parseUnsignedLong(setting(id + ".account"))));
+    Member other = members.put(canonical(id), member);
+    if (other != null && !other.equals(member)) {
+      throw new IllegalArgumentException(
+          "gateway.properties gives " + canonical(id) + " two different banks or accounts");
+    }
+  }
+
+  /** A BIC that ends in XXX names the head office, as its first eight characters do. */
+  private static String canonical(String id) {
+    String upper = id.strip().toUpperCase(Locale.ROOT);
+    boolean isHeadOffice = BRANCH_BIC.matcher(upper).matches() && upper.endsWith("XXX");
+    return isHeadOffice ? upper.substring(0, 8) : upper;
+  }
+
+  Set<Member> members() {
+    return Set.copyOf(members.values());
+  }
+
+  /** The one member that an agent's IDs name. IDs that the settings do not list are ignored. */
+  Member member(String agent, List<String> ids) {
+    BadMessage.require(!ids.isEmpty(), agent + " has no BICFI, MmbId, LEI or other ID");
+    List<Member> named = ids.stream().flatMap(id -> listed(id).stream()).distinct().toList();
+    String given = agent + " is " + String.join(" and ", ids);
+    BadMessage.require(!named.isEmpty(), given + ", which gateway.properties does not list");
+    BadMessage.require(named.size() == 1, given + ", which are different members");
+    return named.get(0);
+  }
+
+  /** A branch that has no settings of its own has its head office's. */
+  private Optional<Member> listed(String id) {
+    String key = canonical(id);
+    boolean isUnlistedBranch = BRANCH_BIC.matcher(key).matches() && !members.containsKey(key);
+    return Optional.ofNullable(members.get(isUnlistedBranch ? key.substring(0, 8) : key));
   }
 
   long minorUnits(BigDecimal amount, String code) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -24,6 +25,8 @@ import javax.xml.transform.stream.StreamResult;
 import javax.xml.transform.stream.StreamSource;
 import javax.xml.validation.Schema;
 import javax.xml.validation.SchemaFactory;
+import org.w3c.dom.Document;
+import org.w3c.dom.Element;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -38,6 +41,9 @@ final class Xml<T extends AbstractMX> {
   static {
     JaxbContextLoader.INSTANCE.setCacheImpl(new JaxbContextCacheImpl());
   }
+
+  /** Far more than any message needs. Deeper nesting would overflow the libraries' stacks. */
+  private static final int MAX_DEPTH = 100;
 
   /** The model's classes have no namespace and no root, so this replaces their schema's start. */
   private static final String SCHEMA_START =
@@ -87,10 +93,11 @@ final class Xml<T extends AbstractMX> {
   }
 
   /** Parses XML in any encoding. It may be another bank's, so it may define no entities. */
-  T parse(byte[] xml) {
+  static Document tree(byte[] xml) {
     try {
       var factory = DocumentBuilderFactory.newDefaultNSInstance();
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      factory.setAttribute("jdk.xml.maxElementDepth", MAX_DEPTH);
       factory.setCoalescing(true);
       factory.setIgnoringComments(true);
       var parser = factory.newDocumentBuilder();
@@ -98,9 +105,21 @@ final class Xml<T extends AbstractMX> {
       var document = parser.parse(new ByteArrayInputStream(xml));
       // XML 1.1 allows control characters, which an answer in XML 1.0 could not quote.
       require(document.getXmlVersion().equals("1.0"), "it is not XML 1.0");
-      var root = document.getDocumentElement();
-      require(namespace.equals(root.getNamespaceURI()), "it is not a " + name);
-      validate(new DOMSource(document));
+      return document;
+    } catch (SAXException | IOException malformed) {
+      throw new BadMessage("the XML is malformed: " + malformed.getMessage());
+    } catch (ParserConfigurationException unsupported) {
+      throw new IllegalStateException(unsupported);
+    }
+  }
+
+  /** Reads a message of this kind, which may be in an envelope. */
+  T parse(byte[] xml) {
+    try {
+      Element root = Envelope.messageIn(tree(xml));
+      String given = Objects.requireNonNullElse(root.getNamespaceURI(), "missing");
+      require(namespace.equals(given), "it is not a " + name + ": its namespace is " + given);
+      validate(new DOMSource(root));
       AbstractMX message = AbstractMX.parse(root);
       require(type.isInstance(message), "it is not a " + name);
       return type.cast(message);
@@ -108,8 +127,6 @@ final class Xml<T extends AbstractMX> {
       throw refused;
     } catch (SAXException | IOException | RuntimeException malformed) {
       throw new BadMessage("the XML is malformed: " + malformed.getMessage());
-    } catch (ParserConfigurationException unsupported) {
-      throw new IllegalStateException(unsupported);
     }
   }
 
