@@ -790,3 +790,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W310](W310.md) | An older note of a member's stores replaces a newer one | open |
 | [Y1](Y1.md) | A copy serves if its file system has no birth times | fixed |
 | [Z2](Z2.md) | `member replace` beside two failed disks stops the cluster | fixed |
+| [Y7](Y7.md) | A gateway takes a BIC with `XXX` for another bank | fixed |
+| [Y8](Y8.md) | A gateway says that fields which are present are missing | fixed |
+| [Z6](Z6.md) | A statement for a past time shows today's balance | fixed |
+| [Z11](Z11.md) | A cap in a misspelt currency is confirmed | fixed |

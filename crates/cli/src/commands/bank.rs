@@ -7,7 +7,7 @@ use mendlog_client::{BankPosition, BankState, BankStatus, Control, Positions};
 use super::account::parse_bank;
 use super::controls::Controlling;
 use crate::connect::Cluster;
-use crate::error::Result;
+use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::payment::parse_amount;
 
@@ -68,6 +68,8 @@ struct Status {
     #[arg(value_parser = parse_bank)]
     bank: u32,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     controlling: Controlling,
 }
 
@@ -77,7 +79,50 @@ struct Own {
     #[arg(value_parser = parse_bank)]
     bank: Option<u32>,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     controlling: Controlling,
+}
+
+/// Guards against a mistyped bank or currency. The ledger takes a control for any bank, so it would
+/// confirm one that leaves the bank that was meant as it was.
+#[derive(clap::Args)]
+struct Spelling {
+    /// Go ahead although the bank has no such account yet
+    #[arg(long)]
+    in_advance: bool,
+}
+
+impl Spelling {
+    /// Fails unless the ledger already knows each bank, and knows it in `currency` if one is given.
+    async fn check(&self, cluster: &Cluster, banks: &[u32], currency: Option<&str>) -> Result {
+        if self.in_advance || banks.is_empty() {
+            return Ok(());
+        }
+        let client = cluster.client()?;
+        for &bank in banks {
+            // A bank that asks about another is shown nothing, and the ledger refuses its control.
+            let Some(state) = client.positions(Some(bank)).await?.banks.pop() else {
+                continue;
+            };
+            let positions = state.positions.iter();
+            let used: Vec<&str> = positions.map(|it| it.totals.currency.as_str()).collect();
+            let problem = match currency {
+                None if state.status != BankStatus::Active => continue,
+                _ if used.is_empty() => "no account".to_owned(),
+                Some(code) if !used.contains(&code) => {
+                    format!("no account in {code}, only in {}", used.join(" and "))
+                }
+                _ => continue,
+            };
+            return Err(
+                Error::new(format!("nothing was changed: bank {bank} has {problem}"))
+                    .help("correct it, or add --in-advance if the account will be opened later")
+                    .exit(Exit::NotFound),
+            );
+        }
+        Ok(())
+    }
 }
 
 /// Set or remove banks' net debit caps; only the operator may
@@ -103,6 +148,8 @@ struct Cap {
     /// Remove the cap
     #[arg(long, conflicts_with = "amount")]
     none: bool,
+    #[command(flatten)]
+    spelling: Spelling,
     #[command(flatten)]
     controlling: Controlling,
 }
@@ -155,6 +202,9 @@ pub async fn run(args: Args) -> Result {
             args.controlling.send([control]).await
         }
         Action::Cap(args) => {
+            let cluster = &args.controlling.cluster;
+            let currency = Some(args.currency.as_str());
+            args.spelling.check(cluster, &args.banks, currency).await?;
             let controls = args.banks.iter().map(|&bank| Control::SetNetDebitCap {
                 bank,
                 currency: args.currency.clone(),
@@ -167,6 +217,10 @@ pub async fn run(args: Args) -> Result {
 
 impl Own {
     async fn set(self, firm_only: Option<bool>, signed_off: Option<bool>) -> Result {
+        let cluster = &self.controlling.cluster;
+        self.spelling
+            .check(cluster, self.bank.as_slice(), None)
+            .await?;
         let control = Control::SetReceiving {
             bank: self.bank,
             firm_only,
@@ -179,6 +233,8 @@ impl Own {
 impl Status {
     async fn set(self, status: BankStatus) -> Result {
         let bank = self.bank;
+        let cluster = &self.controlling.cluster;
+        self.spelling.check(cluster, &[bank], None).await?;
         self.controlling
             .send([Control::SetBankStatus { bank, status }])
             .await

@@ -69,6 +69,7 @@ mod stores;
 mod tls;
 mod transfer_ids;
 mod tutorial;
+mod typing_mistakes;
 mod unreadable;
 mod upgrades;
 mod volatile_storage;

@@ -1,0 +1,54 @@
+//! Commands must not confirm, or show, something other than what the person meant.
+
+use std::time::SystemTime;
+
+use serde_json::Value;
+
+use crate::cluster::Cluster;
+use crate::scheme::run_as;
+
+#[tokio::test]
+async fn a_control_for_a_bank_or_currency_with_no_account_needs_in_advance() {
+    let cluster = Cluster::secure(1).await;
+    let run = |line: &str| run_as(&cluster, "operator", line);
+    let before = run("bank show").assert_ok();
+    run("bank cap 1 --currency GPB --amount 5").assert_fails(4, "no account in GPB, only in GBP");
+    run("bank cap 1 --currency GPB --none").assert_fails(4, "no account in GPB");
+    run("bank cap 1 71 --currency GBP --amount 5").assert_fails(4, "bank 71 has no account");
+    for action in ["suspend", "release", "resume", "sign-off", "firm-only"] {
+        run(&format!("bank {action} 71")).assert_fails(4, "bank 71 has no account");
+    }
+    assert_eq!(run("bank show").assert_ok(), before);
+
+    run("bank suspend 72 --in-advance").assert_ok();
+    run("bank resume 72").assert_ok();
+    run("bank cap 71 --currency GBP --amount 5 --in-advance").assert_ok();
+    run("account create 71 --bank 71 --currency GBP --overdraft-limit 100").assert_ok();
+    run("pay --from 71 --to 2 --amount 6").assert_fails(3, "net debit cap");
+}
+
+#[tokio::test]
+async fn a_statement_of_a_past_range_shows_the_balance_then() {
+    let cluster = Cluster::secure(1).await;
+    let run = |line: &str| run_as(&cluster, "operator", line).assert_ok();
+    let json = |line: &str| serde_json::from_str::<Value>(&run(&format!("{line} --json"))).unwrap();
+    let first = json("pay --from 1 --to 2 --amount 70")["position"].take();
+    let between = humantime::format_rfc3339_nanos(SystemTime::now());
+    run("pay --from 1 --to 2 --amount 707");
+
+    for (range, balance) in [
+        ("--until 2020-01-01".to_owned(), 0),
+        (format!("--before {first}"), 0),
+        (format!("--until {between} --limit 1"), 70),
+        (format!("--since {between} --until {between}"), 70),
+    ] {
+        let text = run(&format!("statement 2 {range}"));
+        let line = text.lines().nth(1).unwrap();
+        assert!(line.starts_with("balance "), "{text}");
+        assert!(line.ends_with(&format!(": {balance}")), "{text}");
+        assert!(!text.contains("AVAILABLE"), "{text}");
+        let shown = json(&format!("statement 2 {range}"));
+        assert_eq!(shown["closing_balance"], balance);
+    }
+    assert!(run("statement 2 --until 2200-01-01").contains(": 777 so far"));
+}
