@@ -15,6 +15,9 @@ if ! command -v apt-get >/dev/null || ! "${as_root[@]}" true 2>/dev/null; then
     echo "help: install it yourself, as in: sudo apt-get install ${missing[*]}" >&2
     exit 1
 fi
+# The parts of `make test` run side by side, and `apt-get update` does not wait for its lock.
+exec 9<"$0"
+flock 9
 apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=120)
 "${apt[@]}" update
 "${apt[@]}" install --yes --no-install-recommends "${missing[@]}" >/dev/null

@@ -6,6 +6,9 @@ cd "$(dirname "$0")/.."
 
 # Installing Debian's package would also start a Prometheus server, so it is only unpacked, under target/.
 unpack() (
+    # The lock under which need.sh runs apt-get.
+    exec 9<scripts/need.sh
+    flock 9
     mkdir -p target/prometheus
     cd target/prometheus
     download() { apt-get -qq download "$1" || apt-get -qq download prometheus; }
