@@ -25,6 +25,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [replica-structure.md](replica-structure.md) | One place for timeouts, one failure detector, no import cycles, and invariants in release builds |
 | [owners.md](owners.md) | Dividing the replica into a life cycle and six owners, and membership as a value |
 | [replica-crates.md](replica-crates.md) | Moving the replica's lower layers into crates of their own |
+| [quick-ci.md](quick-ci.md) | Halving `make test` |
+| [level-6.md](level-6.md) | What level 6 and wire version 14 contain |
 | [planted-bugs-in-one-build.md](planted-bugs-in-one-build.md) | Compiling every planted bug behind a switch, and the tests that had stopped catching theirs |
 | [seats-model.md](seats-model.md) | The model of replacing members, and what each rule prevents |
 | [operating-members.md](operating-members.md) | Members' addresses, clients, receipt keys and recovery, outside the core |

@@ -2,6 +2,7 @@
 
 use mendlog_sim::evaluation::{Experiment, Layout, Verdict, repair_cost};
 use mendlog_store::BLOCK_SIZE;
+use rayon::prelude::*;
 
 /// Runs these cases, and returns how many recovered and how many refused writes.
 fn count_verdicts(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (usize, usize) {
@@ -10,6 +11,7 @@ fn count_verdicts(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (
         verdict.unwrap_or_else(|_| panic!("case {case} of {experiment:?} went wrong"))
             == Verdict::Recovered
     };
+    let cases = Vec::from_iter(cases).into_par_iter();
     let (recovered, refused): (Vec<_>, Vec<_>) = cases.partition(run);
     (recovered.len(), refused.len())
 }

@@ -21,6 +21,7 @@ use mendlog_sim::{
 };
 use mendlog_state::{Found, Query};
 use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
+use rayon::prelude::*;
 
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
@@ -871,12 +872,15 @@ fn files_that_cannot_be_read_are_an_error_and_not_an_empty_disk() {
 
 fn disasters(seeds: Range<u64>, replicas: u8) -> Coverage {
     let mut coverage = Coverage::default();
-    for seed in seeds {
-        let run = std::panic::catch_unwind(|| simulate_disaster(seed, replicas, Trace::Off))
-            .unwrap_or_else(|_| {
+    let run = |seed| {
+        std::panic::catch_unwind(|| simulate_disaster(seed, replicas, Trace::Off)).unwrap_or_else(
+            |_| {
                 let flags = format!("--clusters 1 --seed {seed} --replicas {replicas} --trace");
                 panic!("replay it with: mendlog simulate --disasters {flags}")
-            });
+            },
+        )
+    };
+    for run in seeds.into_par_iter().map(run).collect::<Vec<_>>() {
         coverage.add(&run.coverage);
     }
     coverage
