@@ -148,6 +148,11 @@ class Forms(unittest.TestCase):
         self.command("bank-1", f"hold --firm --from=1 --to=2 --amount=1 {flags}")
         self.assertEqual(self.payee.receive("pacs.008", uetr).cents, 1)
 
+    def test_payments_and_returns_count_toward_no_limit_of_ids(self):
+        self.assertEqual(self.hand_in(self.payee, text("pacs.004", self.paid(), 1)), "ACSC")
+        for bank in (1, 2):
+            self.assertEqual(json.loads(self.command(f"bank-{bank}", "limits show --json"))["undated_ids"], 0)
+
     def test_a_return_is_read_in_every_form(self):
         today = datetime.now(UTC).date()
         group = "<OrgnlGrpInf><OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>{}</OrgnlGrpInf>"

@@ -173,7 +173,8 @@ public final class Payee extends Gateway {
     Transfer transfer =
         Client.await(ledger.returnable(Sender.bank(payer), uetr, paymentDate))
             .payBack(wanted.amount())
-            .withId(idFor("return " + payer + " " + uetr + " " + wanted.id()), wanted.date())
+            .withIdAndOriginalDate(
+                idFor("return " + payer + " " + uetr + " " + wanted.id()), wanted.date())
             .withReason(wanted.reason())
             .withAttachment(message);
     BadMessage.require(

@@ -40,7 +40,7 @@ public final class Payer extends Gateway {
     long payee = payment.payee().account();
     Transfer hold =
         Transfer.firmHold(scheme.self.account(), payee, payment.amount(), scheme.timeout)
-            .withId(payment.subject().uetr(), payment.date())
+            .withIdAndOriginalDate(payment.subject().uetr(), payment.date())
             .withReference(payment.subject().endToEndId())
             .withAttachment(message);
     pay(hold, payment.describing(hold).subject());
