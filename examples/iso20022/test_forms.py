@@ -29,7 +29,7 @@ def text(kind, uetr, cents):
 
 def edited(original, *changes):
     for pattern, replacement in changes:
-        original, count = re.subn(pattern, replacement, original, flags=re.S)
+        original, count = re.subn(pattern, replacement, original, flags=re.DOTALL)
         assert count, pattern
     return original
 
