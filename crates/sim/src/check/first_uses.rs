@@ -66,21 +66,21 @@ pub(super) fn check_logged(model: &Model, log: &[Entry], first: Position, repeat
     }
 }
 
-/// Whether `repeats` is a true answer about transfers that have yet to be sent.
-pub(super) fn is_right_before_sending(
+/// Checks an answer about transfers that have yet to be sent. `log` ends at its position.
+pub(super) fn check_unsent(
     model: &Model,
     log: &[Entry],
     caller: Caller,
     question: &FirstOutcomes,
     repeats: &[Repeat],
-) -> bool {
+) {
     let request = &question.request;
     let mut follows_link = false;
-    let mut items = request
+    let items = request
         .operations()
         .zip(request.annexed_items())
         .enumerate();
-    items.all(|(index, (operation, (_, annex)))| {
+    for (index, (operation, (_, annex))) in items {
         let transfer = *operation.as_transfer().expect("it asks about transfers");
         let asked = Asked {
             model,
@@ -90,12 +90,19 @@ pub(super) fn is_right_before_sending(
             annex,
             follows_link: std::mem::replace(&mut follows_link, transfer.linked),
         };
-        match repeats.iter().find(|it| it.0 == index) {
-            Some((_, FirstUse::Unknown)) => !question.may_wait,
-            Some(&(_, told)) => asked.is_true(told),
+        let told = repeats.iter().find(|it| it.0 == index).map(|it| it.1);
+        let is_true = match told {
+            Some(FirstUse::Unknown) => !question.may_wait,
+            Some(told) => asked.is_true(told),
             None => asked.own_uses().all(|it| !is_decided(it)),
-        }
-    })
+        };
+        ensure!(
+            is_true,
+            Guarantee::Once,
+            "{caller:?} was told {told:?} of {transfer:?}, although its ID's uses were {:?}",
+            Vec::from_iter(asked.uses())
+        );
+    }
 }
 
 /// One transfer, and the log before it.
@@ -115,10 +122,17 @@ impl Asked<'_> {
         let is_shown = |entry: &Entry, outcome| {
             outcome_of(&looked_up(self.model, self.caller, entry)) == outcome
         };
+        // The operator can repeat one bank's leg of a payment, and have paid another bank's.
+        let belies = |own: &Entry, refusal: Option<&Entry>| {
+            was_paid(own)
+                && (refusal.is_none_or(|it| it.sender() == own.sender())
+                    || transfer_of(own).is_some_and(|it| it.debit == self.transfer.debit))
+        };
         match told {
             FirstUse::Same(position, outcome) => at(position).is_some_and(|first| {
+                let mut uses = self.remembered_uses();
                 let hides_payment =
-                    outcome != Outcome::Accepted && self.remembered_uses().any(was_paid);
+                    outcome != Outcome::Accepted && uses.any(|it| belies(it, Some(first)));
                 self.is_same(first)
                     && is_decided(first)
                     && is_shown(first, outcome)
@@ -141,7 +155,7 @@ impl Asked<'_> {
             FirstUse::NeverRan(attempt) => {
                 let is_attempt = |it: &Entry| self.is_same(it) && outcome_of(it) == Outcome::TooOld;
                 // Such an answer sends the caller to pay under a new ID, so no age excuses a miss.
-                !self.own_uses().any(was_paid)
+                !self.own_uses().any(|it| belies(it, attempt.and_then(at)))
                     && self
                         .own_uses()
                         .all(|it| !is_decided(it) || !self.is_same(it))

@@ -697,14 +697,13 @@ impl Replay<'_> {
             "call {call} saw half a request, at {position}"
         );
         let (model, log) = (&self.model, &self.log[..self.done]);
-        let is_right = match (query, found) {
-            (Query::FirstOutcomes(question), Found::FirstOutcomes { repeats, .. }) => {
-                first_uses::is_right_before_sending(model, log, caller, question, repeats)
-            }
-            _ => reads::is_right(model, log, caller, query, found),
-        };
+        if let (Query::FirstOutcomes(question), Found::FirstOutcomes { repeats, .. }) =
+            (query, found)
+        {
+            return first_uses::check_unsent(model, log, caller, question, repeats);
+        }
         ensure!(
-            is_right,
+            reads::is_right(model, log, caller, query, found),
             Guarantee::Verified,
             "call {call}, {query:?} by {caller:?}, got an answer that the log does not bear out: {answer:?}"
         );
