@@ -17,3 +17,5 @@ a false payment, so that fix stays. [A54](A54.md), [A55](A55.md), [A58](A58.md) 
 
 **Tried again.** Logging each change does not help, since a copy logs its own. Trusting a disk whose machine's watermark has its log would let in a copy's payments if its founding directory came with it.
 `rule_17_after_two_changes_of_addresses_the_operator_can_keep_the_longer_log_or_leave_it_out` builds both histories from the same disks. The status names the cause in each, and both ways out work.
+
+**Machine IDs do not end it.** Trusting every listed machine was rejected by reading: an image that ran under the same names with another CA is listed too, and only its environment tells it apart.

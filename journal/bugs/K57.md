@@ -2,6 +2,8 @@
 
 **Status:** open, partly fixed
 
+**Since [one machine for each member](../one-machine.md),** a copy of the directories cannot run, and so seats nobody. What remains takes images, or a cluster with no founding files.
+
 **Found by** a review of the known limits, by a model.
 
 **How it showed.** A standby ran on the disk of a copy that had seated it. It never stopped, and five voters with right disks started cold and served nothing.

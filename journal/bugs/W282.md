@@ -1,6 +1,6 @@
 # W282: a start on old machines offers no way on, if a standby was added since
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model.
 
@@ -8,8 +8,8 @@
 
 Seed 1000000006001420 of three replicas ends with the same status, with only one old disk. It was not traced.
 
-**Cause.** By reading, a doubted list of members keeps them out of view changes even if it changes no seat, so the doubt that offers `accept-log` is never reached.
+**Cause.** A doubted list of members kept them out of view changes even if it changed no seat, so the doubt that offers `accept-log` was never reached.
 
-**Fix.** None was tried. Nor was `mendlog recover`.
+**Fix.** In a cold start, rosters that differ only in their standbys raise no doubt. Neither can unseat a voter, and lineages still keep a copy's log from being chosen. That seed was not run again, since later changes have altered what it does.
 
-**Test.** `known_bug_w282_accept_log_ends_that_wait_although_a_standby_was_added`. `accept_log_ends_the_wait_of_three_old_machines` is its control.
+**Test.** `accept_log_ends_that_wait_although_standbys_were_added`, `a_copy_that_has_added_a_standby_brings_neither_it_nor_a_payment_into_a_cold_start`

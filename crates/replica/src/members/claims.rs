@@ -286,11 +286,12 @@ impl Claims {
             }
             if is_news && !is_warm {
                 let deniers = deniers(roster, witnesses.clone());
-                if cx.members.is_witness_set(deniers) {
-                    // No real change can have been missed by every seat.
-                    if deniers != cx.members.voters() {
-                        verdict.doubted = Some(member);
-                    }
+                // No real change can have been missed by every seat.
+                if deniers == cx.members.voters() {
+                    continue;
+                }
+                if cx.members.is_witness_set(deniers) && !has_same_voters(roster, &known.roster) {
+                    verdict.doubted = Some(member);
                     continue;
                 }
             }
@@ -350,10 +351,12 @@ impl Claims {
         let is_denied_from_within = witnesses.clone().any(|it| {
             is_seated(it.member) && *it.roster != known.roster && it.lacks(start_of(&known.roster))
         });
+        let mut rosters = witnesses.clone().map(|it| it.roster);
+        let is_left_to_the_start = !is_warm && rosters.all(|it| has_same_voters(it, &known.roster));
         let deniers = deniers(&known.roster, witnesses);
-        let is_denied = deniers == cx.members.voters()
-            || is_denied_from_within && cx.members.is_majority(deniers)
+        let is_outvoted = is_denied_from_within && cx.members.is_majority(deniers)
             || !is_warm && cx.members.is_witness_set(deniers);
+        let is_denied = deniers == cx.members.voters() || is_outvoted && !is_left_to_the_start;
         if verdict.effective == known.roster && is_denied {
             verdict.doubted = Some(cx.member);
         }
@@ -392,6 +395,13 @@ pub(super) fn is_later(roster: &Roster, other: &Roster) -> bool {
 
 fn seats(roster: &Roster, member: MemberId) -> bool {
     roster.place_of(member).is_some_and(|it| roster.is_seat(it))
+}
+
+/// Whether two rosters differ only in their standbys. Neither can then unseat a voter, so the choice
+/// of a log settles which is real, and can ask the operator.
+fn has_same_voters(roster: &Roster, other: &Roster) -> bool {
+    let mut seats = ReplicaSet::all(roster.seats()).iter();
+    seats.all(|it| roster.holder(it) == other.holder(it))
 }
 
 /// Whether so many of a roster's voters have it that they and an empty replica could start a view:

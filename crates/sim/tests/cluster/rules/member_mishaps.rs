@@ -740,7 +740,7 @@ fn assert_old_disks_wait_for_unreached_successors(are_known: bool) {
 /// Starts without a voter, adds `standbys`, rolls three other machines back whole, and starts all.
 fn assert_accept_log_ends_the_wait(standbys: &[u8]) {
     let mut cluster = Cluster::with(Setup {
-        spares: 1,
+        spares: 2,
         ..Setup::of(6)
     });
     cluster.assert_serves().assert_converges();
@@ -769,7 +769,32 @@ fn accept_log_ends_the_wait_of_three_old_machines() {
 }
 
 #[test]
-#[should_panic(expected = "no way on is offered")]
-fn known_bug_w282_accept_log_ends_that_wait_although_a_standby_was_added() {
+fn accept_log_ends_that_wait_although_standbys_were_added() {
     assert_accept_log_ends_the_wait(&[6]);
+    assert_accept_log_ends_the_wait(&[6, 7]);
+}
+
+#[test]
+fn a_copy_that_has_added_a_standby_brings_neither_it_nor_a_payment_into_a_cold_start() {
+    for (copies, started) in [(0..1, 0..4), (0..1, 0..6), (0..2, 0..5), (0..2, 0..6)] {
+        let [mut cluster, mut copy] = [(); 2].map(|()| {
+            Cluster::with(Setup {
+                spares: 1,
+                ..Setup::of(6)
+            })
+        });
+        copy.reboot(ALL).assert_converges().add_standbys([6]);
+        copy.commit(transfer(2, 1, 7));
+        copy.assert_converges().crash(0..7);
+
+        mount(cluster.crash(ALL), &copy, copies.clone());
+        cluster
+            .start(started)
+            .run_for(seconds(10))
+            .crash(copies.clone());
+
+        cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+        assert_eq!(cluster.start(copies.end..6).balance(1), 0);
+        assert!((copies.end..6).all(|it| cluster.status(it).roster.serial == 0));
+    }
 }
