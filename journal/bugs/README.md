@@ -785,7 +785,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |
 | [W280](W280.md) | Naming a silent member's store for a while makes `open` forget it | fixed |
 | [W281](W281.md) | A pause of the callers ends the wait of old machines | fixed |
-| [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | open |
+| [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | fixed |
 | [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |
 | [W310](W310.md) | An older note of a member's stores replaces a newer one | open |
 | [Y1](Y1.md) | A copy serves if its file system has no birth times | fixed |
@@ -794,3 +794,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [Y8](Y8.md) | A gateway says that fields which are present are missing | fixed |
 | [Z6](Z6.md) | A statement for a past time shows today's balance | fixed |
 | [Z11](Z11.md) | A cap in a misspelt currency is confirmed | fixed |
+| [Z10](Z10.md) | An import blames an unchanged file | fixed |

@@ -4,9 +4,9 @@
 //! refused transfer again, as its sender's, while the ledger is closed. No primary logs a transfer
 //! then, so such a request can only be a plan's. Its ID says which refusals its transfers get.
 
-use mendlog_base::{Hash, Timestamp};
+use mendlog_base::Timestamp;
 
-use crate::{AccountId, Caller, ClientId, Outcome, Prepared, RequestId, Transfer, TransferId};
+use crate::{Caller, ClientId, Outcome, Prepared, RequestId, Transfer, TransferId};
 
 /// The first five bytes of such a client ID. The link, the outcome's number and the incarnation follow.
 const MARK: u64 = u64::from_be_bytes(*b"again\0\0\0");
@@ -124,18 +124,5 @@ impl RequestId {
         };
         let first = Self::for_kept_refusals(self.caller, refusal, incarnation);
         (first.client == self.client).then_some(refusal)
-    }
-}
-
-impl TransferId {
-    /// The hold that `mendlog import` names in its count of identical lines. A plan that keeps the
-    /// refusal of such a line keeps the count too, and finds it by this.
-    pub fn of_identical_lines(debit: AccountId, credit: AccountId, amount: u64) -> Self {
-        let hash = Hash::of(
-            [debit.0, credit.0, amount]
-                .map(u64::to_le_bytes)
-                .as_flattened(),
-        );
-        Self(1 << 64 | u128::from(hash.short()))
     }
 }

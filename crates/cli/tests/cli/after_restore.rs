@@ -198,8 +198,7 @@ async fn a_restore_to_a_refused_line_keeps_its_record_and_an_old_take_over_ends_
 }
 
 #[tokio::test]
-#[should_panic(expected = "a line that was paid is reported as refused")]
-async fn known_bug_w301_a_restore_keeps_the_count_of_lines_like_an_earlier_refused_one() {
+async fn a_restore_keeps_the_count_of_lines_like_an_earlier_refused_one() {
     let mut cluster = archiving().await;
     let import = |cluster: &Cluster, lines: usize| {
         let text = format!("from,to,amount\n{}", "2,3,5\n".repeat(lines));
@@ -214,6 +213,8 @@ async fn known_bug_w301_a_restore_keeps_the_count_of_lines_like_an_earlier_refus
     let code = import(&cluster, 2).code;
 
     assert_eq!(code, Some(2), "a line that was paid is reported as refused");
+    import(&cluster, 3).assert_fails(7, "1 of 3 lines were refused");
+    assert_eq!(balance(&cluster, 3), 10);
 }
 
 #[tokio::test]

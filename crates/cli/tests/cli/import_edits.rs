@@ -500,3 +500,21 @@ async fn after_any_edit_kill_and_rerun_each_line_is_paid_once_or_the_import_says
     }
     assert_eq!(endings.len(), 4, "{endings:?}");
 }
+
+#[tokio::test]
+async fn an_unchanged_chain_that_another_sender_has_run_is_not_called_altered() {
+    let cluster = Cluster::secure(1).await;
+    let chain = "from,to,amount,linked\n1,3,100,true\n3,2,100,\n";
+    fs::write(cluster.root().join("fx.csv"), chain).unwrap();
+    let import = |holder, name| run_as(&cluster, holder, &format!("import fx.csv --name {name}"));
+    let says = |sender, fate| {
+        format!(
+            "{sender} has already sent this chain's lines that debit bank 1, and they were {fate}"
+        )
+    };
+    import("bank-1", "may").assert_fails(3, "2 of 2 lines were refused");
+    import("operator", "may").assert_fails(2, &says("bank 1", "refused"));
+    import("operator", "june").assert_ok();
+    import("bank-1", "june").assert_fails(2, &says("the operator", "paid"));
+    assert_eq!(balance(&cluster, 2).await, 100);
+}

@@ -200,12 +200,9 @@ async fn an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
     let (cluster, _) = migrated().await;
     let before = spent(&cluster).await;
     for holder in ["bank-1", "operator"] {
-        for flags in ["", "--never-imported may"] {
-            let flags = format!("--name may --deadline 1h {flags}");
-            let ran = import(&cluster, holder, &flags, RESAVED);
-            assert_eq!(spent(&cluster).await, before, "it was paid twice");
-            ran.assert_fails(2, "line 2: it resembles");
-        }
+        let ran = import(&cluster, holder, "--name may --deadline 1h", RESAVED);
+        assert_eq!(spent(&cluster).await, before, "it was paid twice");
+        ran.assert_fails(2, "line 2: it resembles");
     }
 
     // There are too many lines to search the archive for each, and the first is new.
@@ -220,7 +217,7 @@ async fn an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
 }
 
 #[tokio::test]
-async fn a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word() {
+async fn a_new_name_that_cannot_be_checked_in_time_runs_with_a_longer_deadline() {
     let (cluster, _) = migrated().await;
     let before = spent(&cluster).await;
     let lines = String::from_iter((1..=1500).map(|it| format!("1,2,1,Salary {it}\n")));
@@ -233,11 +230,9 @@ async fn a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word() {
         )
     };
 
-    run("--name june").assert_fails(6, "give --never-imported \"june\"");
-    run("--name june --never-imported may").assert_fails(2, "the same name");
-    // A false word does not overrule a marker.
-    run("--name salaries --never-imported salaries").assert_fails(6, "with --deadline ");
+    run("--name june").assert_fails(6, "with --deadline ");
+    run("--name salaries").assert_fails(6, "with --deadline ");
     assert_eq!(spent(&cluster).await, before);
-    run("--name june --never-imported june").assert_ok();
+    import(&cluster, "bank-1", "--name june --deadline 10h", &lines).assert_ok();
     assert_eq!(spent(&cluster).await, before + 1500);
 }

@@ -219,22 +219,16 @@ fn result_of(entry: &Entry) -> (Transfer, Outcome) {
 }
 
 /// Leaves out the markers of `mendlog import`, which describe a run and must go when its payments do.
-/// Those with an amount over 1 describe lines. A count stays with a refused line, or else a line that was
-/// paid could take that one's ID unnoticed. The record of a refusal always stays, since its line may be
-/// in the kept log, and could otherwise take a new ID.
+/// Those with an amount over 1 describe lines, and stay, since such a line may be in the kept log. Without
+/// a count of identical lines, an undone line could take another's ID unnoticed. Without the record of a
+/// refusal, the refused line could take a new ID.
 fn remove_markers(refused: &mut Vec<Entry>) {
-    let transfers = refused.iter().map(|it| result_of(it).0);
-    let counted: BTreeSet<TransferId> = transfers
-        .filter(|it| it.id.is_derived())
-        .map(|it| TransferId::of_identical_lines(it.debit, it.credit, it.amount))
-        .collect();
     let mut is_in_chain = false;
     refused.retain(|entry| {
         let (transfer, _) = result_of(entry);
         let is_marker = transfer.credit.0 == u64::MAX && !transfer.linked && !is_in_chain;
         is_in_chain = transfer.linked;
-        let subject = transfer.kind.closes().filter(|_| is_marker);
-        subject.is_none_or(|it| transfer.amount > 1 && (it.is_derived() || counted.contains(&it)))
+        !is_marker || transfer.kind.closes().is_none() || transfer.amount > 1
     });
 }
 

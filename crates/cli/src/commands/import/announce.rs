@@ -97,7 +97,7 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
 
 /// Logs the sizes of the file's groups of identical lines. Call it once the run has its turn.
 pub async fn count_repeats(client: &Client, file: &Comparison<'_>, repeats: &Repeats) -> Result {
-    let mut records = repeats.new_records(&file.lines.items);
+    let mut records = repeats.new_records();
     for record in &mut records {
         *record = record.clone().with_id_and_date(record.id, file.started);
     }

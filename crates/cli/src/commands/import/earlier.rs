@@ -33,8 +33,6 @@ pub struct Comparison<'a> {
     pub name: Option<&'a str>,
     /// Whether the user has said that the file has not run before the ID window.
     pub is_new: bool,
-    /// Whether the user has said that no earlier release imported a file under this name.
-    pub never_imported: bool,
     /// How long a call to the cluster may take.
     pub deadline: Duration,
     /// A time from before the comparison.
@@ -69,27 +67,8 @@ impl Comparison<'_> {
             began,
             unmarked_until: uses.unmarked_until(),
         };
-        let compared = self.compare(client, uses, history).await;
-        // The user's word counts only where the ledger could not be searched.
-        let is_unchecked = compared.as_ref().is_err_and(|it| it.code() != Exit::Usage);
-        if is_unchecked && self.never_imported && history.unmarked_until.is_some() {
-            history.unmarked_until = None;
-            return self.compare(client, uses, history).await;
-        }
-        compared
-    }
-
-    /// Compares the file with the runs that its name had in `history`.
-    async fn compare(
-        &self,
-        client: &Client,
-        uses: &mut Uses,
-        mut history: History,
-    ) -> Result<(Repeats, Refused)> {
-        let lines = &self.lines.items;
-        let mut began = history.began;
         let suspects = self.suspects(client, uses, history);
-        let suspects = self.in_time(history, suspects).await?;
+        let suspects = self.in_time(suspects).await?;
         if let Some(paid_at) = suspects.overlooked {
             let start = start_of_unmarked(paid_at).min(began.unwrap_or(u64::MAX));
             uses.find(lines, Some(since(start)))
@@ -131,7 +110,7 @@ impl Comparison<'_> {
         }
         if let Some(name) = self.name {
             let altered = suspects.altered_lines(uses, self.lines, name, history);
-            let altered = self.in_time(history, altered).await?;
+            let altered = self.in_time(altered).await?;
             if !altered.is_empty() {
                 return Err(report(&altered)
                     .help("a spreadsheet may have rewritten the paid line, or its id may have changed; if so, put it back as it was, or take it out")
@@ -150,6 +129,12 @@ impl Comparison<'_> {
                 .help("a spreadsheet may have rewritten the refused line, which may since have been paid from another file; put it back as it was, or take it out")
                 .help("if it is still to be paid, put only that line in a new file, under a new --name"));
         }
+        let shared = self.shared_chains(uses);
+        if !shared.is_empty() {
+            return Err(report(&shared)
+                .help("take that chain out of the file, since it cannot run again under this name")
+                .help("if it was refused and is still to be paid, put only that chain in a new file, under a new --name"));
+        }
         // An altered line also mixes its chain. This check comes last, because its advice would then
         // pay the chain again.
         let mixed = self.mixed_chains(uses);
@@ -163,7 +148,7 @@ impl Comparison<'_> {
         let unsure = repeats.thinned(self.lines);
         if !unsure.is_empty() {
             return Err(report(&unsure)
-                .help("put back all the lines that say the same: those that have run will not run again")
+                .help("put back all the lines that say the same, if all were meant: those that have run will not run again")
                 .help("or take them all out, and put those that are still to be paid in a new file, under a new --name"));
         }
         Ok((repeats, refused))
@@ -228,28 +213,17 @@ impl Comparison<'_> {
         Suspects::read(client, uses, self.lines, history).await
     }
 
-    /// Runs one step of the search for altered lines in `history`. A busy account's statement can be
-    /// of any length, so the whole step has a limit.
-    async fn in_time<T>(
-        &self,
-        history: History,
-        step: impl Future<Output = mendlog_client::Result<T>>,
-    ) -> Result<T> {
+    /// Runs one step of the search for altered lines. A busy account's statement can be of any
+    /// length, so the whole step has a limit.
+    async fn in_time<T>(&self, step: impl Future<Output = mendlog_client::Result<T>>) -> Result<T> {
         let requests = self.lines.items.len().div_ceil(LINES_PER_REQUEST);
         let limit = self.deadline.saturating_mul(requests as u32);
-        let error = match tokio::time::timeout(limit, step).await {
-            Ok(Ok(found)) => return Ok(found),
-            Ok(Err(cause)) => unchecked(cause),
-            Err(_) => Error::new("nothing was imported, because the accounts' statements could not be read in time, to rule out an earlier run of this file")
+        match tokio::time::timeout(limit, step).await {
+            Ok(found) => found.map_err(unchecked),
+            Err(_) => Err(Error::new("nothing was imported, because the accounts' statements could not be read in time, to rule out an earlier run of this file")
                 .help("run the same command again with a longer --deadline")
-                .exit(Exit::NoAnswer),
-        };
-        Err(match self.name.filter(|_| history.unmarked_until.is_some()) {
-            Some(name) => error.help(format!(
-                "or make sure that no earlier release imported a file under this name, and give --never-imported {name:?}"
-            )),
-            None => error,
-        })
+                .exit(Exit::NoAnswer)),
+        }
     }
 
     /// The lines that ran under another date. They may be meant as new payments, as when next
@@ -284,6 +258,38 @@ impl Comparison<'_> {
         };
         let lines = self.lines.items.iter().enumerate();
         lines.filter_map(fault).collect()
+    }
+
+    /// The chains that another sender has run, and that debit more than one bank. A line is looked up
+    /// only under the senders who may debit its account, and a bank is shown only its own, so some of
+    /// such a chain's lines seem not to have run.
+    fn shared_chains(&self, uses: &Uses) -> Vec<(u64, Fault)> {
+        let bank_of = |line: &Transfer| uses.senders().bank_of(line.debit);
+        let fault = |chain: &[Transfer]| {
+            let ran = chain.iter().find(|it| uses.was_sent_by_other(it.id))?;
+            let bank = bank_of(ran)?;
+            let mut unseen = chain
+                .iter()
+                .filter(|it| uses.of(it.id).is_none())
+                .peekable();
+            unseen.peek()?;
+            unseen.all(|it| bank_of(it) != Some(bank)).then(|| {
+                let sender = uses.senders().name_of_other(bank);
+                let fate = if uses.is_accepted(ran.id) { "paid" } else { "refused" };
+                format!("{sender} has already sent this chain's lines that debit bank {bank}, and they were {fate}")
+            })
+        };
+        let mut faults = Vec::new();
+        let mut start = 0;
+        for chain in self.lines.items.split_inclusive(|it| !it.linked) {
+            let is_derived = self.derived[start..][..chain.len()]
+                .iter()
+                .any(Option::is_some);
+            let found = fault(chain).filter(|_| is_derived);
+            faults.extend(found.map(|it| (self.lines.numbers[start], it)));
+            start += chain.len();
+        }
+        faults
     }
 
     /// The chains whose lines did not all fare alike, or were linked differently when they ran. Such

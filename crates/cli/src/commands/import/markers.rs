@@ -6,8 +6,7 @@
 
 use std::time::SystemTime;
 
-use mendlog_client::{AccountId, Transfer, TransferKind, Uuid, new_transfer_id};
-use mendlog_ledger::TransferId;
+use mendlog_client::{AccountId, Transfer, Uuid, new_transfer_id};
 
 use super::derived_id::DerivedId;
 
@@ -31,14 +30,9 @@ pub fn of_run(name: &str, client_id: Uuid) -> Transfer {
 }
 
 /// Says, by its amount, that a file has `last.repeat` lines like `line`. See
-/// [`repeats`](super::repeats). Its hold tells a restore which lines it counts.
-pub fn count_of_repeats(line: &Transfer, last: DerivedId, earlier_records: u64) -> Transfer {
-    let [debit, credit] = [line.debit, line.credit].map(|it| mendlog_ledger::AccountId(it.0));
-    let lines = TransferId::of_identical_lines(debit, credit, line.amount);
+/// [`repeats`](super::repeats).
+pub fn count_of_repeats(last: DerivedId, earlier_records: u64) -> Transfer {
     Transfer {
-        kind: TransferKind::Void {
-            hold_id: Uuid::from_u128(lines.0),
-        },
         amount: last.repeat,
         ..marker(&format!("repeats {earlier_records},{}", last.contents))
     }
@@ -48,7 +42,7 @@ pub fn count_of_repeats(line: &Transfer, last: DerivedId, earlier_records: u64) 
 pub fn of_refusal(likeness: blake3::Hash, earlier_records: usize, line: Uuid) -> Transfer {
     let id = marker(&format!("refusal {earlier_records},{likeness}")).id;
     Transfer {
-        // A restore keeps a marker with its line only if the amount is over 1. A turn's hold can be a
+        // A restore keeps a marker only if the amount is over 1. A turn's hold can be a
         // line's ID too.
         amount: 2,
         ..refused_void(line, "marker of mendlog import").with_id(id)

@@ -78,10 +78,6 @@ pub struct Args {
     /// has stopped for good, and then give what the refusal names: a position, or POSITION@INCARNATION after a restore
     #[arg(long, value_name = "POSITION", requires = "name")]
     take_over: Option<TakeOver>,
-    /// On an upgraded ledger, your word that no earlier release imported a file under this name. It
-    /// counts if the statements from below level 4 cannot be read in time. Give the same name as for --name
-    #[arg(long, value_name = "NAME", requires = "name")]
-    never_imported: Option<String>,
     /// Only check the file's form
     #[arg(long)]
     dry_run: bool,
@@ -110,13 +106,6 @@ struct Refusal {
 /// Runs `mendlog import`.
 pub async fn run(args: Args) -> Result {
     let name = args.name.as_deref();
-    if args.never_imported.is_some() && args.never_imported != args.name {
-        return Err(
-            Error::new("--never-imported must give the same name as --name")
-                .help("leave it out, unless the import asks for it")
-                .exit(Exit::Usage),
-        );
-    }
     let mut bytes = Vec::new();
     let read = match args.file.to_str() {
         Some("-") => std::io::stdin().read_to_end(&mut bytes),
@@ -156,7 +145,6 @@ pub async fn run(args: Args) -> Result {
                 has_own_date: &has_own_date,
                 name,
                 is_new: args.new,
-                never_imported: args.never_imported.is_some(),
                 deadline: args.cluster.deadline,
                 started,
                 incarnation,

@@ -72,10 +72,10 @@ impl Repeats {
         while !unread.is_empty() {
             let wanted = unread
                 .iter()
-                .map(|it| (lines[it.index].debit, it.next_record(lines).id));
+                .map(|it| (lines[it.index].debit, it.next_record().id));
             let found = uses.find_markers(wanted.collect(), period).await?;
             unread.retain_mut(|group| {
-                let Some(record) = found.get(&group.next_record(lines).id) else {
+                let Some(record) = found.get(&group.next_record().id) else {
                     return false;
                 };
                 group.planned = group.planned.max(record.amount);
@@ -91,7 +91,7 @@ impl Repeats {
         let is_thinned = |it: &&Group| it.ran > 0 && it.planned > it.ran.max(it.last.repeat);
         let fault = |it: &Group| {
             let fault = format!(
-                "an unfinished run had {} lines that say the same, of which {} ran and {} did not, and it could be either",
+                "a run that was interrupted, or cut off by a restore, had {} lines that say the same, of which {} ran and {} did not, and it could be either",
                 it.planned,
                 it.ran,
                 it.planned - it.ran
@@ -101,16 +101,16 @@ impl Repeats {
         self.0.iter().filter(is_thinned).map(fault).collect()
     }
 
-    /// The records to log before the first of `lines`.
-    pub fn new_records(&self, lines: &[Transfer]) -> Vec<Transfer> {
+    /// The records to log before the first line.
+    pub fn new_records(&self) -> Vec<Transfer> {
         let has_grown = |it: &&Group| it.last.repeat > it.ran.max(it.planned);
         let groups = self.0.iter().filter(has_grown);
-        groups.map(|it| it.next_record(lines)).collect()
+        groups.map(Group::next_record).collect()
     }
 }
 
 impl Group {
-    fn next_record(&self, lines: &[Transfer]) -> Transfer {
-        markers::count_of_repeats(&lines[self.index], self.last, self.records)
+    fn next_record(&self) -> Transfer {
+        markers::count_of_repeats(self.last, self.records)
     }
 }

@@ -133,6 +133,12 @@ impl Uses {
         self.used_by_others.contains(&id)
     }
 
+    /// Whether the entry that counts for `id` is a bank's and the caller the operator, or the reverse.
+    pub fn was_sent_by_other(&self, id: Uuid) -> bool {
+        self.entry(id)
+            .is_some_and(|it| it.sender_bank.is_some() != self.senders.is_bank())
+    }
+
     /// Whether an entry with this time may have left the ID window.
     pub fn is_before_window(&self, time: u64) -> bool {
         time <= self.window_start
