@@ -6,7 +6,6 @@ package main
 import (
 	"math/big"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,8 +30,6 @@ type Debt struct {
 	cap     *uint64
 	hasPaid bool // it has paid or held something for another bank
 	lowered bool // its cap has been set or lowered since then, which undoes nothing
-	// It has paid or held under the rules of level 2, and no cycle has begun without such holds since.
-	hasOldHolds bool
 }
 
 func (r *Replay) debt(bank uint32, currency string) *Debt {
@@ -51,9 +48,8 @@ func (r *Replay) checkCap(entry *api.Entry) {
 		debt.cap, debt.lowered = change.Cap, debt.lowered || lowers && debt.hasPaid
 	}
 	if entry.GetControl().GetCloseCycle() != nil {
-		for key, debt := range r.debts {
+		for _, debt := range r.debts {
 			debt.net.SetUint64(0)
-			debt.hasOldHolds = debt.hasOldHolds && slices.ContainsFunc(r.model.HoldsDebiting(key.bank), r.isBeforeSafeguards)
 		}
 	}
 	t := entry.TransferOrNote()
@@ -66,24 +62,18 @@ func (r *Replay) checkCap(entry *api.Entry) {
 		return
 	}
 	payer, payee := r.debt(from.Owner(), from.Account.Currency), r.debt(to.Owner(), to.Account.Currency)
-	payer.hasOldHolds = payer.hasOldHolds || r.isUpgrade && r.model.level < safeguardsLevel
 	if payer.hasPaid = true; !movesMoney(t) {
 		return
 	}
 	amount := new(big.Int).SetUint64(t.Amount)
 	payer.net.Add(&payer.net, amount)
 	payee.net.Sub(&payee.net, amount)
-	if payer.cap == nil || payer.lowered || payer.hasOldHolds {
+	if payer.cap == nil || payer.lowered {
 		return
 	}
 	if r.Count("log: payments under a cap that was never lowered", 1); payer.net.Cmp(new(big.Int).SetUint64(*payer.cap)) > 0 {
 		r.Break(Caps, "after position %d, bank %d owes %v in the cycle, and its cap is %d", entry.Position, from.Owner(), &payer.net, *payer.cap)
 	}
-}
-
-// isBeforeSafeguards reports whether an entry was logged below level 3.
-func (r *Replay) isBeforeSafeguards(entry *api.Entry) bool {
-	return r.levelAt(entry.Position, r.foundingLevel()) < safeguardsLevel
 }
 
 func (b *Writer) sendControl(controls ...*api.Control) *api.WriteResponse {

@@ -67,15 +67,7 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 	var want proto.Message
 	switch read.Method {
 	case GetHolds:
-		holds := proto.CloneOf(r.holds(read.Caller, decode[api.GetHoldsRequest](read.Request)))
-		// Until the raise, a replica of the previous release may answer, which gives no references.
-		got := decode[api.GetHoldsResponse](read.Reply).Holds
-		if r.isUpgrade && r.model.level < keptIDsLevel && len(got) > 0 && got[0].Reference == nil {
-			for _, hold := range holds.Holds {
-				hold.Reference = nil
-			}
-		}
-		want = holds
+		want = r.holds(read.Caller, decode[api.GetHoldsRequest](read.Request))
 	case ListOpenHolds:
 		want = r.openHolds(read.Caller, decode[api.ListOpenHoldsRequest](read.Request))
 	case ListAccounts:
@@ -86,8 +78,8 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 		limits := r.limitsOf(cmp.Or(read.Caller, decode[api.GetLimitsRequest](read.Request).GetBank()))
 		// Until the raise, a replica of the previous release may answer, which lacks the last limits.
 		bank, got := limits.Banks[0], decode[api.GetLimitsResponse](read.Reply).Banks
-		if r.isUpgrade && r.model.level < keptIDsLevel && len(got) == 1 && len(got[0].Limits) < len(bank.Limits) {
-			bank.Limits = bank.Limits[:api.Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND]
+		if len(got) == 1 && len(got[0].Limits) < len(bank.Limits) && r.mayBePrevious(read.Call) {
+			bank.Limits = bank.Limits[:api.Limit_LIMIT_ID_WITH_DATE]
 		}
 		want = limits
 	case GetPositions:
@@ -264,11 +256,6 @@ func (r *Replay) checkDenials() {
 		case GetReturnable:
 			request := decode[api.GetReturnableRequest](call.Request)
 			position = r.returnable(call.Caller, request).GetOriginal().GetPosition()
-			// A release that lacks level 4 finds a post by its own position, and not by its hold's.
-			if position != 0 && position != request.PaymentPosition && r.predatesPrivacy(call) {
-				r.Count("payments that an earlier release did not find by their holds", 1)
-				continue
-			}
 		}
 		if position != 0 && position <= r.ShownBefore(call.Sent) {
 			r.Break(Durable, "%v did not find what is at %d", call, position)
@@ -290,7 +277,7 @@ func (r *Replay) checkFeeds() {
 		isOthersRefusal := func(entry *api.Entry) bool {
 			return entry.GetAccount() != nil && entry.Outcome != accepted && entry.SenderBank != request.Bank
 		}
-		if slices.ContainsFunc(entries, isOthersRefusal) && !r.predatesPrivacy(call) {
+		if slices.ContainsFunc(entries, isOthersRefusal) {
 			r.Break(Ordered, "%v, the feed of %v, has an account that another sender failed to open", call, request)
 		}
 		entries = slices.DeleteFunc(entries, func(entry *api.Entry) bool { return entry.GetAccount() != nil })

@@ -14,7 +14,7 @@ first_faults=${FIRST:-} reserve_mib=${RESERVE_MIB:-512}
 store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
 home=$(mktemp -d -t blackbox.XXXXXX)
 export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS MENDLOG_RESERVE=${reserve_mib}MiB STOPS=$home/faults
-[ -z "${PREVIOUS:-}" ] || export RELEASES=$home/releases
+[ -z "${PREVIOUS:-}" ] || export RELEASES=$home/releases PREVIOUS
 [ -x "$BLACKBOX" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
 [[ $machine_faults != *skew* ]] || skewed=--skewed-clocks
 if [[ "$machine_faults $first_faults" =~ skew|mislead|relay ]]; then
@@ -104,7 +104,9 @@ unchoke() { tc qdisc del dev "to-$1" root; }
 
 # A directory with nothing mounted on it belongs to the machine's own file system, which must never be frozen.
 is_plugged() { mountpoint -q "$home/disk-$1" || { echo "error: disk $1 is not mounted" && false; }; }
-stall() { is_plugged "$1" && fsfreeze --freeze "$home/disk-$1" && sleep "$2" && fsfreeze --unfreeze "$home/disk-$1"; }
+stall() { hang "$1" && sleep "$2" && unhang "$1"; }
+hang() { is_plugged "$1" && fsfreeze --freeze "$home/disk-$1"; }
+unhang() { fsfreeze --unfreeze "$home/disk-$1"; }
 crawl() { for _ in $(seq $(($2 * 8))); do stall "$1" 0.1; done; }
 
 # set_clock REPLICA SECONDS: makes a replica's clock wrong by that much, until it is set again.
@@ -227,18 +229,47 @@ primary() {
 # Gives the cluster time to become whole, so that a fault which uses all its margin does not add to an earlier one.
 await_spare() { "$MENDLOG" status --addresses "$addresses" --wait 30s >/dev/null 2>&1 || true; }
 
-# Restarts each replica with the new binary in turn, and raises the level.
-upgrade() {
-    local replica addresses=$(cut -d, -f1-6 <<<"$addresses") all="0 1 2 3 4 5" machines=6
-    for replica in $all; do
+install() { ln -sf "$(realpath "$2")" "$home/mendlog-$1"; }
+
+# roll "0 1" BINARY: restarts each of those replicas with that binary in turn.
+roll() {
+    local replica
+    for replica in $1; do
         await_spare
-        echo "$(date -u +%T.%3N) upgrade of $replica"
-        tell "$replica" struck && act "$replica" stop && ln -sf "$MENDLOG" "$home/mendlog-$replica" &&
-            act "$replica" start && tell "$replica" spared || return
+        echo "$(date -u +%T.%3N) replica $replica: $("$2" --version)"
+        tell "$replica" struck && act "$replica" stop && install "$replica" "$2" && act "$replica" start && tell "$replica" spared || return
         end=$((SECONDS + ${MIXED_SECONDS:-0})) at_random $((seed + 3 + replica)) power kill freeze $network_faults
     done
     await_spare
-    "$MENDLOG" level raise --addresses "$addresses" "$("$MENDLOG" status --addresses "$addresses" --json | grep -om 1 '"offeredLevel":[0-9]*' | cut -d: -f2)"
+}
+
+# blackout BINARY: cuts the power of all six, and starts them on that binary. They must serve with no other step.
+blackout() {
+    echo "$(date -u +%T.%3N) power cut, and then $("$1" --version)"
+    each "$all" tell struck && each "$all" cut_power && each "$all" install "$1" && each "$all" act start && each "$all" tell spared &&
+        "$MENDLOG" status --addresses "$addresses" --wait 60s >"$home/status" 2>&1 || { cat "$home/status" && false; }
+}
+
+raise() { "$MENDLOG" level raise --addresses "$addresses" "$@" "$("$MENDLOG" status --addresses "$addresses" --json | grep -om 1 '"offeredLevel":[0-9]*' | cut -d: -f2)"; }
+
+# Cuts the power at each stage of an upgrade, with a rollback after each of the first two.
+upgrade_with_cuts() {
+    roll "0 1 2" "$MENDLOG" && blackout "$PREVIOUS" &&
+        roll "$all" "$MENDLOG" && blackout "$MENDLOG" && blackout "$PREVIOUS" &&
+        roll "3 4 5" "$MENDLOG" && blackout "$MENDLOG" || return
+    # One disk hangs, so the raise is committed without it. In odd runs three do, so the raise is logged and not committed.
+    local hung=$(backups $((1 + seed % 2 * 2)))
+    each "$all" tell struck && each "$hung" hang || return
+    raise --deadline 500ms >/dev/null 2>&1
+    each "$all" act freeze && each "$hung" unhang && each "$all" tell spared
+    blackout "$MENDLOG" || return
+    raise && await_spare && blackout "$MENDLOG"
+}
+
+# Restarts each replica with the new binary in turn, and raises the level.
+upgrade() {
+    local addresses=$(cut -d, -f1-6 <<<"$addresses") all="0 1 2 3 4 5" machines=6
+    if [ -n "${CUTS:-}" ]; then upgrade_with_cuts; else roll "$all" "$MENDLOG" && raise; fi
 }
 
 # Waits until the other faults are over and every disk is sound, as a restore that must lose nothing needs.

@@ -20,6 +20,9 @@ const finalityLevel = 4
 // keptIDsLevel is the level from which every random ID is kept, and the operator shares the IDs of the bank that it debits.
 const keptIDsLevel = 5
 
+// machinesLevel is the level from which the log names each member's machine, and undated IDs have one budget.
+const machinesLevel = 6
+
 // foundingLevel returns the level at which the ledger was founded. The first byte of its ID is one less.
 func (h *History) foundingLevel() uint32 {
 	for _, s := range h.statuses {

@@ -20,6 +20,9 @@ var builtInLimits = map[api.Limit]uint64{
 	api.Limit_LIMIT_RETURN_DAYS:                 30,
 	api.Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND: 10_000_000,
 	api.Limit_LIMIT_ID_WITH_DATE:                0,
+	api.Limit_LIMIT_TOTAL_UNDATED_IDS:           2_000_000_000,
+	api.Limit_LIMIT_RESERVED_UNDATED_IDS:        1_000_000,
+	api.Limit_LIMIT_UNVERIFIABLE_IDS:            0,
 }
 
 // A LimitName identifies one limit of one bank.
@@ -36,10 +39,11 @@ type Limits struct {
 	returnedPayments map[uint32]uint64 // a run is too short for any to become a day old
 	undatedIDs       map[uint32]uint64
 	importedLines    map[uint32]uint64
+	hasBudget        bool // from level 6; no run is long enough to use it up
 }
 
-func NewLimits() Limits {
-	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}}
+func NewLimits(level uint32) Limits {
+	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, level >= machinesLevel}
 }
 
 // countUndated counts an ID that is kept for good. Of those that look like an import's lines, one in 100 counts.
@@ -74,7 +78,9 @@ func (l Limits) Value(bank uint32, limit api.Limit) uint64 {
 	if !isSet {
 		value, isSet = l.settings[LimitName{allBanks, limit}]
 	}
-	if !isSet {
+	if !isSet && limit == api.Limit_LIMIT_UNDATED_IDS && l.hasBudget {
+		value = max(l.Value(allBanks, api.Limit_LIMIT_TOTAL_UNDATED_IDS), l.Value(bank, api.Limit_LIMIT_RESERVED_UNDATED_IDS))
+	} else if !isSet {
 		value = builtInLimits[limit]
 	}
 	return value
@@ -91,6 +97,12 @@ func (l Limits) refusesReturn(sender uint32) bool {
 // refusesUndated reports whether a sender is at its limit of undated IDs. The operator has the default.
 func (l Limits) refusesUndated(sender uint32) bool {
 	return l.undatedIDs[sender] >= l.Value(sender, api.Limit_LIMIT_UNDATED_IDS)
+}
+
+// lacksRoom reports whether a sender's limit has no room for this many more undated IDs, of which some look like an import's lines.
+func (l Limits) lacksRoom(sender uint32, ids, lines uint64) bool {
+	hundreds := (l.importedLines[sender]+lines+99)/100 - (l.importedLines[sender]+99)/100
+	return l.undatedIDs[sender]+ids-lines+hundreds > l.Value(sender, api.Limit_LIMIT_UNDATED_IDS)
 }
 
 func (l Limits) refusesHold(sender uint32) bool {

@@ -99,10 +99,10 @@ func checkCommand(flags *flag.FlagSet) func() error {
 	var given Given
 	flags.BoolVar(&given.skewedClocks, "skewed-clocks", false, "over two clocks were wrong, so judge expiry by the log's times alone")
 	flags.DurationVar(&given.clockSlack, "clock-slack", usualClockSlack, "how far the right clocks differ, plus 50 ms")
-	flags.BoolVar(&given.isUpgrade, "upgrade", false, "the record spans a raise to level 3, so judge caps only once the holds from before it have closed")
+	flags.BoolVar(&given.isUpgrade, "upgrade", false, "the record spans an upgrade, which may leave a proposal open")
 	reports := flags.String("reports", "", "a file of what the client libraries and the command line told their callers")
 	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
-	releases := flags.String("releases", "", "a file like that of --faults, which has each start of a replica, and says whether it was of 2245b39e")
+	releases := flags.String("releases", "", "a file like that of --faults, which has each start of a replica, and says whether it was of the previous release")
 	flags.StringVar(&given.exports, "exports", "", "a directory to which mendlog export followed the log, and wrote some cycles, as CSV")
 	return func() error {
 		cluster, err := dial()

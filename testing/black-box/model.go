@@ -70,6 +70,9 @@ func digest(e *api.Entry) uint64 {
 	if t.GetFirm() {
 		bytes = append(bytes, 2)
 	}
+	if t.GetNamedByDate() {
+		bytes = append(bytes, 4)
+	}
 	if t.GetFunding() {
 		bytes = append(bytes, 3)
 	}
@@ -135,12 +138,13 @@ type Model struct {
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
-	repeats     map[ID][]uint32         // the banks for which the operator has repeated each ID
-	repeatedAt  map[SentID]uint64       // where it first did so for each
-	earlyDebits map[EarlyDebit][]uint64 // the operator's uses of an ID on an account that was not open
-	lost        map[uint64]bool         // the duplicates that lost to the other sender, and so are their own sender's first use
-	toldToPayer map[uint64]api.Outcome  // what the debited bank would have been told, if standing stopped the operator's transfer
-	carried     [2]uint64               // the horizon at the raise to level 5, and the position of that raise
+	repeats         map[ID][]uint32         // the banks for which the operator has repeated each ID
+	repeatedAt      map[SentID]uint64       // where it first did so for each
+	earlyDebits     map[EarlyDebit][]uint64 // the operator's uses of an ID on an account that was not open
+	lost            map[uint64]bool         // the duplicates that lost to the other sender, and so are their own sender's first use
+	toldToPayer     map[uint64]api.Outcome  // what the debited bank would have been told, if standing stopped the operator's transfer
+	carried         [2]uint64               // the horizon at the raise to level 5, and the position of that raise
+	unsharedThrough uint64                  // the position of the raise to level 6
 
 	latePosts   int
 	keptAt      map[uint64]bool // the positions of transfers that own their IDs for good
@@ -151,7 +155,7 @@ func NewModel(entries uint64, level uint32) *Model {
 	return &Model{
 		level:    level,
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
-		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
+		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(level),
 		repeats: map[ID][]uint32{}, repeatedAt: map[SentID]uint64{}, earlyDebits: map[EarlyDebit][]uint64{},
 		lost: map[uint64]bool{}, toldToPayer: map[uint64]api.Outcome{},
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
@@ -168,12 +172,12 @@ func (m *Model) Run(items []Item) []api.Outcome {
 			outcomes[i] = duplicate
 		}
 	}
-	refusesUndated := m.window.boundsUndated && m.limits.refusesUndated(items[0].SenderBank)
-	chain, refused, chainMeetsLimit := 0, -1, false
+	refusesUndated := m.refusesUndated(items)
+	chain, refused, chainRefusal := 0, -1, accepted
 	for i, item := range items {
 		entry := item.Entry
 		if i == chain {
-			chainMeetsLimit = refusesUndated && m.level >= keptIDsLevel && m.chainHasUndatedID(items[i:])
+			chainRefusal = m.chainRefusal(items[i:], refusesUndated)
 		}
 		m.position = entry.Position
 		if m.noteRepeat(item); entry.GetAccount() != nil {
@@ -181,7 +185,7 @@ func (m *Model) Run(items []Item) []api.Outcome {
 		} else if entry.GetControl() != nil {
 			outcomes[i] = m.control(entry)
 		} else if outcomes[i] != duplicate {
-			if outcomes[i] = m.claim(item, refusesUndated, chainMeetsLimit); outcomes[i] == accepted && refused < 0 {
+			if outcomes[i] = m.claim(item, refusesUndated, chainRefusal); outcomes[i] == accepted && refused < 0 {
 				outcomes[i] = m.transfer(entry)
 			}
 		}
@@ -204,7 +208,7 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 		m.undo[i]()
 	}
 	for i := range outcomes {
-		if i != refused && outcomes[i] != duplicate && outcomes[i] != tooOld && outcomes[i] != tooManyUndated {
+		if i != refused && outcomes[i] != duplicate && outcomes[i] != tooOld && outcomes[i] != tooManyUndated && outcomes[i] != unverifiable {
 			outcomes[i] = api.Outcome_OUTCOME_CHAIN_FAILED
 		}
 	}
@@ -212,7 +216,7 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 
 // claim judges a transfer's ID and dates. It returns accepted if they let the transfer run, and records the entry if it
 // comes to own the ID.
-func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outcome {
+func (m *Model) claim(item Item, refusesUndated bool, chainRefusal api.Outcome) api.Outcome {
 	if isExpiry(item.Entry) {
 		return accepted
 	}
@@ -228,8 +232,7 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 	}
 	isUndated := m.level >= finalityLevel && outcome != tooOld && m.window.IsUndated(item.Entry)
 	if m.level >= keptIDsLevel {
-		_, hasDate := dateInID(item.Entry)
-		isUndated = !hasDate || m.window.IsUndated(item.Entry)
+		isUndated = m.isKeptForGood(item)
 	}
 	shared := SentID{m.SentFor(item.Entry), item.id.id}
 	onAccount := EarlyDebit{item.TransferOrNote().GetDebitAccount(), item.id.id}
@@ -237,12 +240,15 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 	isShared := shared.sender != operator && item.CertificateSerial != ""
 	isLost := isShared && m.ownerInUse(shared, item.Position) != 0
 	if sharesID && item.SenderBank != operator {
-		isLost = m.isInUse(SentID{operator, item.id.id}, m.carried[1]) ||
+		isLost = m.level < machinesLevel && m.isInUse(SentID{operator, item.id.id}, m.carried[1]) ||
 			m.accounts[onAccount.account].Owner() == item.SenderBank &&
 				slices.ContainsFunc(m.earlyDebits[onAccount], func(it uint64) bool { return m.remembers(item.id.id, it) })
 	}
-	if date := item.TransferOrNote().GetCreatedAt(); !isLost && (isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) ||
-		chainMeetsLimit && !m.window.IsBefore(item.Entry)) {
+	if !isLost && chainRefusal != accepted && (!m.window.IsBefore(item.Entry) || m.mayBeOperators(item)) {
+		m.ownsNothing[item.Position] = true
+		return chainRefusal
+	}
+	if date := item.TransferOrNote().GetCreatedAt(); !isLost && isUndated && refusesUndated && (date == 0 || date > m.window.horizon.Time) {
 		m.ownsNothing[item.Position] = true
 		return tooManyUndated
 	}
@@ -263,8 +269,7 @@ func (m *Model) claim(item Item, refusesUndated, chainMeetsLimit bool) api.Outco
 	}
 	if isUndated && !refusesUndated {
 		m.keptAt[item.Position] = true
-		isLine := item.id.id[6]>>4 == 8 && item.id.id[8]>>6 == 2 && item.TransferOrNote().GetCreatedAt() != 0
-		m.limits.countUndated(item.SenderBank, isLine)
+		m.limits.countUndated(item.SenderBank, looksImported(item))
 	}
 	return outcome
 }
@@ -277,20 +282,68 @@ func (m *Model) SentFor(entry *api.Entry) uint32 {
 	return m.Parties(entry.TransferOrNote())[0]
 }
 
-// chainHasUndatedID reports whether, at level 5, the chain that items begin with has an ID that would be kept for good.
-func (m *Model) chainHasUndatedID(items []Item) bool {
+// refusesUndated reports whether a request's sender has no room for its undated IDs.
+func (m *Model) refusesUndated(items []Item) bool {
+	if m.level < machinesLevel {
+		return m.window.boundsUndated && m.limits.refusesUndated(items[0].SenderBank)
+	}
+	var ids, lines uint64
 	for _, item := range items {
-		if item.TransferOrNote() == nil {
+		if item.TransferOrNote() != nil && m.isKeptForGood(item) {
+			if ids++; looksImported(item) {
+				lines++
+			}
+		}
+	}
+	return m.limits.lacksRoom(items[0].SenderBank, ids, lines)
+}
+
+// isKeptForGood reports whether, from level 5, no date in a transfer's ID would refuse its repeat.
+func (m *Model) isKeptForGood(item Item) bool {
+	_, hasDate := dateInID(item.Entry)
+	return !hasDate || m.window.IsUndated(item.Entry)
+}
+
+func looksImported(item Item) bool {
+	return item.id.id[6]>>4 == 8 && item.id.id[8]>>6 == 2 && item.TransferOrNote().GetCreatedAt() != 0
+}
+
+// chainRefusal returns the refusal that, from level 5, leaves every ID of the chain that items begin with unused. It
+// returns accepted if there is none.
+func (m *Model) chainRefusal(items []Item, refusesUndated bool) api.Outcome {
+	refusal := accepted
+	for _, item := range items {
+		if item.TransferOrNote() == nil || m.level < keptIDsLevel {
 			break
 		}
-		if _, hasDate := dateInID(item.Entry); (!hasDate || m.window.IsUndated(item.Entry)) && !m.window.IsBefore(item.Entry) {
-			return true
+		if m.mayBeOperators(item) {
+			return unverifiable
+		}
+		if refusesUndated && m.isKeptForGood(item) && !m.window.IsBefore(item.Entry) {
+			refusal = tooManyUndated
 		}
 		if !item.TransferOrNote().GetLinked() {
 			break
 		}
 	}
-	return false
+	return refusal
+}
+
+// mayBeOperators reports whether, from level 6, a bank sends an ID that the operator owns by an entry which named no bank.
+func (m *Model) mayBeOperators(item Item) bool {
+	if m.unsharedThrough == 0 || item.SenderBank == operator || item.TransferOrNote().GetHoldId() != "" {
+		return false
+	}
+	usedAt := m.ownerInUse(SentID{operator, item.id.id}, item.Position)
+	if usedAt == 0 || usedAt > m.unsharedThrough || !m.remembers(item.id.id, usedAt) {
+		return false
+	}
+	for bank := range m.scheme.banks {
+		if bank != operator && usedAt > m.carried[1] && m.isInUse(SentID{bank, item.id.id}, usedAt+1) {
+			return false
+		}
+	}
+	return true
 }
 
 // noteRepeat records that the operator has sent an ID for a bank that has used it, or without taking it.

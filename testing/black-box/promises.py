@@ -115,6 +115,7 @@ def runs(new, old, rate):
     from_previous = [
         Run("upgrade", [*alone, HERE / "upgrade.sh", old, new], upgrade, (ALWAYS, upgraded)),
         Run("releases", [sys.executable, HERE / "checks" / "releases.py", old]),
+        lab("lab-upgrade-cuts", {"durable": "P108"}, PREVIOUS=old, CUTS=1, TLS=1, ARCHIVE=1, MACHINE="", NETWORK="", STORE=""),
         lab(
             "lab-upgraded",
             {"durable": "P208", "members": "P208", "keys": "P208"},
@@ -240,7 +241,6 @@ def report(all_runs, outputs):
         for row, is_held, text in run.results(outputs.get(run.name, "")):
             if not is_held:
                 failures[row].setdefault(run.name, text[:90].replace("|", " "))
-    legacy = {row for output in outputs.values() for row in re.findall(r"^LEGACY +\[(P\d+)\]", output, flags=re.M)}
     limits = dict(re.findall(r"^LIMIT +\[(P\d+)\] (\w+)", "\n".join(outputs.values()), flags=re.M))
     print("| | Result | Runs |\n|---|---|---|")
     for row in re.findall(r"^\| (P\d+) ", (HERE / "PROMISES.md").read_text(), flags=re.M):
@@ -255,8 +255,6 @@ def report(all_runs, outputs):
             result, runs = "held", [run.name for run in checkers[row]]
         if row in limits:
             result += f"; **broken by the known limit {limits[row]}**"
-        if row in legacy:
-            result += "; **broken by 2245b39e** before its upgrade"
         print(f"| {row} | {result} | {'; '.join(runs)} |")
 
 

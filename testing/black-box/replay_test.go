@@ -51,7 +51,7 @@ func TestAHoldWhoseNameWasUsedBeforeCannotExpireTwice(t *testing.T) {
 }
 
 // A payment to account 2 is refused, since that does not exist. Bank 2 then gets the account, and looks the payment up.
-func TestOnlyTheOldReleasesOwnLeakIsSetApart(t *testing.T) {
+func TestABankIsNotShownATransferFromBeforeItsAccountWasOpened(t *testing.T) {
 	open := func(id uint64) *api.Entry {
 		return &api.Entry{Outcome: accepted, Operation: &api.Entry_Account{Account: &api.Account{Id: id, Bank: uint32(id), Currency: "XTS"}}}
 	}
@@ -60,32 +60,15 @@ func TestOnlyTheOldReleasesOwnLeakIsSetApart(t *testing.T) {
 	for i, entry := range log {
 		entry.Position, entry.Time, entry.ClientId, entry.RequestNumber = uint64(i+1), 1, newID(), 1
 	}
-	legacy := Change{at: 1, kind: "legacy", replica: 1}
-	for _, it := range []struct {
-		name     string
-		releases Faults
-		caller   uint32
-		shown    *api.Entry
-		isApart  bool
-	}{
-		{"the leak", Faults{legacy}, 2, shownTo(2, log[1]), true},
-		{"with no upgrade", nil, 2, shownTo(2, log[1]), false},
-		{"from another replica", Faults{{at: 1, kind: "legacy"}}, 2, shownTo(2, log[1]), false},
-		{"once upgraded", Faults{legacy, {at: 2, kind: "current", replica: 1}}, 2, shownTo(2, log[1]), false},
-		{"while upgraded", Faults{legacy, {at: 15, kind: "current", replica: 1}}, 2, shownTo(2, log[1]), false},
-		{"to another bank", Faults{legacy}, 3, shownTo(3, log[1]), false},
-		{"with the sender's client ID", Faults{legacy}, 2, log[1], false},
-	} {
-		lookUp := &Call{
-			Method: GetTransfers, Replica: 1, Caller: it.caller, Sent: 10, Done: 20,
-			Request: encode(&api.GetTransfersRequest{Ids: []string{payment.Id}, SenderBank: proto.Uint32(operator)}),
-			Reply:   encode(&api.GetTransfersResponse{Position: 3, Entries: []*api.Entry{it.shown}}),
-		}
-		verdict := NewVerdict()
-		checkLog(NewHistory([]*Call{lookUp}), func(yield func([]*api.Entry, error) bool) { yield(log, nil) }, new(Signed), Given{releases: it.releases}, verdict)
-		if len(verdict.leaks)+verdict.broken[Ordered] != 1 || len(verdict.leaks) == 1 != it.isApart {
-			t.Errorf("%s: %d set apart, and %v", it.name, len(verdict.leaks), verdict.examples)
-		}
+	lookUp := &Call{
+		Method: GetTransfers, Replica: 1, Caller: 2, Sent: 10, Done: 20,
+		Request: encode(&api.GetTransfersRequest{Ids: []string{payment.Id}, SenderBank: proto.Uint32(operator)}),
+		Reply:   encode(&api.GetTransfersResponse{Position: 3, Entries: []*api.Entry{shownTo(2, log[1])}}),
+	}
+	verdict := NewVerdict()
+	checkLog(NewHistory([]*Call{lookUp}), func(yield func([]*api.Entry, error) bool) { yield(log, nil) }, new(Signed), Given{}, verdict)
+	if verdict.broken[Ordered] != 1 {
+		t.Errorf("the leak was not noticed: %v", verdict.examples)
 	}
 }
 
@@ -111,26 +94,24 @@ func TestDatesAreAllowedOnlyForSlowClocks(t *testing.T) {
 	}
 }
 
-// Replica 0 is restarted at 50 with another release, and its statuses are at 10 and 90.
+// Replica 0 is restarted at 50 with another release.
 func TestOnlyTheOldReleasesOwnAnswersAreExcused(t *testing.T) {
 	for _, it := range []struct {
-		before, after uint32
+		before, after string
 		sent, done    int64
 		isExcused     bool
 	}{
-		{3, 4, 20, 30, true},
-		{3, 4, 40, 60, false},
-		{3, 4, 60, 70, false},
-		{4, 3, 20, 30, false},
-		{4, 3, 40, 60, false},
-		{4, 3, 60, 70, true},
+		{"previous", "current", 20, 30, true},
+		{"previous", "current", 40, 60, true},
+		{"previous", "current", 60, 70, false},
+		{"current", "previous", 20, 30, false},
+		{"current", "previous", 40, 60, true},
+		{"current", "previous", 60, 70, true},
+		{"current", "current", 40, 60, false},
 	} {
-		status := func(at int64, level uint32) *Call {
-			return &Call{Method: GetStatus, Sent: at, Done: at + 1, Reply: encode(&api.GetStatusResponse{OfferedLevel: level})}
-		}
-		starts := Faults{{at: 15, kind: "current", replica: 1}, {at: 50, kind: "current"}}
-		r := &Replay{History: NewHistory([]*Call{status(10, it.before), status(90, it.after)}), Given: Given{releases: starts}}
-		if r.predatesPrivacy(&Call{Sent: it.sent, Done: it.done}) != it.isExcused {
+		starts := Faults{{at: 1, kind: it.before}, {at: 15, kind: "previous", replica: 1}, {at: 50, kind: it.after}}
+		r := &Replay{Given: Given{releases: starts}}
+		if r.mayBePrevious(&Call{Sent: it.sent, Done: it.done}) != it.isExcused {
 			t.Errorf("%+v is judged wrongly", it)
 		}
 	}
@@ -173,7 +154,7 @@ func TestTheOperatorsLookUpFindsTheBanksTransferThatItRepeated(t *testing.T) {
 		for i := range log {
 			r.model.Run(r.model.index.add(log[i : i+1]))
 		}
-		got, _ := r.lookUp(operator, &api.GetTransfersRequest{Ids: []string{paid.Transfer.Id}}, r.wasParty)
+		got, _, _ := r.lookUp(operator, &api.GetTransfersRequest{Ids: []string{paid.Transfer.Id}})
 		if !slices.Equal(got, []uint64{want}) {
 			t.Errorf("at level %d, it finds %v", level, got)
 		}

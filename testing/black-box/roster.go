@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"blackbox/api"
@@ -93,5 +94,20 @@ func (r *Replay) checkLeaders() {
 		if s.Role == api.Role_ROLE_PRIMARY && s.Replicas > 0 && (s.GetReplica() >= s.Replicas || retired != 0 && retired <= r.ShownBefore(firstSeen[s.View])) {
 			r.Break(Members, "%v says that member %d, which has no seat, leads view %d", s.Call, s.Member, s.View)
 		}
+	}
+}
+
+// checkMachines checks that the log gives each member one machine in an incarnation, and only from level 6.
+func (r *Replay) checkMachines(entry *api.Entry) {
+	r.Count("members: lists of machines in the log", 1)
+	list := entry.GetControl().GetMachines()
+	isRight := entry.Outcome == accepted && r.model.level >= machinesLevel
+	for _, it := range list.Members {
+		name := [2]uint64{list.Incarnation, uint64(it.Member)}
+		isRight = isRight && cmp.Or(r.machines[name], it.Machine) == it.Machine
+		r.machines[name] = it.Machine
+	}
+	if !isRight {
+		r.Break(Rules, "nothing called for %v", entry)
 	}
 }

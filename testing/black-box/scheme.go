@@ -135,6 +135,9 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 		bank := m.scheme.bank(change.Bank)
 		bank.firstAccount, bank.lastAccount = change.First, change.Last
 	case *api.Control_RaiseLevel:
+		if m.level < machinesLevel && control.RaiseLevel.Level >= machinesLevel {
+			m.unsharedThrough, m.limits.hasBudget = entry.Position, true
+		}
 		if m.level < keptIDsLevel && control.RaiseLevel.Level >= keptIDsLevel {
 			m.carried = [2]uint64{m.window.horizon.Position, entry.Position}
 			for id, hold := range m.ownHolds {

@@ -28,7 +28,7 @@ const (
 
 var changeKinds = []string{
 	"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined",
-	"emptied", "lacking", "legacy", "current", "starting", "unanswered", "answered", "barred", "admitted", "unseated", "seated",
+	"emptied", "lacking", "previous", "current", "starting", "unanswered", "answered", "barred", "admitted", "unseated", "seated",
 	"slowed", "eased",
 }
 
@@ -107,7 +107,6 @@ type ReplicaState struct {
 	starting   int  // it has stopped, and has not served since
 	unanswered int  // faults that keep some store from answering it
 	slowed     int  // gray failures, which excuse what it tells its own callers, and no pause of the cluster
-	isLegacy   bool // it runs 2245b39e
 	isStandby  bool // it must answer like any other, but does not count among the four
 	clockError time.Duration
 }
@@ -171,8 +170,6 @@ func (s ClusterState) apply(change Change) {
 		replica.slowed++
 	case "eased":
 		replica.slowed--
-	case "legacy", "current":
-		replica.isLegacy = change.kind == "legacy"
 	case "unseated", "seated":
 		replica.isStandby = change.kind == "unseated"
 	case "clock":

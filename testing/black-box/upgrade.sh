@@ -9,11 +9,13 @@ port=${PORT:-7700} rate=${RATE:-150000} seconds=${DURATION:-75} longest_pause_ms
 # The checker makes and records this much of the load. `mendlog bench` makes the rest, and checks its own answers.
 recorded_rate=$((rate / 2 < 10000 ? rate / 2 : 10000))
 home=$(mktemp -d -t blackbox.XXXXXX)
-export BLACKBOX=$home/blackbox MENDLOG_CLUSTER=blackbox RELEASES=$home/releases
+export BLACKBOX=$home/blackbox MENDLOG_CLUSTER=blackbox RELEASES=$home/releases PREVIOUS=$old
 go build -C "$here" -o "$BLACKBOX" .
 
-all=(0 1 2 3 4 5)
-list() { seq -s, -f 127.0.0.1:%g "$1" $(($1 + 5)); }
+# Member 6 is a standby.
+all=(0 1 2 3 4 5 6)
+host=${HOST:-127.0.0.1}
+list() { seq -s, -f "$host:%g" "$1" $(($1 + 5)); }
 export MENDLOG_ADDRESSES=$(list "$port") MENDLOG_PEERS=$(list $((port + 10)))
 if [ -n "${ARCHIVE:-}" ]; then
     mkdir "$home"/store-{a,b}
@@ -22,7 +24,8 @@ fi
 
 as_banks=() security=(--insecure)
 if [ -n "${TLS:-}" ]; then
-    "$old" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-5 >/dev/null
+    "$old" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "$host" --banks 1-5 >/dev/null
+    "$old" certs --dir "$home/certs" --cluster blackbox --issue replica-6,operator-alice --hosts "$host" >/dev/null
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs") security=(--tls-cert "$home/certs/replica-0.pem" --tls-key "$home/certs/replica-0.key")
 fi
@@ -35,12 +38,13 @@ install() { ln -sf "$2" "$home/mendlog-$1"; }
 
 # act REPLICA ACTION...: runs that action of replica.sh.
 act() {
+    (($1 < 6)) || local -x MENDLOG_PEER_ADDRESS=$host:$((port + 16))
     MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/data-$1 MENDLOG_REPLICA=$1 \
-        MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key MENDLOG_LISTEN=127.0.0.1:$((port + $1)) "$here/replica.sh" "${@:2}"
+        MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key MENDLOG_LISTEN=$host:$((port + $1)) "$here/replica.sh" "${@:2}"
 }
 
 # Waits until the cluster can spare a replica, as docs/operations.md tells an operator to.
-await_spare() { "$new" status --wait 60s >"$home/status" || { cat "$home/status" && false; }; }
+await_spare() { "$new" status --addresses "$MENDLOG_ADDRESSES,$host:$((port + 6))" --wait 60s >"$home/status" || { cat "$home/status" && false; }; }
 
 # Prints the highest value of a numeric field in the replicas' statuses.
 highest() { "$new" status --json | grep -o "\"$1\":[0-9]*" | cut -d: -f2 | sort -n | tail -1; }
@@ -69,6 +73,8 @@ roll() {
         say "replica $replica: $("$1" --version)"
         install "$replica" "$1"
         act "$replica" stop
+        # Each release must also rebuild from the checkpoints of the other.
+        [[ -z ${FAULTS:-} || $replica != 1 ]] || act "$replica" wipe
         act "$replica" start
     done
     await_spare
@@ -80,7 +86,7 @@ expect_refusal() {
     act 0 stop
     local listing=(find "$home/data-0" -printf '%p %s %T@\n') before refusal
     before=$("${listing[@]}")
-    refusal=$(timeout 10 "$old" start "${security[@]}" --data "$home/data-0" --replica 0 --listen "127.0.0.1:$port" 2>&1) || true
+    refusal=$(timeout 10 "$old" start "${security[@]}" --data "$home/data-0" --replica 0 --listen "$host:$port" 2>&1) || true
     say "the old binary says: $refusal"
     [[ $refusal == *"needs a mendlog that offers level"* ]] || fail "the old binary did not refuse to start"
     [ "$before" = "$("${listing[@]}")" ] || fail "the old binary changed the directory"
@@ -89,6 +95,8 @@ expect_refusal() {
     await_spare
 }
 
+as_alice() { MENDLOG_TLS_CERT=$home/certs/operator-alice.pem MENDLOG_TLS_KEY=$home/certs/operator-alice.key "$@"; }
+
 clean_up() {
     kill $(jobs -p) 2>/dev/null || true
     for replica in "${all[@]}"; do act "$replica" kill; done
@@ -96,7 +104,13 @@ clean_up() {
 }
 
 trap clean_up EXIT
-for replica in "${all[@]}"; do install "$replica" "$old" && act "$replica" found 6; done
+for replica in "${all[@]}"; do install "$replica" "$old"; done
+for replica in {0..5}; do act "$replica" found 6; done
+"$old" status --wait 60s >/dev/null
+# A checkpoint with both members and a proposal is one that a rollback has failed to load before.
+"$old" member add 6 "$host:$((port + 16))" >/dev/null
+act 6 start
+[ -z "${TLS:-}" ] || as_alice "$old" limits set --bank 999 --open-holds 7 --propose >/dev/null
 await_spare
 end=$((SECONDS + seconds))
 "$BLACKBOX" record --addresses "$MENDLOG_ADDRESSES" --record "$home/record" --duration "${seconds}s" \
@@ -104,7 +118,9 @@ end=$((SECONDS + seconds))
 recorder=$!
 "$new" bench --rate $((rate - recorded_rate)) --clients 900 --first-bank 910 --holds 0.3 --duration $((seconds - 3))s >"$home/bench" 2>&1 &
 bench=$!
-sleep 4
+# `mendlog bench` needs every replica until it has connected, which it has once it sends a transfer.
+{ timeout 60 "$new" log --bank 910 --follow --json || true; } 2>/dev/null | grep -qm 1 '"transfer"' || fail "mendlog bench has not begun"
+sleep 2
 
 rounds=0
 roll "$new"
@@ -119,6 +135,7 @@ say "$raised"
 await_spare
 expect_refusal
 [ "$(highest level)" = "$level" ] || fail "the level was not raised"
+[[ -z ${TLS:-} || $("$new" approval list) = *alice* ]] || fail "the proposal is no longer open"
 ((SECONDS < end - 3)) || fail "the load ended before the upgrade did; give a longer DURATION"
 
 wait $bench && echo "held    bench" || { echo "BROKEN  bench" && failure="mendlog bench failed"; }
@@ -127,6 +144,7 @@ wait $recorder
 "$BLACKBOX" check --upgrade --releases "$RELEASES" --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
 for replica in "${all[@]}"; do act "$replica" finish; done
 
+grep -q "^held" "$home/verdict" || fail "the checker gave no verdict"
 # The checker reports only pauses of over 100 ms.
 pause_ms=$(awk '/ms in the longest pause in writes/ { print $1 }' "$home/verdict")
 echo "longest pause: ${pause_ms:-at most 100} ms"

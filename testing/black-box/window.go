@@ -15,6 +15,7 @@ import (
 const (
 	tooOld         = api.Outcome_OUTCOME_TOO_OLD
 	tooManyUndated = api.Outcome_OUTCOME_TOO_MANY_UNDATED_IDS
+	unverifiable   = api.Outcome_OUTCOME_ID_UNVERIFIABLE
 	furthestAhead  = uint64(time.Hour) // that a transfer may be dated
 	fastestClient  = 5 * time.Second   // some of our transfers are dated by a clock that is this fast
 )
@@ -113,7 +114,7 @@ func (w *Window) Note(entries []*api.Entry, level uint32) {
 	first := entries[0]
 	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, first.Time}
 	for _, entry := range entries {
-		if entry.Outcome == tooManyUndated {
+		if entry.Outcome == tooManyUndated || entry.Outcome == unverifiable {
 			// The ID stays unused, so the horizon need not cover the date in it.
 			if date := entry.TransferOrNote().GetCreatedAt(); date <= entry.Time+furthestAhead {
 				request.latest = max(request.latest, date)

@@ -205,7 +205,7 @@ func (StoreState) EnumDescriptor() ([]byte, []int) {
 	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
-// Limits apply to banks. The operator has none.
+// Limits apply to banks. LIMIT_RETURN_DAYS and LIMIT_UNDATED_IDS apply to the operator too.
 type Limit int32
 
 const (
@@ -229,7 +229,8 @@ const (
 	// its first return. Built in: 50,000.
 	Limit_LIMIT_RETURNED_PAYMENTS Limit = 7
 	// How many undated transfer IDs a bank may own. The default applies to the operator too. It needs level 4,
-	// and applies from the first Archived entry at that level. Built in: 1,000,000.
+	// and below level 6 applies from the first Archived entry. Built in: 1,000,000, or from level 6 as many as
+	// LIMIT_TOTAL_UNDATED_IDS and the bank's reserve allow.
 	Limit_LIMIT_UNDATED_IDS Limit = 8
 	// For how many days a payment can be returned, by the operator too. It needs level 4, and cannot be set for
 	// one bank. A change applies to earlier payments, but one that has been too old stays so. Built in: 30.
@@ -237,27 +238,37 @@ const (
 	// From level 4. Bytes of attachments that a bank may send in a second, where each note counts as 125 more.
 	// Built in: 10,000,000. A request that is over it ends with RESOURCE_EXHAUSTED, and is not logged.
 	Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND Limit = 10
-	// From level 5, and either 0 or 1. With 1, a bank's random ID and its `created_at` together name a payment: the ID
-	// does not count as undated, is forgotten after the ID window, and is then paid again if it comes with another date.
-	// The default is for the operator's own IDs, and no bank inherits it. Built in: 0.
+	// Only at level 5, and either 0 or 1. With 1, every dated transfer of the bank is treated as `named_by_date`. The
+	// default is for the operator's own IDs. The raise to level 6 clears it, and it then gets OUTCOME_NOT_PERMITTED.
 	Limit_LIMIT_ID_WITH_DATE Limit = 11
+	// From level 6. The most undated transfer IDs that all senders together may own, apart from their reserves. It cannot
+	// be set for one bank. Built in: 2,000,000,000.
+	Limit_LIMIT_TOTAL_UNDATED_IDS Limit = 130
+	// From level 6. How many a sender may own even when that total has been reached. Built in: 1,000,000.
+	Limit_LIMIT_RESERVED_UNDATED_IDS Limit = 131
+	// From level 6, and either 0 or 1. With 1, a sender's undated IDs do not get OUTCOME_ID_UNVERIFIABLE for what a lower
+	// level forgot. One that was paid then is paid again, unless it has its first `created_at`. Built in: 0.
+	Limit_LIMIT_UNVERIFIABLE_IDS Limit = 132
 )
 
 // Enum value maps for Limit.
 var (
 	Limit_name = map[int32]string{
-		0:  "LIMIT_UNSPECIFIED",
-		1:  "LIMIT_OPEN_HOLDS",
-		2:  "LIMIT_RESERVED_HOLDS",
-		3:  "LIMIT_TOTAL_OPEN_HOLDS",
-		4:  "LIMIT_TRANSFERS_PER_SECOND",
-		5:  "LIMIT_NEW_CLIENTS_PER_HOUR",
-		6:  "LIMIT_OWN_ACCOUNTS",
-		7:  "LIMIT_RETURNED_PAYMENTS",
-		8:  "LIMIT_UNDATED_IDS",
-		9:  "LIMIT_RETURN_DAYS",
-		10: "LIMIT_ATTACHMENT_BYTES_PER_SECOND",
-		11: "LIMIT_ID_WITH_DATE",
+		0:   "LIMIT_UNSPECIFIED",
+		1:   "LIMIT_OPEN_HOLDS",
+		2:   "LIMIT_RESERVED_HOLDS",
+		3:   "LIMIT_TOTAL_OPEN_HOLDS",
+		4:   "LIMIT_TRANSFERS_PER_SECOND",
+		5:   "LIMIT_NEW_CLIENTS_PER_HOUR",
+		6:   "LIMIT_OWN_ACCOUNTS",
+		7:   "LIMIT_RETURNED_PAYMENTS",
+		8:   "LIMIT_UNDATED_IDS",
+		9:   "LIMIT_RETURN_DAYS",
+		10:  "LIMIT_ATTACHMENT_BYTES_PER_SECOND",
+		11:  "LIMIT_ID_WITH_DATE",
+		130: "LIMIT_TOTAL_UNDATED_IDS",
+		131: "LIMIT_RESERVED_UNDATED_IDS",
+		132: "LIMIT_UNVERIFIABLE_IDS",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED":                 0,
@@ -272,6 +283,9 @@ var (
 		"LIMIT_RETURN_DAYS":                 9,
 		"LIMIT_ATTACHMENT_BYTES_PER_SECOND": 10,
 		"LIMIT_ID_WITH_DATE":                11,
+		"LIMIT_TOTAL_UNDATED_IDS":           130,
+		"LIMIT_RESERVED_UNDATED_IDS":        131,
+		"LIMIT_UNVERIFIABLE_IDS":            132,
 	}
 )
 
@@ -310,7 +324,7 @@ const (
 	Outcome_OUTCOME_UNSPECIFIED Outcome = 0
 	Outcome_OUTCOME_ACCEPTED    Outcome = 1
 	// An earlier entry owns this account ID, or this transfer ID of the sender's. That entry may be the
-	// same payment, sent before a crash, and may have moved money: ask GetTransfers with `own_only`.
+	// same payment, sent before a crash, and may have moved money: see WriteResponse's `repeats`.
 	Outcome_OUTCOME_DUPLICATE_ID      Outcome = 2
 	Outcome_OUTCOME_ACCOUNT_NOT_FOUND Outcome = 3
 	// The caller's bank does not own the debit account or, to close a hold, either account. Or the hold is
@@ -336,8 +350,8 @@ const (
 	// together have reached their limit.
 	Outcome_OUTCOME_TOO_MANY_HOLDS Outcome = 11
 	// `created_at` is before the ID window, or over an hour ahead of the cluster's clock, so the ledger
-	// cannot tell whether this transfer was sent before. It moved nothing now, but may have then: ask
-	// GetTransfers with `since`, from a little before its date. See also AllowDates. From level 4, a version 7
+	// cannot tell whether this transfer was sent before. It moved nothing now, but may have then: see
+	// WriteResponse's `repeats`. See also AllowDates. From level 4, a version 7
 	// ID whose own date is before the window gets this too, once any history has left the window.
 	Outcome_OUTCOME_TOO_OLD Outcome = 12
 	// A hold has the ID and both accounts of an open hold that another sender placed. This can happen
@@ -350,7 +364,7 @@ const (
 	// Another bank's account is closed or frozen, or that bank is suspended, or does not take this kind of
 	// transfer at present (see SetReceiving). The caller is not told which.
 	// A bank that reads another sender's entry is also shown this in place of any refusal that depends on that
-	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 29, 30, 41 and 42 too.
+	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 29, 30, 41, 42 and 130 too.
 	Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE Outcome = 19
 	// `original.time` is more than LIMIT_RETURN_DAYS before the return's own time.
 	Outcome_OUTCOME_RETURN_TOO_LATE Outcome = 20
@@ -371,9 +385,10 @@ const (
 	Outcome_OUTCOME_ACCOUNT_NOT_EMPTY Outcome = 26
 	// See BANK_STATUS_RELEASING.
 	Outcome_OUTCOME_RELEASE_IN_PROGRESS Outcome = 27
-	// The transfer is undated, and its sender had reached LIMIT_UNDATED_IDS when the request began. This is the
-	// one refusal that is not final: the entry does not own its ID. Send it again with that ID once there is room,
-	// or with `created_at` if that counts as its date: see LIMIT_ID_WITH_DATE. From level 5, the rest of its
+	// The transfer is undated, and its sender has no room for all the undated IDs of the request: see LIMIT_UNDATED_IDS
+	// and LIMIT_TOTAL_UNDATED_IDS. Below level 6, the sender had none at all when the request began. This refusal
+	// is not final: the entry does not own its ID. Send it again with that ID once there is room,
+	// or with its message's date and `named_by_date`. From level 5, the rest of its
 	// chain gets this outcome too.
 	Outcome_OUTCOME_TOO_MANY_UNDATED_IDS Outcome = 28
 	// A firm hold was logged at or after its deadline.
@@ -387,43 +402,53 @@ const (
 	Outcome_OUTCOME_NEEDS_APPROVAL Outcome = 41
 	// The proposal has been approved or withdrawn, or has lapsed. See Proposal.
 	Outcome_OUTCOME_PROPOSAL_NOT_OPEN Outcome = 42
+	// From level 6. The ID may have been paid under older rules, and the ledger cannot tell. It moved nothing now. Either
+	//   - the ID is undated, and a lower level has forgotten random IDs of the sender, of the operator, or of the bank for
+	//     which the operator sends it. Send it again with its message's date and `named_by_date`. Or
+	//   - the sender is a bank, the transfer closes no hold, and the operator owns the ID by an entry that named no bank:
+	//     one from below level 5, or without TLS. GetTransfers shows that entry if it debited this bank. If not, use a new ID.
+	//
+	// It comes directly after OUTCOME_DUPLICATE_ID, but the first case comes after OUTCOME_TOO_OLD. Like
+	// OUTCOME_TOO_MANY_UNDATED_IDS, it is not final, does not use the ID, and is given to the whole chain.
+	Outcome_OUTCOME_ID_UNVERIFIABLE Outcome = 130
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0:  "OUTCOME_UNSPECIFIED",
-		1:  "OUTCOME_ACCEPTED",
-		2:  "OUTCOME_DUPLICATE_ID",
-		3:  "OUTCOME_ACCOUNT_NOT_FOUND",
-		4:  "OUTCOME_NOT_PERMITTED",
-		5:  "OUTCOME_CURRENCY_MISMATCH",
-		6:  "OUTCOME_HOLD_NOT_OPEN",
-		7:  "OUTCOME_HOLD_MISMATCH",
-		8:  "OUTCOME_INSUFFICIENT_FUNDS",
-		9:  "OUTCOME_OVERFLOW",
-		10: "OUTCOME_CHAIN_FAILED",
-		11: "OUTCOME_TOO_MANY_HOLDS",
-		12: "OUTCOME_TOO_OLD",
-		15: "OUTCOME_HOLD_ID_IN_USE",
-		16: "OUTCOME_ACCOUNT_CLOSED",
-		17: "OUTCOME_ACCOUNT_FROZEN",
-		18: "OUTCOME_BANK_SUSPENDED",
-		19: "OUTCOME_COUNTERPARTY_UNAVAILABLE",
-		20: "OUTCOME_RETURN_TOO_LATE",
-		21: "OUTCOME_ORIGINAL_NOT_FOUND",
-		22: "OUTCOME_RETURN_EXCEEDS_ORIGINAL",
-		23: "OUTCOME_NET_DEBIT_CAP_EXCEEDED",
-		24: "OUTCOME_TOO_MANY_RETURNS",
-		25: "OUTCOME_TOO_MANY_ACCOUNTS",
-		26: "OUTCOME_ACCOUNT_NOT_EMPTY",
-		27: "OUTCOME_RELEASE_IN_PROGRESS",
-		28: "OUTCOME_TOO_MANY_UNDATED_IDS",
-		29: "OUTCOME_DEADLINE_PASSED",
-		30: "OUTCOME_PAYEE_SIGNED_OFF",
-		40: "OUTCOME_PROPOSED",
-		41: "OUTCOME_NEEDS_APPROVAL",
-		42: "OUTCOME_PROPOSAL_NOT_OPEN",
+		0:   "OUTCOME_UNSPECIFIED",
+		1:   "OUTCOME_ACCEPTED",
+		2:   "OUTCOME_DUPLICATE_ID",
+		3:   "OUTCOME_ACCOUNT_NOT_FOUND",
+		4:   "OUTCOME_NOT_PERMITTED",
+		5:   "OUTCOME_CURRENCY_MISMATCH",
+		6:   "OUTCOME_HOLD_NOT_OPEN",
+		7:   "OUTCOME_HOLD_MISMATCH",
+		8:   "OUTCOME_INSUFFICIENT_FUNDS",
+		9:   "OUTCOME_OVERFLOW",
+		10:  "OUTCOME_CHAIN_FAILED",
+		11:  "OUTCOME_TOO_MANY_HOLDS",
+		12:  "OUTCOME_TOO_OLD",
+		15:  "OUTCOME_HOLD_ID_IN_USE",
+		16:  "OUTCOME_ACCOUNT_CLOSED",
+		17:  "OUTCOME_ACCOUNT_FROZEN",
+		18:  "OUTCOME_BANK_SUSPENDED",
+		19:  "OUTCOME_COUNTERPARTY_UNAVAILABLE",
+		20:  "OUTCOME_RETURN_TOO_LATE",
+		21:  "OUTCOME_ORIGINAL_NOT_FOUND",
+		22:  "OUTCOME_RETURN_EXCEEDS_ORIGINAL",
+		23:  "OUTCOME_NET_DEBIT_CAP_EXCEEDED",
+		24:  "OUTCOME_TOO_MANY_RETURNS",
+		25:  "OUTCOME_TOO_MANY_ACCOUNTS",
+		26:  "OUTCOME_ACCOUNT_NOT_EMPTY",
+		27:  "OUTCOME_RELEASE_IN_PROGRESS",
+		28:  "OUTCOME_TOO_MANY_UNDATED_IDS",
+		29:  "OUTCOME_DEADLINE_PASSED",
+		30:  "OUTCOME_PAYEE_SIGNED_OFF",
+		40:  "OUTCOME_PROPOSED",
+		41:  "OUTCOME_NEEDS_APPROVAL",
+		42:  "OUTCOME_PROPOSAL_NOT_OPEN",
+		130: "OUTCOME_ID_UNVERIFIABLE",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":              0,
@@ -458,6 +483,7 @@ var (
 		"OUTCOME_PROPOSED":                 40,
 		"OUTCOME_NEEDS_APPROVAL":           41,
 		"OUTCOME_PROPOSAL_NOT_OPEN":        42,
+		"OUTCOME_ID_UNVERIFIABLE":          130,
 	}
 )
 
@@ -486,6 +512,68 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+type RepeatKind int32
+
+const (
+	RepeatKind_REPEAT_KIND_UNSPECIFIED RepeatKind = 0
+	// The same transfer has run before, so `first_outcome` is its outcome. Only `created_at` and
+	// `named_by_date` may differ.
+	RepeatKind_REPEAT_KIND_SAME RepeatKind = 1
+	// A different transfer has used the ID, or the same one was accepted in a different chain. This one has not run,
+	// and `first_outcome` says whether that one moved money.
+	RepeatKind_REPEAT_KIND_CONFLICT RepeatKind = 2
+	// Nothing has ever run under this ID, and it is too old to run. Send the transfer under a new ID and date.
+	RepeatKind_REPEAT_KIND_NEVER_RAN RepeatKind = 3
+	// It cannot be known now, as when the archive is slow. Keep the ID, and send the transfer again. The same
+	// replica goes on with its search from where it stopped.
+	RepeatKind_REPEAT_KIND_UNKNOWN RepeatKind = 4
+)
+
+// Enum value maps for RepeatKind.
+var (
+	RepeatKind_name = map[int32]string{
+		0: "REPEAT_KIND_UNSPECIFIED",
+		1: "REPEAT_KIND_SAME",
+		2: "REPEAT_KIND_CONFLICT",
+		3: "REPEAT_KIND_NEVER_RAN",
+		4: "REPEAT_KIND_UNKNOWN",
+	}
+	RepeatKind_value = map[string]int32{
+		"REPEAT_KIND_UNSPECIFIED": 0,
+		"REPEAT_KIND_SAME":        1,
+		"REPEAT_KIND_CONFLICT":    2,
+		"REPEAT_KIND_NEVER_RAN":   3,
+		"REPEAT_KIND_UNKNOWN":     4,
+	}
+)
+
+func (x RepeatKind) Enum() *RepeatKind {
+	p := new(RepeatKind)
+	*p = x
+	return p
+}
+
+func (x RepeatKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RepeatKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_mendlog_v1_ledger_proto_enumTypes[5].Descriptor()
+}
+
+func (RepeatKind) Type() protoreflect.EnumType {
+	return &file_mendlog_v1_ledger_proto_enumTypes[5]
+}
+
+func (x RepeatKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RepeatKind.Descriptor instead.
+func (RepeatKind) EnumDescriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type HoldState int32
@@ -527,11 +615,11 @@ func (x HoldState) String() string {
 }
 
 func (HoldState) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (HoldState) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[5]
+	return &file_mendlog_v1_ledger_proto_enumTypes[6]
 }
 
 func (x HoldState) Number() protoreflect.EnumNumber {
@@ -540,7 +628,7 @@ func (x HoldState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldState.Descriptor instead.
 func (HoldState) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type Role int32
@@ -550,8 +638,8 @@ const (
 	Role_ROLE_PRIMARY       Role = 1
 	Role_ROLE_BACKUP        Role = 2
 	Role_ROLE_CHANGING_VIEW Role = 3
-	// The replica is catching up after a start. It does not count toward a commit or answer from its
-	// own state.
+	// The replica is catching up, and does not answer from its own state. After a start, it does not
+	// count toward a commit either.
 	Role_ROLE_RECOVERING Role = 4
 )
 
@@ -584,11 +672,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[6].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[6]
+	return &file_mendlog_v1_ledger_proto_enumTypes[7]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -597,7 +685,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type Account struct {
@@ -769,10 +857,11 @@ type Transfer struct {
 	// From level 5, a transfer that the operator sends over TLS also uses its ID among those of the debit account's bank.
 	// A post or a void does not. GetTransfers gives either of them the entry that came first, as its own.
 	// An ID that the operator owned at the raise to level 5 is taken for every bank, except for a post or a void.
+	// From level 6 such a bank gets OUTCOME_ID_UNVERIFIABLE.
 	//
 	// From level 5, an ID is forgotten only if a date in it will refuse it. A version 7 UUID has one, and is the best
 	// choice. Any other ID is *undated*, and is owned for good: see LIMIT_UNDATED_IDS. So is a version 7 UUID whose date is
-	// further ahead than `created_at` may be. At level 4, or with LIMIT_ID_WITH_DATE, `created_at` counts as the ID's date.
+	// further ahead than `created_at` may be. With `named_by_date`, `created_at` counts as a random ID's date.
 	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind TransferKind `protobuf:"varint,2,opt,name=kind,proto3,enum=mendlog.v1.TransferKind" json:"kind,omitempty"`
 	// The paying and the paid account. They must differ, and neither may be 0. An entry that closes a
@@ -800,6 +889,11 @@ type Transfer struct {
 	// Why a hold is voided or a payment returned: up to four capital letters or digits, such as ISO 20022's
 	// AC04. Optional, and only for those two kinds.
 	Reason string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From level 6. Says that `id` and `created_at` together name the payment, as a UETR and the original date of its
+	// message do. That pair is paid at most once, however late: after the ID window it gets OUTCOME_TOO_OLD, with or
+	// without this field. The ID alone is a duplicate only within the window, and is then free for another date, or none.
+	// The transfer counts toward no limit of undated IDs. Take the date from the message, and never from a clock.
+	NamedByDate bool `protobuf:"varint,13,opt,name=named_by_date,json=namedByDate,proto3" json:"named_by_date,omitempty"`
 	// From level 4, makes a hold *firm*: the payee's bank decides it, by a hard deadline. It needs `created_at`.
 	// The deadline is `created_at` plus the timeout, and a hold that is logged at or after it gets
 	// OUTCOME_DEADLINE_PASSED. Only the credit account's bank, or the operator, may close it: with a post of the
@@ -929,6 +1023,13 @@ func (x *Transfer) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Transfer) GetNamedByDate() bool {
+	if x != nil {
+		return x.NamedByDate
+	}
+	return false
 }
 
 func (x *Transfer) GetFirm() bool {
@@ -1061,6 +1162,7 @@ type Control struct {
 	//	*Control_Members
 	//	*Control_MemberAddress
 	//	*Control_MemberKey
+	//	*Control_Machines
 	//	*Control_SetAccess
 	//	*Control_RequireApproval
 	//	*Control_WithdrawProposal
@@ -1322,6 +1424,15 @@ func (x *Control) GetMemberKey() *MemberKey {
 	return nil
 }
 
+func (x *Control) GetMachines() *Machines {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Machines); ok {
+			return x.Machines
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetSetAccess() *SetAccess {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_SetAccess); ok {
@@ -1455,6 +1566,11 @@ type Control_MemberKey struct {
 	MemberKey *MemberKey `protobuf:"bytes,38,opt,name=member_key,json=memberKey,proto3,oneof"`
 }
 
+type Control_Machines struct {
+	// Only the cluster logs this, and a client cannot send it.
+	Machines *Machines `protobuf:"bytes,100,opt,name=machines,proto3,oneof"`
+}
+
 type Control_SetAccess struct {
 	SetAccess *SetAccess `protobuf:"bytes,40,opt,name=set_access,json=setAccess,proto3,oneof"`
 }
@@ -1514,6 +1630,8 @@ func (*Control_Members) isControl_Kind() {}
 func (*Control_MemberAddress) isControl_Kind() {}
 
 func (*Control_MemberKey) isControl_Kind() {}
+
+func (*Control_Machines) isControl_Kind() {}
 
 func (*Control_SetAccess) isControl_Kind() {}
 
@@ -2659,6 +2777,112 @@ func (x *Place) GetRetired() bool {
 	return false
 }
 
+// From level 6. Says which machine each of some members is, for the rest of an incarnation. No other machine counts as it.
+type Machines struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Members       []*MemberMachine       `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Machines) Reset() {
+	*x = Machines{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Machines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Machines) ProtoMessage() {}
+
+func (x *Machines) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Machines.ProtoReflect.Descriptor instead.
+func (*Machines) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Machines) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Machines) GetMembers() []*MemberMachine {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type MemberMachine struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The machine ID, as 16 hexadecimal digits.
+	Machine       string `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberMachine) Reset() {
+	*x = MemberMachine{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberMachine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberMachine) ProtoMessage() {}
+
+func (x *MemberMachine) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberMachine.ProtoReflect.Descriptor instead.
+func (*MemberMachine) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *MemberMachine) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *MemberMachine) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
 // From level 4. Says where a member listens for its peers. A replica's own --peers takes precedence.
 type MemberAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2672,7 +2896,7 @@ type MemberAddress struct {
 
 func (x *MemberAddress) Reset() {
 	*x = MemberAddress{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2908,7 @@ func (x *MemberAddress) String() string {
 func (*MemberAddress) ProtoMessage() {}
 
 func (x *MemberAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2921,7 @@ func (x *MemberAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberAddress.ProtoReflect.Descriptor instead.
 func (*MemberAddress) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberAddress) GetMember() uint32 {
@@ -2731,7 +2955,7 @@ type MemberKey struct {
 
 func (x *MemberKey) Reset() {
 	*x = MemberKey{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2967,7 @@ func (x *MemberKey) String() string {
 func (*MemberKey) ProtoMessage() {}
 
 func (x *MemberKey) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2980,7 @@ func (x *MemberKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKey.ProtoReflect.Descriptor instead.
 func (*MemberKey) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberKey) GetMember() uint32 {
@@ -2799,7 +3023,7 @@ type AcceptDisks struct {
 
 func (x *AcceptDisks) Reset() {
 	*x = AcceptDisks{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +3035,7 @@ func (x *AcceptDisks) String() string {
 func (*AcceptDisks) ProtoMessage() {}
 
 func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +3048,7 @@ func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisks.ProtoReflect.Descriptor instead.
 func (*AcceptDisks) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcceptDisks) GetBefore() uint64 {
@@ -2849,7 +3073,7 @@ type RecordStore struct {
 
 func (x *RecordStore) Reset() {
 	*x = RecordStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3085,7 @@ func (x *RecordStore) String() string {
 func (*RecordStore) ProtoMessage() {}
 
 func (x *RecordStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3098,7 @@ func (x *RecordStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStore.ProtoReflect.Descriptor instead.
 func (*RecordStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecordStore) GetRevision() uint32 {
@@ -2916,7 +3140,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3152,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3165,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2999,7 +3223,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3235,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3248,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetAccess) GetBank() uint32 {
@@ -3068,7 +3292,7 @@ type RequireApproval struct {
 
 func (x *RequireApproval) Reset() {
 	*x = RequireApproval{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3304,7 @@ func (x *RequireApproval) String() string {
 func (*RequireApproval) ProtoMessage() {}
 
 func (x *RequireApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3317,7 @@ func (x *RequireApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireApproval.ProtoReflect.Descriptor instead.
 func (*RequireApproval) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RequireApproval) GetRequired() bool {
@@ -3113,7 +3337,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3349,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3362,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WithdrawProposal) GetPosition() uint64 {
@@ -3163,7 +3387,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3399,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3412,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -3229,7 +3453,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3465,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3478,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -3293,7 +3517,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3529,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3542,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -3361,7 +3585,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3597,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3610,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -3425,7 +3649,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3661,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3674,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProposeRequest) GetClientId() string {
@@ -3503,7 +3727,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3739,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3752,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ApproveRequest) GetClientId() string {
@@ -3579,7 +3803,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3815,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3828,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Proposal) GetPosition() uint64 {
@@ -3657,7 +3881,7 @@ type ListProposalsRequest struct {
 
 func (x *ListProposalsRequest) Reset() {
 	*x = ListProposalsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3893,7 @@ func (x *ListProposalsRequest) String() string {
 func (*ListProposalsRequest) ProtoMessage() {}
 
 func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3906,7 @@ func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsRequest.ProtoReflect.Descriptor instead.
 func (*ListProposalsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 type ListProposalsResponse struct {
@@ -3699,7 +3923,7 @@ type ListProposalsResponse struct {
 
 func (x *ListProposalsResponse) Reset() {
 	*x = ListProposalsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3935,7 @@ func (x *ListProposalsResponse) String() string {
 func (*ListProposalsResponse) ProtoMessage() {}
 
 func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3948,7 @@ func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsResponse.ProtoReflect.Descriptor instead.
 func (*ListProposalsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListProposalsResponse) GetPosition() uint64 {
@@ -3755,14 +3979,17 @@ type WriteResponse struct {
 	// Item i of the request is permanently at log position `first_position + i`.
 	FirstPosition uint64 `protobuf:"varint,3,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// The outcome of each item of the request, in order.
-	Outcomes      []Outcome `protobuf:"varint,4,rep,packed,name=outcomes,proto3,enum=mendlog.v1.Outcome" json:"outcomes,omitempty"`
+	Outcomes []Outcome `protobuf:"varint,4,rep,packed,name=outcomes,proto3,enum=mendlog.v1.Outcome" json:"outcomes,omitempty"`
+	// One for each transfer whose outcome is OUTCOME_DUPLICATE_ID or OUTCOME_TOO_OLD, in order. Release 0.5 sends none,
+	// so treat a missing one as REPEAT_KIND_UNKNOWN.
+	Repeats       []*Repeat `protobuf:"bytes,5,rep,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +4001,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +4014,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -3816,6 +4043,220 @@ func (x *WriteResponse) GetOutcomes() []Outcome {
 		return x.Outcomes
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetRepeats() []*Repeat {
+	if x != nil {
+		return x.Repeats
+	}
+	return nil
+}
+
+// What became of a transfer's ID when it was first used.
+type Repeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transfer's place in the request, from 0. JSON leaves out a 0.
+	Index uint32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Kind  RepeatKind `protobuf:"varint,2,opt,name=kind,proto3,enum=mendlog.v1.RepeatKind" json:"kind,omitempty"`
+	// The outcome and the position of that earlier entry, if there is one that the caller may see.
+	FirstOutcome  Outcome `protobuf:"varint,3,opt,name=first_outcome,json=firstOutcome,proto3,enum=mendlog.v1.Outcome" json:"first_outcome,omitempty"`
+	FirstPosition uint64  `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repeat) Reset() {
+	*x = Repeat{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repeat) ProtoMessage() {}
+
+func (x *Repeat) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
+func (*Repeat) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Repeat) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Repeat) GetKind() RepeatKind {
+	if x != nil {
+		return x.Kind
+	}
+	return RepeatKind_REPEAT_KIND_UNSPECIFIED
+}
+
+func (x *Repeat) GetFirstOutcome() Outcome {
+	if x != nil {
+		return x.FirstOutcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *Repeat) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+type CheckTransfersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CreateTransfersRequest, with `long_references`.
+	Transfers []*Transfer `protobuf:"bytes,1,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// Says that each `created_at` has been the same every time, so the archive is searched only from that date.
+	TrustDates bool `protobuf:"varint,2,opt,name=trust_dates,json=trustDates,proto3" json:"trust_dates,omitempty"`
+	// The archive is searched only for what was logged at or after this time. Nanoseconds since 1970.
+	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// Answers at once, with REPEAT_KIND_UNKNOWN for each transfer that needs the archive. Without it, a long search
+	// ends with UNAVAILABLE, and goes on when the same replica gets the same call.
+	SkipArchive   bool `protobuf:"varint,4,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTransfersRequest) Reset() {
+	*x = CheckTransfersRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTransfersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTransfersRequest) ProtoMessage() {}
+
+func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTransfersRequest.ProtoReflect.Descriptor instead.
+func (*CheckTransfersRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *CheckTransfersRequest) GetTransfers() []*Transfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *CheckTransfersRequest) GetTrustDates() bool {
+	if x != nil {
+		return x.TrustDates
+	}
+	return false
+}
+
+func (x *CheckTransfersRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *CheckTransfersRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
+}
+
+type CheckTransfersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetAccountsResponse.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Send no chain that has a transfer listed here. The others have not run, and are safe to send.
+	Repeats []*Repeat `protobuf:"bytes,2,rep,name=repeats,proto3" json:"repeats,omitempty"`
+	// With `skip_archive`, the size of the longest search that was left out and that no date limits, as IDs times epochs.
+	Unsearched    uint64 `protobuf:"varint,3,opt,name=unsearched,proto3" json:"unsearched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTransfersResponse) Reset() {
+	*x = CheckTransfersResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTransfersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTransfersResponse) ProtoMessage() {}
+
+func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTransfersResponse.ProtoReflect.Descriptor instead.
+func (*CheckTransfersResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *CheckTransfersResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *CheckTransfersResponse) GetRepeats() []*Repeat {
+	if x != nil {
+		return x.Repeats
+	}
+	return nil
+}
+
+func (x *CheckTransfersResponse) GetUnsearched() uint64 {
+	if x != nil {
+		return x.Unsearched
+	}
+	return 0
 }
 
 // One entry of the log. Positions start at 1 and have no gaps.
@@ -3858,7 +4299,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +4311,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +4324,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -4046,7 +4487,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4499,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4512,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -4093,7 +4534,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4546,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4559,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -4158,7 +4599,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4611,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4624,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -4241,8 +4682,8 @@ type GetTransfersResponse struct {
 	// with several entries is answered once, however often it is asked. An open hold that has left the
 	// ID window is given only if it is the caller's own or the request names its sender.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Without `since` and `until`, once any history has left the ID window: the IDs that gave no entry, in
-	// the order asked. They are not known to be unused.
+	// Without `since` and `until`, once any history has left the ID window: the IDs that gave no entry, or only
+	// one with OUTCOME_TOO_OLD, in the order asked. They are not known to be unused.
 	NotInWindow []string `protobuf:"bytes,3,rep,name=not_in_window,json=notInWindow,proto3" json:"not_in_window,omitempty"`
 	// Everything that was logged after this time is in the ID window. 0 while the whole log is.
 	WindowStart uint64 `protobuf:"varint,4,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
@@ -4254,7 +4695,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4707,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4720,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -4337,7 +4778,7 @@ type ForgottenIds struct {
 
 func (x *ForgottenIds) Reset() {
 	*x = ForgottenIds{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4790,7 @@ func (x *ForgottenIds) String() string {
 func (*ForgottenIds) ProtoMessage() {}
 
 func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4803,7 @@ func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
 func (*ForgottenIds) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForgottenIds) GetSince() uint64 {
@@ -4420,7 +4861,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4873,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4886,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -4543,7 +4984,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4996,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +5009,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -4591,7 +5032,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +5044,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +5057,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -4654,7 +5095,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +5107,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +5120,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -4736,7 +5177,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4748,7 +5189,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4761,7 +5202,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -4793,7 +5234,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +5246,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +5259,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -4854,7 +5295,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +5307,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +5320,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -4906,7 +5347,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4918,7 +5359,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +5372,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -4954,7 +5395,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5407,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5420,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -5013,7 +5454,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5466,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5479,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -5092,7 +5533,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5545,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5558,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -5159,7 +5600,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5612,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5625,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -5205,7 +5646,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5658,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5671,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -5263,7 +5704,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5716,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5288,7 +5729,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -5332,7 +5773,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5785,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +5798,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -5400,7 +5841,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +5853,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +5866,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -5488,7 +5929,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5941,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5954,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -5538,7 +5979,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5991,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +6004,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -5614,7 +6055,7 @@ type BankState struct {
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5626,7 +6067,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5639,7 +6080,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -5711,7 +6152,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5723,7 +6164,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5736,7 +6177,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -5772,7 +6213,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +6225,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +6238,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -5833,7 +6274,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5845,7 +6286,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5858,7 +6299,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -5927,7 +6368,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5939,7 +6380,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5952,7 +6393,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -5994,7 +6435,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6006,7 +6447,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6019,7 +6460,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -6077,7 +6518,7 @@ type ReadLogRequest struct {
 	// which for the operator is the whole log. A bank that names another gets PERMISSION_DENIED.
 	Bank uint32 `protobuf:"varint,4,opt,name=bank,proto3" json:"bank,omitempty"`
 	// The `incarnation` of the response that `after_position` came from. If a restore has given up any of
-	// the entries up to that position, the call ends with FAILED_PRECONDITION, whose message says how far
+	// the entries up to that position, the call ends with FAILED_PRECONDITION, and GetIncarnation says how far
 	// to go back. 0 is the log before any restore.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
@@ -6092,7 +6533,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6545,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6558,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -6192,7 +6633,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6204,7 +6645,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6217,7 +6658,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -6237,6 +6678,116 @@ func (x *ReadLogResponse) GetThroughPosition() uint64 {
 func (x *ReadLogResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+type GetIncarnationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The incarnation in which the caller last read or wrote. 0 is the log before any restore.
+	Incarnation   uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIncarnationRequest) Reset() {
+	*x = GetIncarnationRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIncarnationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIncarnationRequest) ProtoMessage() {}
+
+func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
+func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *GetIncarnationRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type GetIncarnationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetAccountsResponse.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The present one.
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The last position that the two incarnations are known to share, or `position` if they are the same. Undo or
+	// reconcile what you handled after it, and resume from there. It is unset if the ledger does not know the caller's
+	// incarnation: undo nothing yet, but read those entries again, and reconcile from the first that differs.
+	LastKeptPosition *uint64 `protobuf:"varint,3,opt,name=last_kept_position,json=lastKeptPosition,proto3,oneof" json:"last_kept_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GetIncarnationResponse) Reset() {
+	*x = GetIncarnationResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIncarnationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIncarnationResponse) ProtoMessage() {}
+
+func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
+func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *GetIncarnationResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *GetIncarnationResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GetIncarnationResponse) GetLastKeptPosition() uint64 {
+	if x != nil && x.LastKeptPosition != nil {
+		return *x.LastKeptPosition
 	}
 	return 0
 }
@@ -6264,7 +6815,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6276,7 +6827,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6289,7 +6840,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -6332,7 +6883,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6344,7 +6895,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6357,7 +6908,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -6385,7 +6936,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6397,7 +6948,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6410,7 +6961,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -6431,7 +6982,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6443,7 +6994,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6456,7 +7007,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -6474,7 +7025,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6486,7 +7037,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6499,7 +7050,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 type GetStatusResponse struct {
@@ -6582,9 +7133,9 @@ type GetStatusResponse struct {
 	FirstReceiptPosition uint64 `protobuf:"varint,52,opt,name=first_receipt_position,json=firstReceiptPosition,proto3" json:"first_receipt_position,omitempty"`
 	// The last entry that this replica knows a majority of the replicas to have signed.
 	SignedPosition uint64 `protobuf:"varint,53,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
-	// Set while this replica serves nothing because something is in doubt. Only the operator sees it.
+	// Set while this replica serves nothing because something is in doubt. Banks do not see it.
 	Wait *Wait `protobuf:"bytes,80,opt,name=wait,proto3" json:"wait,omitempty"`
-	// What this replica refuses, by the log or by its `--deny-list`, such as `bank-17`. Only the operator is told.
+	// What this replica refuses, by the log or by its `--deny-list`, such as `bank-17`. Banks are not told.
 	Denied []string `protobuf:"bytes,90,rep,name=denied,proto3" json:"denied,omitempty"`
 	// The number in this replica's certificate and data directory. A founder's is the same as `replica`.
 	Member uint32 `protobuf:"varint,100,opt,name=member,proto3" json:"member,omitempty"`
@@ -6593,14 +7144,16 @@ type GetStatusResponse struct {
 	// How many changes of members that includes.
 	MembersSerial uint32 `protobuf:"varint,102,opt,name=members_serial,json=membersSerial,proto3" json:"members_serial,omitempty"`
 	// The number that the next member must have.
-	NextMember    uint32 `protobuf:"varint,103,opt,name=next_member,json=nextMember,proto3" json:"next_member,omitempty"`
+	NextMember uint32 `protobuf:"varint,103,opt,name=next_member,json=nextMember,proto3" json:"next_member,omitempty"`
+	// The ID of the machine that this replica runs on. Empty if it has no founding file.
+	Machine       string `protobuf:"bytes,104,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6612,7 +7165,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6625,7 +7178,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -6957,6 +7510,13 @@ func (x *GetStatusResponse) GetNextMember() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the oldest committed entry that some store lacks has been waiting. 0 if none is.
@@ -6974,7 +7534,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6986,7 +7546,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6999,7 +7559,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -7042,8 +7602,8 @@ type StoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store's URL, without any credentials. Empty unless the caller is the operator.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "refused", "full",
-	// "unreliable", "foreign", "unshared", "forked", "duplicate" or "unreadable". It is "incomplete" if the store
+	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "throttled", "refused",
+	// "full", "unreliable", "foreign", "unshared", "forked", "duplicate" or "unreadable". It is "incomplete" if the store
 	// answers, and lacks history that it once had.
 	Health string `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	// What the store or the network said, if calls fail. Empty unless the caller is the operator.
@@ -7056,7 +7616,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7068,7 +7628,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7081,7 +7641,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -7131,7 +7691,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7143,7 +7703,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7156,7 +7716,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -7190,7 +7750,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7202,7 +7762,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7215,7 +7775,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -7282,7 +7842,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7294,7 +7854,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7307,7 +7867,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
 }
 
 type GetStateHashResponse struct {
@@ -7324,7 +7884,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7336,7 +7896,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7349,7 +7909,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -7384,7 +7944,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7396,7 +7956,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7409,7 +7969,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Wait) GetKind() string {
@@ -7451,7 +8011,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7463,7 +8023,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7476,7 +8036,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -7503,7 +8063,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7515,7 +8075,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7528,7 +8088,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -7555,7 +8115,7 @@ type ChangeMembersRequest struct {
 
 func (x *ChangeMembersRequest) Reset() {
 	*x = ChangeMembersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7567,7 +8127,7 @@ func (x *ChangeMembersRequest) String() string {
 func (*ChangeMembersRequest) ProtoMessage() {}
 
 func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7580,7 +8140,7 @@ func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ChangeMembersRequest) GetAdd() uint32 {
@@ -7622,7 +8182,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7634,7 +8194,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7647,7 +8207,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Replacement) GetLeaver() uint32 {
@@ -7674,7 +8234,7 @@ type ChangeMembersResponse struct {
 
 func (x *ChangeMembersResponse) Reset() {
 	*x = ChangeMembersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7686,7 +8246,7 @@ func (x *ChangeMembersResponse) String() string {
 func (*ChangeMembersResponse) ProtoMessage() {}
 
 func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7699,7 +8259,7 @@ func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ChangeMembersResponse) GetSerial() uint32 {
@@ -7723,14 +8283,16 @@ type MemberStatus struct {
 	// The position of its MemberKey, or 0.
 	KeyPosition uint64 `protobuf:"varint,6,opt,name=key_position,json=keyPosition,proto3" json:"key_position,omitempty"`
 	// Whether this replica has heard from it lately, or is that member.
-	InTouch       bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	InTouch bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	// The ID of the only machine that counts as this member. Empty if the log has none.
+	Machine       string `protobuf:"bytes,100,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7742,7 +8304,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7755,7 +8317,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *MemberStatus) GetMember() uint32 {
@@ -7807,6 +8369,13 @@ func (x *MemberStatus) GetInTouch() bool {
 	return false
 }
 
+func (x *MemberStatus) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
 type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The backup that should lead. By default it is the best placed one.
@@ -7817,7 +8386,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7829,7 +8398,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7842,7 +8411,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -7863,7 +8432,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7875,7 +8444,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7888,7 +8457,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -7906,7 +8475,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7918,7 +8487,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7931,7 +8500,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
 }
 
 type ScrubResponse struct {
@@ -7946,7 +8515,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7958,7 +8527,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7971,7 +8540,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -8012,7 +8581,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xdb\x03\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xff\x03\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -8027,7 +8596,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"created_at\x18\n" +
 	" \x01(\x04R\tcreatedAt\x120\n" +
 	"\boriginal\x18\v \x01(\v2\x14.mendlog.v1.OriginalR\boriginal\x12\x16\n" +
-	"\x06reason\x18\f \x01(\tR\x06reason\x12\x12\n" +
+	"\x06reason\x18\f \x01(\tR\x06reason\x12\"\n" +
+	"\rnamed_by_date\x18\r \x01(\bR\vnamedByDate\x12\x12\n" +
 	"\x04firm\x18\x0e \x01(\bR\x04firm\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x0f \x01(\fR\n" +
@@ -8038,7 +8608,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xa4\r\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xd8\r\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -8069,7 +8639,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\amembers\x18$ \x01(\v2\x13.mendlog.v1.MembersH\x00R\amembers\x12B\n" +
 	"\x0emember_address\x18% \x01(\v2\x19.mendlog.v1.MemberAddressH\x00R\rmemberAddress\x126\n" +
 	"\n" +
-	"member_key\x18& \x01(\v2\x15.mendlog.v1.MemberKeyH\x00R\tmemberKey\x126\n" +
+	"member_key\x18& \x01(\v2\x15.mendlog.v1.MemberKeyH\x00R\tmemberKey\x122\n" +
+	"\bmachines\x18d \x01(\v2\x14.mendlog.v1.MachinesH\x00R\bmachines\x126\n" +
 	"\n" +
 	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccess\x12H\n" +
 	"\x10require_approval\x18) \x01(\v2\x1b.mendlog.v1.RequireApprovalH\x00R\x0frequireApproval\x12K\n" +
@@ -8146,7 +8717,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x05Place\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
-	"\aretired\x18\x03 \x01(\bR\aretired\"A\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\"a\n" +
+	"\bMachines\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
+	"\amembers\x18\x02 \x03(\v2\x19.mendlog.v1.MemberMachineR\amembers\"A\n" +
+	"\rMemberMachine\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\"A\n" +
 	"\rMemberAddress\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"q\n" +
@@ -8220,12 +8797,30 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x15ListProposalsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
 	"\x11approval_required\x18\x02 \x01(\bR\x10approvalRequired\x122\n" +
-	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\xab\x01\n" +
+	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\xd9\x01\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12/\n" +
-	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\xeb\x04\n" +
+	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\x12,\n" +
+	"\arepeats\x18\x05 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\"\xab\x01\n" +
+	"\x06Repeat\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x16.mendlog.v1.RepeatKindR\x04kind\x128\n" +
+	"\rfirst_outcome\x18\x03 \x01(\x0e2\x13.mendlog.v1.OutcomeR\ffirstOutcome\x12%\n" +
+	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\"\xa5\x01\n" +
+	"\x15CheckTransfersRequest\x122\n" +
+	"\ttransfers\x18\x01 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\x12\x1f\n" +
+	"\vtrust_dates\x18\x02 \x01(\bR\n" +
+	"trustDates\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\x12!\n" +
+	"\fskip_archive\x18\x04 \x01(\bR\vskipArchive\"\x82\x01\n" +
+	"\x16CheckTransfersResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
+	"\arepeats\x18\x02 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12\x1e\n" +
+	"\n" +
+	"unsearched\x18\x03 \x01(\x04R\n" +
+	"unsearched\"\xeb\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -8423,7 +9018,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12)\n" +
 	"\x10through_position\x18\x02 \x01(\x04R\x0fthroughPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa9\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"9\n" +
+	"\x15GetIncarnationRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xa0\x01\n" +
+	"\x16GetIncarnationResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x121\n" +
+	"\x12last_kept_position\x18\x03 \x01(\x04H\x00R\x10lastKeptPosition\x88\x01\x01B\x15\n" +
+	"\x13_last_kept_position\"\xa9\x01\n" +
 	"\x11GetReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\tR\n" +
@@ -8439,7 +9041,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bold_size\x18\x01 \x01(\x04R\aoldSize\".\n" +
 	"\x16GetConsistencyResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\x87\x0e\n" +
+	"\x10GetStatusRequest\"\xa1\x0e\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -8491,7 +9093,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\amembers\x18e \x03(\v2\x18.mendlog.v1.MemberStatusR\amembers\x12%\n" +
 	"\x0emembers_serial\x18f \x01(\rR\rmembersSerial\x12\x1f\n" +
 	"\vnext_member\x18g \x01(\rR\n" +
-	"nextMemberB\x14\n" +
+	"nextMember\x12\x18\n" +
+	"\amachine\x18h \x01(\tR\amachineB\x14\n" +
 	"\x12_disk_seconds_left\"\x83\x02\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
@@ -8544,7 +9147,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06leaver\x18\x01 \x01(\rR\x06leaver\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\rR\tsuccessor\"/\n" +
 	"\x15ChangeMembersResponse\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\rR\x06serial\"\xd1\x01\n" +
+	"\x06serial\x18\x01 \x01(\rR\x06serial\"\xeb\x01\n" +
 	"\fMemberStatus\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
@@ -8552,7 +9155,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x14\n" +
 	"\x05whole\x18\x05 \x01(\bR\x05whole\x12!\n" +
 	"\fkey_position\x18\x06 \x01(\x04R\vkeyPosition\x12\x19\n" +
-	"\bin_touch\x18\a \x01(\bR\ainTouch\"<\n" +
+	"\bin_touch\x18\a \x01(\bR\ainTouch\x12\x18\n" +
+	"\amachine\x18d \x01(\tR\amachine\"<\n" +
 	"\x0fHandOverRequest\x12\x1d\n" +
 	"\areplica\x18\x01 \x01(\rH\x00R\areplica\x88\x01\x01B\n" +
 	"\n" +
@@ -8585,7 +9189,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_STATE_IN_USE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DROPPING\x10\x02\x12\x17\n" +
-	"\x13STORE_STATE_DROPPED\x10\x03*\xcc\x02\n" +
+	"\x13STORE_STATE_DROPPED\x10\x03*\xa8\x03\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
@@ -8599,7 +9203,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x11LIMIT_RETURN_DAYS\x10\t\x12%\n" +
 	"!LIMIT_ATTACHMENT_BYTES_PER_SECOND\x10\n" +
 	"\x12\x16\n" +
-	"\x12LIMIT_ID_WITH_DATE\x10\v*\xa9\a\n" +
+	"\x12LIMIT_ID_WITH_DATE\x10\v\x12\x1c\n" +
+	"\x17LIMIT_TOTAL_UNDATED_IDS\x10\x82\x01\x12\x1f\n" +
+	"\x1aLIMIT_RESERVED_UNDATED_IDS\x10\x83\x01\x12\x1b\n" +
+	"\x16LIMIT_UNVERIFIABLE_IDS\x10\x84\x01*\xc7\a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -8633,7 +9240,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x18OUTCOME_PAYEE_SIGNED_OFF\x10\x1e\x12\x14\n" +
 	"\x10OUTCOME_PROPOSED\x10(\x12\x1a\n" +
 	"\x16OUTCOME_NEEDS_APPROVAL\x10)\x12\x1d\n" +
-	"\x19OUTCOME_PROPOSAL_NOT_OPEN\x10**\x82\x01\n" +
+	"\x19OUTCOME_PROPOSAL_NOT_OPEN\x10*\x12\x1c\n" +
+	"\x17OUTCOME_ID_UNVERIFIABLE\x10\x82\x01*\x8d\x01\n" +
+	"\n" +
+	"RepeatKind\x12\x1b\n" +
+	"\x17REPEAT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10REPEAT_KIND_SAME\x10\x01\x12\x18\n" +
+	"\x14REPEAT_KIND_CONFLICT\x10\x02\x12\x19\n" +
+	"\x15REPEAT_KIND_NEVER_RAN\x10\x03\x12\x17\n" +
+	"\x13REPEAT_KIND_UNKNOWN\x10\x04*\x82\x01\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x15\n" +
@@ -8645,7 +9260,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fROLE_PRIMARY\x10\x01\x12\x0f\n" +
 	"\vROLE_BACKUP\x10\x02\x12\x16\n" +
 	"\x12ROLE_CHANGING_VIEW\x10\x03\x12\x13\n" +
-	"\x0fROLE_RECOVERING\x10\x042\x94\r\n" +
+	"\x0fROLE_RECOVERING\x10\x042\x8d\x0f\n" +
 	"\rLedgerService\x12N\n" +
 	"\x0eCreateAccounts\x12!.mendlog.v1.CreateAccountsRequest\x1a\x19.mendlog.v1.WriteResponse\x12P\n" +
 	"\x0fCreateTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse\x12T\n" +
@@ -8655,7 +9270,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aApprove\x12\x1a.mendlog.v1.ApproveRequest\x1a\x19.mendlog.v1.WriteResponse\x12T\n" +
 	"\rListProposals\x12 .mendlog.v1.ListProposalsRequest\x1a!.mendlog.v1.ListProposalsResponse\x12N\n" +
 	"\vGetAccounts\x12\x1e.mendlog.v1.GetAccountsRequest\x1a\x1f.mendlog.v1.GetAccountsResponse\x12Q\n" +
-	"\fGetTransfers\x12\x1f.mendlog.v1.GetTransfersRequest\x1a .mendlog.v1.GetTransfersResponse\x12E\n" +
+	"\fGetTransfers\x12\x1f.mendlog.v1.GetTransfersRequest\x1a .mendlog.v1.GetTransfersResponse\x12W\n" +
+	"\x0eCheckTransfers\x12!.mendlog.v1.CheckTransfersRequest\x1a\".mendlog.v1.CheckTransfersResponse\x12E\n" +
 	"\bGetHolds\x12\x1b.mendlog.v1.GetHoldsRequest\x1a\x1c.mendlog.v1.GetHoldsResponse\x12T\n" +
 	"\rListOpenHolds\x12 .mendlog.v1.ListOpenHoldsRequest\x1a!.mendlog.v1.ListOpenHoldsResponse\x12Q\n" +
 	"\fListAccounts\x12\x1f.mendlog.v1.ListAccountsRequest\x1a .mendlog.v1.ListAccountsResponse\x12W\n" +
@@ -8665,7 +9281,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fGetPositions\x12\x1f.mendlog.v1.GetPositionsRequest\x1a .mendlog.v1.GetPositionsResponse\x12E\n" +
 	"\bGetCycle\x12\x1b.mendlog.v1.GetCycleRequest\x1a\x1c.mendlog.v1.GetCycleResponse\x12T\n" +
 	"\rGetReturnable\x12 .mendlog.v1.GetReturnableRequest\x1a!.mendlog.v1.GetReturnableResponse\x12D\n" +
-	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x01\x12K\n" +
+	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x01\x12E\n" +
+	"\n" +
+	"GetLogPage\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse\x12W\n" +
+	"\x0eGetIncarnation\x12!.mendlog.v1.GetIncarnationRequest\x1a\".mendlog.v1.GetIncarnationResponse\x12K\n" +
 	"\n" +
 	"GetReceipt\x12\x1d.mendlog.v1.GetReceiptRequest\x1a\x1e.mendlog.v1.GetReceiptResponse\x12W\n" +
 	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xcc\x03\n" +
@@ -8690,255 +9309,276 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_mendlog_v1_ledger_proto_rawDescData
 }
 
-var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
 	(StoreState)(0),                // 2: mendlog.v1.StoreState
 	(Limit)(0),                     // 3: mendlog.v1.Limit
 	(Outcome)(0),                   // 4: mendlog.v1.Outcome
-	(HoldState)(0),                 // 5: mendlog.v1.HoldState
-	(Role)(0),                      // 6: mendlog.v1.Role
-	(*Account)(nil),                // 7: mendlog.v1.Account
-	(*AccountState)(nil),           // 8: mendlog.v1.AccountState
-	(*Transfer)(nil),               // 9: mendlog.v1.Transfer
-	(*Original)(nil),               // 10: mendlog.v1.Original
-	(*Control)(nil),                // 11: mendlog.v1.Control
-	(*FreezeAccount)(nil),          // 12: mendlog.v1.FreezeAccount
-	(*CloseAccount)(nil),           // 13: mendlog.v1.CloseAccount
-	(*SetOverdraftLimit)(nil),      // 14: mendlog.v1.SetOverdraftLimit
-	(*SetBankStatus)(nil),          // 15: mendlog.v1.SetBankStatus
-	(*SetReceiving)(nil),           // 16: mendlog.v1.SetReceiving
-	(*SetNetDebitCap)(nil),         // 17: mendlog.v1.SetNetDebitCap
-	(*SetAccountRange)(nil),        // 18: mendlog.v1.SetAccountRange
-	(*CloseCycle)(nil),             // 19: mendlog.v1.CloseCycle
-	(*RaiseLevel)(nil),             // 20: mendlog.v1.RaiseLevel
-	(*Archived)(nil),               // 21: mendlog.v1.Archived
-	(*AcceptArchiveLoss)(nil),      // 22: mendlog.v1.AcceptArchiveLoss
-	(*Restored)(nil),               // 23: mendlog.v1.Restored
-	(*GaveUp)(nil),                 // 24: mendlog.v1.GaveUp
-	(*Open)(nil),                   // 25: mendlog.v1.Open
-	(*SetIdWindow)(nil),            // 26: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 27: mendlog.v1.MoveHorizon
-	(*AllowDates)(nil),             // 28: mendlog.v1.AllowDates
-	(*DropStore)(nil),              // 29: mendlog.v1.DropStore
-	(*Members)(nil),                // 30: mendlog.v1.Members
-	(*Place)(nil),                  // 31: mendlog.v1.Place
-	(*MemberAddress)(nil),          // 32: mendlog.v1.MemberAddress
-	(*MemberKey)(nil),              // 33: mendlog.v1.MemberKey
-	(*AcceptDisks)(nil),            // 34: mendlog.v1.AcceptDisks
-	(*RecordStore)(nil),            // 35: mendlog.v1.RecordStore
-	(*StoreRecord)(nil),            // 36: mendlog.v1.StoreRecord
-	(*SetAccess)(nil),              // 37: mendlog.v1.SetAccess
-	(*RequireApproval)(nil),        // 38: mendlog.v1.RequireApproval
-	(*WithdrawProposal)(nil),       // 39: mendlog.v1.WithdrawProposal
-	(*SetLimit)(nil),               // 40: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 41: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 42: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 43: mendlog.v1.ApplyControlsRequest
-	(*ProposeRequest)(nil),         // 44: mendlog.v1.ProposeRequest
-	(*ApproveRequest)(nil),         // 45: mendlog.v1.ApproveRequest
-	(*Proposal)(nil),               // 46: mendlog.v1.Proposal
-	(*ListProposalsRequest)(nil),   // 47: mendlog.v1.ListProposalsRequest
-	(*ListProposalsResponse)(nil),  // 48: mendlog.v1.ListProposalsResponse
-	(*WriteResponse)(nil),          // 49: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 50: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 51: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 52: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 53: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 54: mendlog.v1.GetTransfersResponse
-	(*ForgottenIds)(nil),           // 55: mendlog.v1.ForgottenIds
-	(*Hold)(nil),                   // 56: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 57: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 58: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 59: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 60: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 61: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 62: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 63: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 64: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 65: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 66: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 67: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 68: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 69: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 70: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 71: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 72: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 73: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 74: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 75: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 76: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 77: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 78: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 79: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 80: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 81: mendlog.v1.ReadLogResponse
-	(*GetReceiptRequest)(nil),      // 82: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 83: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 84: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 85: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 86: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 87: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 88: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 89: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 90: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 91: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 92: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 93: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 94: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 95: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 96: mendlog.v1.EndWaitResponse
-	(*ChangeMembersRequest)(nil),   // 97: mendlog.v1.ChangeMembersRequest
-	(*Replacement)(nil),            // 98: mendlog.v1.Replacement
-	(*ChangeMembersResponse)(nil),  // 99: mendlog.v1.ChangeMembersResponse
-	(*MemberStatus)(nil),           // 100: mendlog.v1.MemberStatus
-	(*HandOverRequest)(nil),        // 101: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 102: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 103: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 104: mendlog.v1.ScrubResponse
+	(RepeatKind)(0),                // 5: mendlog.v1.RepeatKind
+	(HoldState)(0),                 // 6: mendlog.v1.HoldState
+	(Role)(0),                      // 7: mendlog.v1.Role
+	(*Account)(nil),                // 8: mendlog.v1.Account
+	(*AccountState)(nil),           // 9: mendlog.v1.AccountState
+	(*Transfer)(nil),               // 10: mendlog.v1.Transfer
+	(*Original)(nil),               // 11: mendlog.v1.Original
+	(*Control)(nil),                // 12: mendlog.v1.Control
+	(*FreezeAccount)(nil),          // 13: mendlog.v1.FreezeAccount
+	(*CloseAccount)(nil),           // 14: mendlog.v1.CloseAccount
+	(*SetOverdraftLimit)(nil),      // 15: mendlog.v1.SetOverdraftLimit
+	(*SetBankStatus)(nil),          // 16: mendlog.v1.SetBankStatus
+	(*SetReceiving)(nil),           // 17: mendlog.v1.SetReceiving
+	(*SetNetDebitCap)(nil),         // 18: mendlog.v1.SetNetDebitCap
+	(*SetAccountRange)(nil),        // 19: mendlog.v1.SetAccountRange
+	(*CloseCycle)(nil),             // 20: mendlog.v1.CloseCycle
+	(*RaiseLevel)(nil),             // 21: mendlog.v1.RaiseLevel
+	(*Archived)(nil),               // 22: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 23: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 24: mendlog.v1.Restored
+	(*GaveUp)(nil),                 // 25: mendlog.v1.GaveUp
+	(*Open)(nil),                   // 26: mendlog.v1.Open
+	(*SetIdWindow)(nil),            // 27: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 28: mendlog.v1.MoveHorizon
+	(*AllowDates)(nil),             // 29: mendlog.v1.AllowDates
+	(*DropStore)(nil),              // 30: mendlog.v1.DropStore
+	(*Members)(nil),                // 31: mendlog.v1.Members
+	(*Place)(nil),                  // 32: mendlog.v1.Place
+	(*Machines)(nil),               // 33: mendlog.v1.Machines
+	(*MemberMachine)(nil),          // 34: mendlog.v1.MemberMachine
+	(*MemberAddress)(nil),          // 35: mendlog.v1.MemberAddress
+	(*MemberKey)(nil),              // 36: mendlog.v1.MemberKey
+	(*AcceptDisks)(nil),            // 37: mendlog.v1.AcceptDisks
+	(*RecordStore)(nil),            // 38: mendlog.v1.RecordStore
+	(*StoreRecord)(nil),            // 39: mendlog.v1.StoreRecord
+	(*SetAccess)(nil),              // 40: mendlog.v1.SetAccess
+	(*RequireApproval)(nil),        // 41: mendlog.v1.RequireApproval
+	(*WithdrawProposal)(nil),       // 42: mendlog.v1.WithdrawProposal
+	(*SetLimit)(nil),               // 43: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 44: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 45: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 46: mendlog.v1.ApplyControlsRequest
+	(*ProposeRequest)(nil),         // 47: mendlog.v1.ProposeRequest
+	(*ApproveRequest)(nil),         // 48: mendlog.v1.ApproveRequest
+	(*Proposal)(nil),               // 49: mendlog.v1.Proposal
+	(*ListProposalsRequest)(nil),   // 50: mendlog.v1.ListProposalsRequest
+	(*ListProposalsResponse)(nil),  // 51: mendlog.v1.ListProposalsResponse
+	(*WriteResponse)(nil),          // 52: mendlog.v1.WriteResponse
+	(*Repeat)(nil),                 // 53: mendlog.v1.Repeat
+	(*CheckTransfersRequest)(nil),  // 54: mendlog.v1.CheckTransfersRequest
+	(*CheckTransfersResponse)(nil), // 55: mendlog.v1.CheckTransfersResponse
+	(*Entry)(nil),                  // 56: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 57: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 58: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 59: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 60: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 61: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 62: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 63: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 64: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 65: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 66: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 67: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 68: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 69: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 70: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 71: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 72: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 73: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 74: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 75: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 76: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 77: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 78: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 79: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 80: mendlog.v1.BankState
+	(*BankPosition)(nil),           // 81: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 82: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 83: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 84: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 85: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 86: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 87: mendlog.v1.ReadLogResponse
+	(*GetIncarnationRequest)(nil),  // 88: mendlog.v1.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil), // 89: mendlog.v1.GetIncarnationResponse
+	(*GetReceiptRequest)(nil),      // 90: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 91: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 92: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 93: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 94: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 95: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 96: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 97: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 98: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 99: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 100: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 101: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 102: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 103: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 104: mendlog.v1.EndWaitResponse
+	(*ChangeMembersRequest)(nil),   // 105: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 106: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 107: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 108: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 109: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 110: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 111: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 112: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
-	7,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
+	8,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,   // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
-	10,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	40,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	26,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	27,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	21,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	22,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	23,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	24,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
-	25,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
-	12,  // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
-	13,  // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
-	14,  // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
-	15,  // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
-	17,  // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
-	19,  // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	20,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
-	18,  // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	28,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
-	16,  // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
-	35,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
-	29,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
-	34,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
-	30,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
-	32,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
-	33,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
-	37,  // 27: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
-	38,  // 28: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
-	39,  // 29: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
-	1,   // 30: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	31,  // 31: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
-	36,  // 32: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
-	2,   // 33: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
-	3,   // 34: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	7,   // 35: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	9,   // 36: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	11,  // 37: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	7,   // 38: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
-	9,   // 39: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
-	11,  // 40: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
-	46,  // 41: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
-	4,   // 42: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	4,   // 43: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	7,   // 44: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	9,   // 45: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	11,  // 46: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	9,   // 47: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
-	8,   // 48: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	50,  // 49: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	55,  // 50: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
-	5,   // 51: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	50,  // 52: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	56,  // 53: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	56,  // 54: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	8,   // 55: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	8,   // 56: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	50,  // 57: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	69,  // 58: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	70,  // 59: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	3,   // 60: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	74,  // 61: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,   // 62: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	75,  // 63: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	71,  // 64: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	71,  // 65: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	10,  // 66: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	50,  // 67: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
-	50,  // 68: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	50,  // 69: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	6,   // 70: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	90,  // 71: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	91,  // 72: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	88,  // 73: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	94,  // 74: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	100, // 75: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
-	89,  // 76: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	36,  // 77: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	6,   // 78: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	98,  // 79: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
-	41,  // 80: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	42,  // 81: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	42,  // 82: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	43,  // 83: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	44,  // 84: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
-	45,  // 85: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
-	47,  // 86: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
-	51,  // 87: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	53,  // 88: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	57,  // 89: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	59,  // 90: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	61,  // 91: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	63,  // 92: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	65,  // 93: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	67,  // 94: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	72,  // 95: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	76,  // 96: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	78,  // 97: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	80,  // 98: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	82,  // 99: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	84,  // 100: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	86,  // 101: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	92,  // 102: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	103, // 103: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	95,  // 104: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	101, // 105: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	97,  // 106: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	49,  // 107: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	49,  // 108: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	49,  // 109: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	49,  // 110: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	49,  // 111: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
-	49,  // 112: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
-	48,  // 113: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
-	52,  // 114: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	54,  // 115: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	58,  // 116: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	60,  // 117: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	62,  // 118: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	64,  // 119: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	66,  // 120: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	68,  // 121: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	73,  // 122: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	77,  // 123: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	79,  // 124: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	81,  // 125: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	83,  // 126: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	85,  // 127: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	87,  // 128: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	93,  // 129: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	104, // 130: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	96,  // 131: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	102, // 132: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	99,  // 133: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	107, // [107:134] is the sub-list for method output_type
-	80,  // [80:107] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	11,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
+	43,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	27,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	28,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	22,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	23,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	24,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	25,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
+	26,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	13,  // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
+	14,  // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
+	15,  // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
+	16,  // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
+	18,  // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
+	20,  // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
+	21,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	19,  // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
+	29,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	17,  // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
+	38,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	30,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	37,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	31,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
+	35,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
+	36,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
+	33,  // 27: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
+	40,  // 28: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	41,  // 29: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
+	42,  // 30: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
+	1,   // 31: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	32,  // 32: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
+	34,  // 33: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
+	39,  // 34: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,   // 35: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,   // 36: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	8,   // 37: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 38: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 39: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	8,   // 40: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 41: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 42: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
+	49,  // 43: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
+	4,   // 44: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	53,  // 45: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
+	5,   // 46: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
+	4,   // 47: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
+	10,  // 48: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	53,  // 49: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
+	4,   // 50: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	8,   // 51: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	10,  // 52: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	12,  // 53: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	10,  // 54: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
+	9,   // 55: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	56,  // 56: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	61,  // 57: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	6,   // 58: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	56,  // 59: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	62,  // 60: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	62,  // 61: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	9,   // 62: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	9,   // 63: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	56,  // 64: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	75,  // 65: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	76,  // 66: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,   // 67: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	80,  // 68: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,   // 69: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	81,  // 70: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	77,  // 71: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	77,  // 72: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	11,  // 73: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	56,  // 74: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
+	56,  // 75: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	56,  // 76: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	7,   // 77: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	98,  // 78: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	99,  // 79: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	96,  // 80: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	102, // 81: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	108, // 82: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	97,  // 83: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	39,  // 84: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	7,   // 85: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	106, // 86: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	44,  // 87: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	45,  // 88: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	45,  // 89: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	46,  // 90: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	47,  // 91: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
+	48,  // 92: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
+	50,  // 93: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
+	57,  // 94: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	59,  // 95: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	54,  // 96: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
+	63,  // 97: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	65,  // 98: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	67,  // 99: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	69,  // 100: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	71,  // 101: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	73,  // 102: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	78,  // 103: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	82,  // 104: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	84,  // 105: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	86,  // 106: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	86,  // 107: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
+	88,  // 108: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
+	90,  // 109: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	92,  // 110: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	94,  // 111: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	100, // 112: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	111, // 113: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	103, // 114: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	109, // 115: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	105, // 116: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	52,  // 117: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	52,  // 118: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	52,  // 119: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	52,  // 120: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	52,  // 121: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	52,  // 122: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	51,  // 123: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	58,  // 124: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	60,  // 125: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	55,  // 126: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
+	64,  // 127: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	66,  // 128: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	68,  // 129: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	70,  // 130: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	72,  // 131: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	74,  // 132: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	79,  // 133: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	83,  // 134: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	85,  // 135: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	87,  // 136: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	87,  // 137: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
+	89,  // 138: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
+	91,  // 139: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	93,  // 140: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	95,  // 141: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	101, // 142: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	112, // 143: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	104, // 144: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	110, // 145: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	107, // 146: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	117, // [117:147] is the sub-list for method output_type
+	87,  // [87:117] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -8971,44 +9611,46 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_Members)(nil),
 		(*Control_MemberAddress)(nil),
 		(*Control_MemberKey)(nil),
+		(*Control_Machines)(nil),
 		(*Control_SetAccess)(nil),
 		(*Control_RequireApproval)(nil),
 		(*Control_WithdrawProposal)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[43].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 		(*Entry_Note)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[78].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[81].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[90].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[94].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[95].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[97].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[101].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[102].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   98,
+			NumEnums:      8,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -200,7 +200,13 @@ class Cluster:
 
     def restore(self, *arguments):
         """Plans a restore to this cluster's directories, and confirms it."""
-        command = ["restore", *arguments, "--data", *self.data]
+        self.carry_out("restore", *arguments, "--data", *self.data)
+
+    def recover(self, *arguments: str) -> None:
+        """Plans a recovery of this cluster's directories, and confirms it."""
+        self.carry_out("recover", *arguments, "--data", *self.data, "--replica", "0,1,2,3,4,5")
+
+    def carry_out(self, *command: str) -> None:
         plan = self.cli(*command)[1]
         token = re.search(r"TOKEN: (\w+)", plan) or set_up_failed(plan)
         code, text = self.cli(*command, "--confirm", token[1], "--gone", "0,1,2,3,4,5")

@@ -67,9 +67,9 @@ def compare(stage, excuse):
 
 def raise_and_use(stage, excuse=None):
     compare(stage, excuse)
-    run("level", "raise", c.status(0)["offeredLevel"])
-    # The raise to level 4 replaces every key.
-    compare(f"{stage} and the raise", excuse or ("only retired keys" if old_level < 4 else None))
+    if c.status(0)["level"] < c.status(0)["offeredLevel"]:
+        run("level", "raise", c.status(0)["offeredLevel"])
+        compare(f"{stage} and the raise", excuse)
     run("post", still_open, "--sender", 1, who="bank-2")
     codes = [c.cli("return", payment, "--amount", it, "--reason", "AM09", who="bank-2")[0] for it in (701, 700)]
     check("P166", f"{stage}, an old hold is posted, and an old return still counts", codes == [3, 0], codes)
@@ -120,9 +120,16 @@ harness.MENDLOG = NEW
 for command in (*(["verify", "--data", c.data[i]] for i in (0, 5)), ["archive", "verify", *archive, "--replay"]):
     code, text = c.cli(*command)
     check("P166", f"{' '.join(command[:2])} passes the old files", not code, text)
+if old_level >= 5:
+    c.start(*ALL)
+    run("status", "--wait", "90s")
+    raise_and_use("after a cold start")
+    go_back()
+c.recover(*archive)
 c.start(*ALL)
+run("open", "--deadline", "90s")
 run("status", "--wait", "90s")
-raise_and_use("after a cold start")
+raise_and_use("after a recovery", "a restored log")
 
 salvage = ["--salvage", *c.data[::2]]
 c.data = [f"{c.dir}/restored-{i}" for i in ALL]
