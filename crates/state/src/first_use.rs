@@ -56,7 +56,12 @@ pub type Repeat = (usize, FirstUse);
 /// The indexes of the outcomes that leave open whether the transfer was paid before.
 #[inline]
 pub(crate) fn repeats(outcomes: &[Outcome]) -> impl Iterator<Item = usize> {
-    let is_repeat = |it: Outcome| matches!(it, Outcome::DuplicateId | Outcome::TooOld);
+    let is_repeat = |it: Outcome| {
+        matches!(
+            it,
+            Outcome::DuplicateId | Outcome::TooOld | Outcome::IdUnverifiable
+        )
+    };
     let outcomes = outcomes.iter().enumerate();
     outcomes.filter_map(move |(index, &it)| is_repeat(it).then_some(index))
 }

@@ -1074,6 +1074,7 @@ fn a_leaf_says_that_a_hold_is_firm_and_what_a_bank_has_chosen() {
     let (payment, _) = entries()[PAID as usize].result.unwrap();
     let hold = Transfer {
         kind: TransferKind::FirmHold { timeout_seconds: 7 },
+        named_by_date: true,
         ..*payment.as_transfer().unwrap()
     };
     let choice = Control::SetReceiving {

@@ -25,7 +25,10 @@ pub(super) fn check_complete(
         .enumerate();
     let hidden = items.filter(|(_, (operation, outcome))| {
         operation.as_transfer().is_some()
-            && matches!(outcome, Outcome::DuplicateId | Outcome::TooOld)
+            && matches!(
+                outcome,
+                Outcome::DuplicateId | Outcome::TooOld | Outcome::IdUnverifiable
+            )
     });
     ensure!(
         hidden.map(|it| it.0).eq(repeats.iter().map(|it| it.0)),

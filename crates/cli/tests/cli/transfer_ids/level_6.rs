@@ -2,10 +2,11 @@
 
 use std::time::SystemTime;
 
-use mendlog_client::{Outcome, Search, Sender, Uuid};
+use mendlog_client::{Error, Outcome, Search, Sender, Uuid};
 
 use super::once::{at_level, balance, raise};
 use super::{banks, outcome, pay};
+use crate::cluster::Cluster;
 use crate::id_window::forget;
 use crate::roles::run_as;
 
@@ -21,6 +22,28 @@ async fn a_payment_that_the_operator_sent_over_tls_is_passed_on_after_the_raise(
     assert_eq!(payer.pay(payment.clone()).await.unwrap(), first);
     payee.pay(pay(2, 3, 1).with_id(payment.id)).await.unwrap();
     assert_eq!(balance(&cluster, 2).await, 4);
+}
+
+/// Bug K26.
+#[tokio::test]
+async fn a_bank_is_told_the_first_outcome_of_what_was_paid_before_the_cluster_had_tls() {
+    let mut cluster = Cluster::of(1).await;
+    for (account, bank) in [(11, 1), (12, 2)] {
+        let create =
+            format!("account create {account} --bank {bank} --currency GBP --overdraft-limit 99");
+        cluster.run(&create).assert_ok();
+    }
+    let payment = pay(11, 12, 5).with_id(Uuid::new_v4());
+    let first = cluster.client().pay(payment.clone()).await.unwrap();
+    cluster.stop([0]);
+    cluster.certify();
+    cluster.start([0]).settle().await;
+
+    let [payer, payee, _] = banks(&cluster);
+    assert_eq!(payer.pay(payment.clone()).await.unwrap(), first);
+    let onward = payee.pay(pay(12, 11, 1).with_id(payment.id)).await;
+    assert!(matches!(onward, Err(Error::Precondition(_))), "{onward:?}");
+    assert_eq!(balance(&cluster, 12).await, 5);
 }
 
 /// Bug W149.

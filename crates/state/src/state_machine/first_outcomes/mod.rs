@@ -16,7 +16,7 @@ use mendlog_store::Damage;
 
 use self::judge::Asked;
 use self::search::{Doubt, Search};
-use crate::{FirstOutcomes, Found, Repeat, Stage, StateMachine, first_use};
+use crate::{FirstOutcomes, FirstUse, Found, Repeat, Stage, StateMachine, first_use};
 
 impl StateMachine {
     /// Answers `caller`'s question about the first uses of some transfers' IDs.
@@ -39,11 +39,24 @@ impl StateMachine {
                 let mut indexes = first_use::repeats(outcomes).peekable();
                 let wanted = asked.iter_mut().zip(0..);
                 let wanted = wanted.filter(|(_, nth)| indexes.next_if_eq(nth).is_some());
-                let wanted = wanted.map(|it| it.0).collect();
-                search.find(caller, Doubt::UntilOwnerIsFound, wanted)?;
+                let is_unverifiable = |nth: usize| outcomes[nth] == Outcome::IdUnverifiable;
+                let (unverifiable, others): (Vec<_>, Vec<_>) =
+                    wanted.partition(|it| is_unverifiable(it.1));
+                for (doubt, wanted) in [
+                    (Doubt::UntilOwnerIsFound, others),
+                    (Doubt::OnlyInUse, unverifiable),
+                ] {
+                    if !wanted.is_empty() {
+                        search.find(caller, doubt, wanted.into_iter().map(|it| it.0).collect())?;
+                    }
+                }
                 let uses = Vec::from_iter(chains(&asked).flat_map(judge::logged));
                 first_use::repeats(outcomes)
-                    .map(|it| (it, uses[it]))
+                    .map(|nth| match uses[nth] {
+                        same @ FirstUse::Same(..) => (nth, same),
+                        _ if is_unverifiable(nth) => (nth, FirstUse::Unknown),
+                        other => (nth, other),
+                    })
                     .collect()
             }
             Stage::Unsent {

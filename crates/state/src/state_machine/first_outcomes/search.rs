@@ -30,6 +30,9 @@ const PREFETCHED_LOOK_UPS: usize = 32;
 pub(super) enum Doubt {
     /// The ledger has refused the transfer, and only the entry that it did so for is wanted.
     UntilOwnerIsFound,
+    /// The ledger cannot verify the ID. Every new payment of such a sender gets that outcome, so
+    /// the archive is not searched.
+    OnlyInUse,
     /// The ledger may accept the transfer. A refusal is not enough to stop at, since it may be the
     /// late retry of a payment.
     UntilPaid { trusts_dates: bool },
@@ -47,6 +50,7 @@ impl Doubt {
         let transfer = &asked.transfer;
         let mut uses = asked.uses.iter();
         match self {
+            Self::OnlyInUse => false,
             Self::UntilPaid { .. } => !asked.has_paid_leg(),
             Self::UntilOwnerIsFound if asked.first_decided().is_none() => true,
             // Below level 5, the other sender's refusal left the caller free to pay.

@@ -36,10 +36,13 @@ final class Answer {
 
   private void explain(Repeat repeat) {
     int index = repeat.getIndex();
-    if (index < 0 || !unexplained.get(index)) {
+    if (index < 0 || index >= receipts.size()) {
       return;
     }
     Receipt given = receipts.get(index);
+    if (!unexplained.get(index) && given.outcome() != Outcome.ID_UNVERIFIABLE) {
+      return;
+    }
     var first = new Receipt(repeat.getFirstPosition(), Wire.decode(repeat.getFirstOutcome()), true);
     Receipt known =
         switch (repeat.getKind()) {
