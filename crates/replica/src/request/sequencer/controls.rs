@@ -57,9 +57,10 @@ impl Controls {
                 recovery_request(founding, primary),
             ));
         }
-        primary
-            .control
-            .or_else(|| id_window_control(cx, primary, time))
+        // Only the log's first entry may narrow the ID window, so nothing may go before that.
+        id_window_policy(primary)
+            .or(primary.control)
+            .or_else(|| horizon_move(primary, time))
             .or_else(otherwise)
             .map(OwnEntry::Control)
     }
@@ -138,15 +139,17 @@ fn recovery_request(founding: Founding, primary: &PrimaryState) -> Request {
     request.expect("a recovered incarnation is not 0")
 }
 
-/// The control entry to log next for the ID window, if any: one that changes its size, or one
-/// that moves its start (the horizon) forward.
-fn id_window_control(_cx: &Context, primary: &PrimaryState, time: Timestamp) -> Option<Control> {
+/// The control entry that changes the ID window's size, if one is due.
+fn id_window_policy(primary: &PrimaryState) -> Option<Control> {
     let position = primary.head.position + 1;
     let window = primary.state_machine.stats().window;
     let is_due = |&new: &IdWindow| new != window.policy && window.allows_policy(new, position);
-    if let Some(policy) = primary.id_window.filter(is_due) {
-        return Some(Control::SetIdWindow(policy));
-    }
+    primary.id_window.filter(is_due).map(Control::SetIdWindow)
+}
+
+/// The control entry that moves the ID window's start (the horizon) forward, if one is due.
+fn horizon_move(primary: &PrimaryState, time: Timestamp) -> Option<Control> {
+    let position = primary.head.position + 1;
     let horizon = primary.state_machine.next_horizon(position, time)?;
     // The IDs that leave the window can be found only in a store.
     let stores = primary.state_machine.stores();
