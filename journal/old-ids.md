@@ -9,7 +9,7 @@ server did so for approvals, but a plain gRPC caller was not protected. **Only t
 | Backfill through the log: an entry for each old ID | Billions of entries, a new kind of key that points to another entry, and a job that must finish before the raise. A ledger with an accepted loss in its archive could never finish it |
 | Backfill by copying the archived runs into the runs of kept IDs | Applying would wait for a store at the raise, on every replica and in every later replay. A run has no accounts, so it does nothing for K26 or W210 |
 | Search the archive before logging | 25 ms for each epoch and payment, and payments would stop with the store. It is the approvals' search, which could outlast any call ([T20](bugs/T20.md)) |
-| **Refuse what cannot be checked** | A sender that is affected must name its payments by date, or the operator must accept the risk for it |
+| **Refuse what cannot be checked** | A sender that is affected must name its payments by date, or search first |
 
 ## The refusal
 
@@ -23,7 +23,10 @@ A payment that is named by its date needs no history: if it was paid under that 
 if history from below level 4 was forgotten. The operator may have paid for any bank, so its own forgotten IDs affect all. A level 5 state does not say whether a sender's dated IDs were from level 4, and carried, or
 from `id-with-date`. The limit's present setting would nearly tell, but it can have been reset. We took the safer side, so some senders are refused needlessly. The status names them before the raise.
 
-**A way out.** `mendlog import` needs undated IDs, so such a ledger could never import again. The operator can therefore accept the risk, for one bank or all. That is no worse than level 5.
+**A way on.** At first the only one was the operator's word that it accepts the risk. A test of a migrated ledger then showed that every `mendlog import` was refused until it gave that word, which also exposed
+its plain callers again. But the commands already search the archive before they send. So a transfer can now say that it has been searched for, with `id_checked`. The search stays true, because no more IDs are
+forgotten under the old rules unless they are in the window, where it finds them. The same mark lets a bank pass on a payment whose ID the operator used. It is a byte before the transfer, since the first byte had no bit left.
+Sending it only after a refusal would have reordered a file's lines, so the client first asks whether the ledger needs it.
 
 ## The operator's IDs
 

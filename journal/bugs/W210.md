@@ -8,6 +8,6 @@
 
 **Cause.** The operator's old key names no account, so [K26](K26.md)'s fix takes the ID at every bank.
 
-**Fix.** Only the entry has the account, and it may be pruned, so the ledger still cannot pay that leg. From level 6 [it says so](../old-ids.md), with `ID_UNVERIFIABLE`, and no longer that the bank has used the ID. The bank's look-up shows whether the operator's payment was its own. If not, it needs a new ID.
+**Fix.** Only the entry has the account, and it may be pruned, so the ledger cannot tell by itself. From level 6 [it says so](../old-ids.md), with `ID_UNVERIFIABLE`, and no longer that the bank has used the ID. It pays the leg once the bank has searched, and sends it with `id_checked`, as the command does.
 
 **Test.** `no_bank_is_told_that_it_has_used_an_id_of_the_operators_from_below_level_5`.

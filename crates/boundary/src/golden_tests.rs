@@ -429,6 +429,7 @@ fn transfer(kind: TransferKind) -> Transfer {
         reference: Reference::new("rent").unwrap(),
         created_at: None,
         named_by_date: false,
+        id_checked: false,
     }
 }
 

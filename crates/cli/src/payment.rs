@@ -312,7 +312,9 @@ impl Sending {
             {
                 return report(client, &transfer, earlier.into(), self.format).await;
             }
-            return propose(client, Change::Transfers(vec![transfer]), self.format).await;
+            let mut proposed = vec![transfer];
+            client.vouch_for(&mut proposed).await?;
+            return propose(client, Change::Transfers(proposed), self.format).await;
         }
 
         let dates = [

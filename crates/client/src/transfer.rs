@@ -152,6 +152,10 @@ pub struct Transfer {
     /// Whether the ID and `created_at` together name the payment. See [`Transfer::named_by_date`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub named_by_date: bool,
+    /// Whether all history has been searched for the ID. See [`Client::vouch_for`](crate::Client::vouch_for).
+    /// It is not part of the payment, so an entry that is read back never has it.
+    #[serde(skip)]
+    pub id_checked: bool,
 }
 
 impl Transfer {
@@ -173,6 +177,7 @@ impl Transfer {
             reason: String::new(),
             created_at: Some(date_now()),
             named_by_date: false,
+            id_checked: false,
         }
     }
 
@@ -245,6 +250,7 @@ impl Transfer {
             id,
             created_at: date_in(id).filter(|_| self.firm),
             named_by_date: false,
+            id_checked: false,
             ..self
         }
     }
@@ -257,6 +263,7 @@ impl Transfer {
             id,
             created_at: Some(nanos_since_1970(created_at)),
             named_by_date: false,
+            id_checked: false,
             ..self
         }
     }
@@ -345,6 +352,7 @@ impl Transfer {
             attachment: self.attachment.clone(),
             created_at: self.created_at.unwrap_or(0),
             named_by_date: self.named_by_date,
+            id_checked: self.id_checked,
             ..Default::default()
         }
     }
@@ -378,6 +386,7 @@ impl Transfer {
             attachment: wire.attachment.to_vec(),
             created_at: Some(wire.created_at).filter(|&date| date != 0),
             named_by_date: wire.named_by_date,
+            id_checked: false,
         })
     }
 }

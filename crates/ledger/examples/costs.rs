@@ -275,6 +275,7 @@ impl Bench {
                 linked: false,
                 created_at: None,
                 named_by_date: false,
+                id_checked: false,
                 reference: Reference::EMPTY,
             })
         };

@@ -26,6 +26,8 @@ const RETURN: u8 = 7;
 const FUNDING: u8 = 128;
 const FIRM_HOLD: u8 = 129;
 const NOTE: u8 = 132;
+/// From level 6, this byte comes before a transfer whose [ID has been checked](Transfer::id_checked).
+const ID_CHECKED: u8 = 135;
 const LINKED: u8 = 8;
 /// Two flags, either of which says that the transfer has a `created_at` date after its amount. The
 /// date takes four bytes if it is a whole number of seconds that fits in them, and otherwise eight
@@ -82,7 +84,8 @@ pub enum HoldStep {
 
 /// The step of a hold that `bytes` encode, if any. This is quicker than decoding them.
 pub(crate) fn hold_step(bytes: &[u8]) -> Option<HoldStep> {
-    match bytes.first()? & !TRANSFER_FLAGS {
+    let transfer = bytes.strip_prefix(&[ID_CHECKED]).unwrap_or(bytes);
+    match transfer.first()? & !TRANSFER_FLAGS {
         HOLD => Some(HoldStep::Place),
         POST => Some(HoldStep::Post),
         _ => None,
@@ -100,9 +103,9 @@ const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
 
 impl Operation {
     /// The size in bytes of the longest encoded operation: a dated return of the largest amount,
-    /// with a reason and the longest reference.
+    /// with a checked ID, a reason and the longest reference.
     pub const MAX_SIZE: usize =
-        1 + 16 + 8 + 8 + 9 + 8 + MAX_ORIGINAL_SIZE + 4 + Reference::MAX_LENGTH;
+        2 + 16 + 8 + 8 + 9 + 8 + MAX_ORIGINAL_SIZE + 4 + Reference::MAX_LENGTH;
 
     /// Appends the operation's encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -273,6 +276,10 @@ impl Operation {
         let operation = match *bytes.split_off_first()? {
             ACCOUNT => Self::Account(Account::take(&mut bytes).filter(|_| bytes.is_empty())?),
             CONTROL => Self::Control(Control::take(&mut bytes).filter(|_| bytes.is_empty())?),
+            ID_CHECKED => Self::Transfer(Transfer {
+                id_checked: true,
+                ..Transfer::decode(*bytes.split_off_first()?, bytes)?
+            }),
             flags => Self::Transfer(Transfer::decode(flags, bytes)?),
         };
         operation.flaw().is_none().then_some(operation)
@@ -283,7 +290,7 @@ impl Operation {
     /// skipped the entry would silently diverge from newer replicas.
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
-            [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
+            [] | [ACCOUNT | ID_CHECKED, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
             [
                 CONTROL,
                 ARCHIVED | ACCEPT_ARCHIVE_LOSS | RESTORED | OPEN,
@@ -556,6 +563,9 @@ impl Transfer {
             Some(Some(_)) => DATED_IN_SECONDS,
             Some(None) => DATED_IN_NANOS,
         };
+        if self.id_checked {
+            out.push(ID_CHECKED);
+        }
         out.push(kind | dated | has_reason | if self.linked { LINKED } else { 0 });
         if kind != EXPIRE {
             out.extend_from_slice(&self.id.0.to_be_bytes());
@@ -606,6 +616,7 @@ impl Transfer {
                 _ => Some(Timestamp(u64::from_le_bytes(take_array(bytes)?))),
             },
             named_by_date: flags & NAMED_BY_DATE == NAMED_BY_DATE,
+            id_checked: false,
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
                 FUNDING => TransferKind::Funding,

@@ -297,6 +297,9 @@ pub struct Transfer {
     /// From level 6, whether the sender names the payment by its ID and `created_at` together. The
     /// date then refuses a late repeat, so the ID need not be kept after the ID window.
     pub named_by_date: bool,
+    /// From level 6, whether the sender has searched all history for the ID, so that it need not be
+    /// refused as [unverifiable](Outcome::IdUnverifiable).
+    pub id_checked: bool,
 }
 
 impl Transfer {

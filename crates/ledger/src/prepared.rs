@@ -58,10 +58,19 @@ pub struct PreparedTransfer {
     pub(crate) detail: u32,
     pub(crate) kind: Kind,
     pub(crate) linked: bool,
-    /// See [`Transfer::named_by_date`].
-    pub(crate) named_by_date: bool,
+    pub(crate) naming: Naming,
     /// Whether an operator sent it over TLS.
     pub(crate) has_author: bool,
+}
+
+/// What a sender says of its transfer's ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Naming {
+    Plain,
+    /// See [`Transfer::named_by_date`].
+    ByDate,
+    /// See [`Transfer::id_checked`].
+    Checked,
 }
 
 /// A [`TransferKind`] without its fields.
@@ -216,7 +225,11 @@ impl PreparedBatch {
             detail,
             kind,
             linked: transfer.linked,
-            named_by_date: transfer.named_by_date,
+            naming: match (transfer.named_by_date, transfer.id_checked) {
+                (true, _) => Naming::ByDate,
+                (_, true) => Naming::Checked,
+                _ => Naming::Plain,
+            },
             has_author: false,
         }));
     }
@@ -250,6 +263,7 @@ mod tests {
                 reference: Reference::EMPTY,
                 created_at: None,
                 named_by_date: false,
+                id_checked: false,
             })
         };
         for hints in [[0, 1], [1, 0], [2, 2], [3, Slot::MAX]] {

@@ -159,6 +159,9 @@ impl Transfer {
             TransferKind::FirmHold { .. } if self.created_at.is_none() => {
                 "created_at must be set on a firm hold, whose deadline runs from it"
             }
+            _ if self.named_by_date && self.id_checked => {
+                "id_checked must not be set with named_by_date"
+            }
             _ if self.named_by_date && self.created_at.is_none() => {
                 "created_at must be set with named_by_date, to the original date of the message"
             }
@@ -205,6 +208,7 @@ impl Transfer {
     fn has_no_client_fields(&self) -> bool {
         self.id == TransferId::NIL
             && !self.linked
+            && !self.id_checked
             && self.reference == Reference::EMPTY
             && self.created_at.is_none()
     }

@@ -25,6 +25,7 @@ pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
         linked: false,
         created_at: None,
         named_by_date: false,
+        id_checked: false,
         reference: Reference::EMPTY,
     }
 }

@@ -263,6 +263,7 @@ impl Traffic {
             linked: false,
             created_at: None,
             named_by_date: false,
+            id_checked: false,
             reference: Reference::EMPTY,
         };
         let holds = &mut self.holds[bank as usize];

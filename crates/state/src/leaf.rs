@@ -277,6 +277,7 @@ impl Message<'_> {
         if matches!(entry.result, Some((_, Outcome::Accepted))) {
             self.text(15, entry.attachment());
         }
+        self.number(16, transfer.id_checked);
         self.number(18, matches!(transfer.kind, TransferKind::Funding));
     }
 

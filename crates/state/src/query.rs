@@ -244,6 +244,8 @@ pub struct ForgottenIds {
     pub epochs: u32,
     /// The time after which undated IDs have been kept for good, or `None` below level 4.
     pub kept_since: Option<Timestamp>,
+    /// See [`Ledger::may_need_checked_ids`](mendlog_ledger::Ledger::may_need_checked_ids).
+    pub may_need_checks: bool,
 }
 
 /// The result of a [`Query`].

@@ -104,11 +104,11 @@ async fn the_commands_pay_no_old_id_again_for_either_sender() {
     }
 }
 
-/// Below level 4 the ledger kept no ID beyond the window, so only a date can stop those.
+/// An ID from below level 4 whose own date was far ahead is left out: that is bug S60.
 #[tokio::test]
 async fn a_program_that_sends_an_old_transfer_again_pays_nothing() {
     let (cluster, mut payments) = migrated().await;
-    payments.retain(|it| it.stage != "level-3" || !["undated", "far-ahead"].contains(&&*it.kind));
+    payments.retain(|it| it.stage != "level-3" || it.kind != "far-ahead");
     let before = spent(&cluster).await;
     for is_after_window in [false, true] {
         if is_after_window {
@@ -155,6 +155,23 @@ async fn only_a_party_is_shown_the_operators_old_transfer() {
     let changed = Transfer::new(AccountId(1), AccountId(2), 6).with_id(id);
     let answer = cluster.client_as("certs/bank-1").pay(changed).await;
     assert!(matches!(answer, Err(Error::IdConflict(_))), "{answer:?}");
+}
+
+/// Bugs K25 and W210.
+#[tokio::test]
+async fn a_random_id_that_the_ledger_cannot_verify_is_paid_once_the_command_has_searched_for_it() {
+    let (cluster, payments) = migrated().await;
+    let operators = find(&payments, ["recent", "operator", "undated"]).id;
+    for id in [Uuid::new_v4(), operators] {
+        let onward = Transfer::new(AccountId(2), AccountId(1), 1).with_id(id);
+        let answer = cluster.client_as("certs/bank-2").pay(onward).await;
+        assert!(matches!(answer, Err(Error::Precondition(_))), "{answer:?}");
+
+        let line = format!("pay --from 2 --to 1 --amount 1 --id {id}");
+        let [first, again] = [(); 2].map(|()| run_as(&cluster, "bank-2", &line).assert_ok());
+        assert!(first.starts_with("paid"), "{first}");
+        assert!(again.starts_with("already paid"), "{again}");
+    }
 }
 
 /// Below level 4 a leaf has the exact reason for a refusal.

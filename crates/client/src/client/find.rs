@@ -50,6 +50,8 @@ pub(crate) type Wanted = (Uuid, Option<u64>);
 /// The answer to one call to `GetTransfers`.
 pub(crate) struct LookUp {
     pub found: Found,
+    /// Whether the caller's transfers may need [`id_checked`](crate::Transfer::id_checked).
+    pub may_need_checks: bool,
     /// When random IDs were logged that have been forgotten, and how many epochs that covers.
     pub forgotten: Option<(RangeInclusive<u64>, u32)>,
 }
@@ -417,6 +419,7 @@ impl LookUp {
                 kept_since: kept_since.map_or(window_start, |time| time.min(window_start)),
                 level_4_since: kept_since,
             },
+            may_need_checks: wire.forgotten.may_need_id_checked,
             forgotten,
         })
     }
@@ -475,6 +478,7 @@ mod tests {
                 kept_since,
                 level_4_since: Some(kept_since),
             },
+            may_need_checks: false,
             forgotten: Some((0..=window_start, 1)),
         };
         let id = Uuid::from_u64_pair((date / 1_000_000) << 16 | 0x7000, 1 << 63);

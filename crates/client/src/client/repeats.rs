@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use mendlog_api as api;
 
-use super::find::TIME_PER_EPOCH;
+use super::find::{Scope, TIME_PER_EPOCH};
 use crate::transfer::nanos_since_1970;
 use crate::validation::check_transfers;
 use crate::{Client, Error, Found, Outcome, Period, Receipt, Result, Sender, Transfer};
@@ -100,6 +100,25 @@ impl Client {
         .await
     }
 
+    /// Marks random IDs as checked, if the ledger might otherwise refuse them as
+    /// [unverifiable](Outcome::IdUnverifiable). Call this only for transfers for which a search such as
+    /// [`earlier_receipts`](Self::earlier_receipts) has found nothing, or they may be paid twice.
+    pub async fn vouch_for(&self, transfers: &mut [Transfer]) -> Result<()> {
+        let is_random = |it: &Transfer| it.id.get_version_num() != 7 && !it.named_by_date;
+        if !transfers.iter().any(is_random) {
+            return Ok(());
+        }
+        // Any look-up tells, and that of a new ID reads nothing.
+        let unused = [crate::new_transfer_id()];
+        let answer = self
+            .look_up(Some(Sender::Own), Scope::InUse, &unused)
+            .await?;
+        for transfer in transfers.iter_mut().filter(|it| is_random(it)) {
+            transfer.id_checked = answer.may_need_checks;
+        }
+        Ok(())
+    }
+
     /// Asks the cluster whether the caller is a bank.
     pub async fn is_bank(&self) -> Result<bool> {
         // Only the operator is shown the default limits, which belong to no bank.
@@ -112,9 +131,13 @@ impl Client {
         transfers: &[Transfer],
         request: api::CheckTransfersRequest,
     ) -> Result<Vec<Receipt>> {
+        let searches_everything = !request.trust_dates;
         let earlier = self.check(transfers, request).await?;
         let unsent = transfers.iter().zip(&earlier).filter(|it| it.1.is_none());
-        let unsent = Vec::from_iter(unsent.map(|it| it.0.clone()));
+        let mut unsent = Vec::from_iter(unsent.map(|it| it.0.clone()));
+        if searches_everything {
+            self.vouch_for(&mut unsent).await?;
+        }
         let mut sent = Vec::new();
         if !unsent.is_empty() {
             sent.extend(self.submit(unsent).await?.iter());

@@ -428,6 +428,7 @@ impl Ledger {
             reference: Reference::EMPTY,
             created_at: None,
             named_by_date: false,
+            id_checked: false,
         }
     }
 

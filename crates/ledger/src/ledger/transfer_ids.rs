@@ -12,6 +12,7 @@ use mendlog_base::{Level, Position, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
 use crate::id_use::NewIds;
+use crate::prepared::Naming;
 use crate::{AccountId, Caller, Ledger, Limit, Outcome, PreparedTransfer, TransferId};
 
 /// What a transfer's dates mean for its ID.
@@ -127,7 +128,7 @@ impl Ledger {
     #[inline]
     fn is_named_by_date(&self, sender: Caller, transfer: &PreparedTransfer) -> bool {
         if self.level >= Level::V6 {
-            return transfer.named_by_date;
+            return transfer.naming == Naming::ByDate;
         }
         self.was_chosen_for(sender, transfer.shared_with())
     }

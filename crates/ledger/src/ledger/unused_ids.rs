@@ -13,6 +13,7 @@ use super::are_linked;
 use super::rules::EntryContext;
 use super::transfer_ids::Dating;
 use crate::id_use::{IdMarks, NewIds, SenderIds};
+use crate::prepared::Naming;
 use crate::{Caller, IdBudget, Ledger, Limit, Outcome, Prepared, PreparedTransfer, TransferId};
 
 /// Which of a request's transfers are refused without using their IDs, unless they are duplicates.
@@ -71,7 +72,8 @@ impl Ledger {
             let transfer = operation.as_transfer()?;
             let is_undated = dating(operation) == Some(Dating::Undated);
             let is_forgotten = is_undated && self.may_have_forgotten(sender, transfer);
-            if is_forgotten || self.may_be_operators(sender, transfer) {
+            let is_in_doubt = is_forgotten || self.may_be_operators(sender, transfer);
+            if is_in_doubt && transfer.naming != Naming::Checked {
                 return Some(Outcome::IdUnverifiable);
             }
             (is_undated && is_at_limit).then_some(Outcome::TooManyUndatedIds)
@@ -162,6 +164,13 @@ impl Ledger {
             limit: self.limits.get(None, Limit::TotalUndatedIds),
             growth: self.id_use.marks.unwrap_or_default().growth,
         })
+    }
+
+    /// Whether a sender's transfers may need [`id_checked`](crate::Transfer::id_checked), now or once
+    /// the horizon has moved.
+    pub fn may_need_checked_ids(&self, sender: Caller) -> bool {
+        let may_forget = self.forgot_early_ids() || self.id_use.dated_random.is_some();
+        self.unshared_through() > Position(0) && (sender != Caller::Operator || may_forget)
     }
 
     /// A quick test of whether any of a sender's transfers could get [`Outcome::IdUnverifiable`].

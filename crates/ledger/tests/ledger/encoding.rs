@@ -33,6 +33,7 @@ fn one_of_each() -> Vec<Operation> {
     let longest = Transfer {
         reference,
         created_at: Some(mendlog_base::Timestamp(u64::MAX)),
+        id_checked: true,
         ..return_of(held, original, MAX_AMOUNT)
     };
     let mut all = transfers(&[
@@ -41,6 +42,7 @@ fn one_of_each() -> Vec<Operation> {
         longest,
         Transfer {
             named_by_date: true,
+            id_checked: false,
             created_at: Some(mendlog_base::Timestamp(1_000_000_000)),
             ..longest
         },

@@ -205,6 +205,7 @@ pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
         reference: Reference::EMPTY,
         created_at: None,
         named_by_date: false,
+        id_checked: false,
     }
 }
 

@@ -384,6 +384,7 @@ mod tests {
             linked: false,
             created_at: None,
             named_by_date: false,
+            id_checked: false,
             reference: Reference::EMPTY,
         };
         Request::new(id, &vec![Operation::Transfer(transfer); transfers]).unwrap()

@@ -34,6 +34,7 @@ pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
         reference: Reference::new("golden").unwrap(),
         created_at: None,
         named_by_date: false,
+        id_checked: false,
     }
 }
 

@@ -273,6 +273,7 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
         linked: transfer.linked,
         created_at: (transfer.created_at != 0).then_some(Timestamp(transfer.created_at)),
         named_by_date: transfer.named_by_date,
+        id_checked: transfer.id_checked,
         // A longer reference is in the annex.
         reference: Reference::new(transfer.reference).unwrap_or(Reference::EMPTY),
     }))

@@ -202,6 +202,7 @@ pub fn forgotten_ids(forgotten: mendlog_state::ForgottenIds) -> api::ForgottenId
         until: times.map_or(0, |times| times.end().0),
         epochs: forgotten.epochs,
         kept_since: forgotten.kept_since.map(|time| time.0),
+        may_need_id_checked: forgotten.may_need_checks,
         ..Default::default()
     }
 }
@@ -257,6 +258,7 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
         funding: matches!(transfer.kind, TransferKind::Funding),
         created_at: transfer.created_at.map_or(0, |date| date.0),
         named_by_date: transfer.named_by_date,
+        id_checked: transfer.id_checked,
         original,
         reason: transfer.kind.reason().as_str().to_owned(),
         reference: entry.reference().to_owned(),

@@ -62,6 +62,7 @@ fn entries() -> Vec<Entry> {
         reference: Reference::new("Café 88").unwrap(),
         created_at: Some(Timestamp(1_798_000_000_000_000_000)),
         named_by_date: false,
+        id_checked: false,
     };
     let of_kind = |kind| Transfer {
         kind,
@@ -1077,12 +1078,21 @@ fn a_leaf_says_that_a_hold_is_firm_and_what_a_bank_has_chosen() {
         named_by_date: true,
         ..*payment.as_transfer().unwrap()
     };
+    let checked = Transfer {
+        named_by_date: false,
+        id_checked: true,
+        ..hold
+    };
     let choice = Control::SetReceiving {
         bank: BankId(3),
         firm_only: Some(false),
         signed_off: Some(true),
     };
-    for operation in [Operation::Transfer(hold), Operation::Control(choice)] {
+    for operation in [
+        Operation::Transfer(hold),
+        Operation::Transfer(checked),
+        Operation::Control(choice),
+    ] {
         let mut entry = entry((Some(operation), PAID));
         let (leaf, _) = encoder.leaf(&entry);
         entry.redact_for(Caller::Bank(BankId(2)));

@@ -206,11 +206,13 @@ impl Asked<'_> {
         let Transfer {
             created_at,
             named_by_date,
+            id_checked,
             ..
         } = self.transfer;
         transfer_of(entry).map(|it| Transfer {
             created_at,
             named_by_date,
+            id_checked,
             ..it
         }) == Some(self.transfer)
             && entry.annex.get() == self.annex

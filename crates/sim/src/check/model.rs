@@ -501,8 +501,9 @@ impl Model {
             .map(|it| it.id)
             .filter(|&id| verifies_ids && caller != Caller::Operator && self.is_unshared(id))
             .collect();
-        let may_be_operators =
-            |it: Transfer| it.kind.closes().is_none() && unshared.contains(&it.id);
+        let may_be_operators = |it: Transfer| {
+            it.kind.closes().is_none() && !it.id_checked && unshared.contains(&it.id)
+        };
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let start = outcomes.len();
@@ -517,7 +518,8 @@ impl Model {
                     && self.window.refusing_date(it, time, by_date).is_none()
             };
             let is_unverifiable = |&it: &Transfer| {
-                may_be_operators(it) || is_undated(it) && self.may_have_forgotten(sender, it)
+                may_be_operators(it)
+                    || !it.id_checked && is_undated(it) && self.may_have_forgotten(sender, it)
             };
             let chain_refusal = if verifies_ids && links.iter().any(is_unverifiable) {
                 Some(Outcome::IdUnverifiable)

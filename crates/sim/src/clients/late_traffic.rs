@@ -106,6 +106,12 @@ impl LateTraffic {
                 .for_each(|it| self.name_by_date(it, 0)),
             _ => {}
         }
+        let are_checked = self.rng.one_in(8);
+        for operation in &mut operations {
+            if let Operation::Transfer(transfer) = operation {
+                transfer.id_checked = are_checked && !transfer.named_by_date;
+            }
+        }
         let request = Request::new(id, &operations).expect("it is well-formed");
         self.sent.push(request.clone());
         request

@@ -496,6 +496,7 @@ mod tests {
             linked: false,
             created_at: None,
             named_by_date: false,
+            id_checked: false,
             reference: Reference::EMPTY,
         };
         let id = RequestId {

@@ -44,7 +44,11 @@ impl StateMachine {
                 let holds = old_holds(ledger, own.chain(repeats.iter().copied()), include_kept);
                 let forgotten = include_kept.then(|| {
                     let times = shared::forgotten_times(ledger, (caller, sender), &repeats);
-                    (times, ledger.keeps_ids_since())
+                    (
+                        times,
+                        ledger.keeps_ids_since(),
+                        ledger.may_need_checked_ids(caller),
+                    )
                 });
                 (ledger.window().horizon, holds, forgotten)
             });
@@ -119,7 +123,7 @@ impl StateMachine {
         visible.sort_by_key(|entry| entry.position);
         visible.dedup_by_key(|entry| entry.position);
         let entries = in_order_asked(visible, ids);
-        let Some((times, kept_since)) = forgotten else {
+        let Some((times, kept_since, may_need_checks)) = forgotten else {
             return Ok((position, Found::Transfers(entries, horizon)));
         };
         let epochs = self.read(position, |reader| {
@@ -132,6 +136,7 @@ impl StateMachine {
             times,
             epochs,
             kept_since,
+            may_need_checks,
         };
         Ok((
             position,

@@ -63,6 +63,13 @@ fn named(transfer: Transfer) -> Transfer {
     }
 }
 
+fn checked(transfer: Transfer) -> Transfer {
+    Transfer {
+        id_checked: true,
+        ..transfer
+    }
+}
+
 /// Raises the ledger through `levels`, and then loads it from a checkpoint.
 fn raise(archived: &mut Archived, levels: &[Level]) {
     for (&level, number) in levels.iter().zip(1..) {
@@ -106,6 +113,12 @@ fn an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again() {
         );
         let chain = chain.map(named).map(Operation::Transfer);
         assert_eq!(send(archived, PAYER, &chain), [Accepted; 2]);
+
+        assert_eq!(pay(archived, PAYER, checked(transfer(5, 1, 2))), Accepted);
+        assert_eq!(
+            pay(archived, PAYER, checked(transfer(5, 1, 2))),
+            DuplicateId
+        );
 
         let consent = Control::SetLimit(SetLimit {
             bank: Some(BankId(2)),
@@ -176,5 +189,6 @@ fn no_bank_is_told_that_it_has_used_an_id_of_the_operators_from_below_level_5() 
             };
             assert_eq!(entries.first().map(|it| it.position), shown);
         }
+        assert_eq!(pay(archived, PAYEE, checked(transfer(1, 2, 3))), Accepted);
     }
 }

@@ -46,6 +46,7 @@ pub fn transfer(id: u128, debit: u64, credit: u64) -> Transfer {
         linked: false,
         created_at: None,
         named_by_date: false,
+        id_checked: false,
         reference: Reference::EMPTY,
     }
 }

@@ -115,7 +115,8 @@ async fn log_markers(client: &Client, entries: &[Transfer]) -> Result {
 /// Fails if the ledger refuses the date that this run would give its lines, since a refusal would
 /// use up their IDs. Returns the entry that tried it.
 async fn try_clock(client: &Client, file: &Comparison<'_>) -> Result<Entry> {
-    let trial = [markers::trial_of_date(file.started)];
+    let mut trial = [markers::trial_of_date(file.started)];
+    client.vouch_for(&mut trial).await?;
     let refusals = client.submit(trial.to_vec()).await;
     let refusals = refusals.context("nothing was imported, for want of the import's marker")?;
     let is_refused = refusals.outcomes.contains(&Outcome::TooOld);
@@ -219,7 +220,9 @@ pub async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
 }
 
 /// Logs markers, and fails unless the ledger has kept their IDs.
-pub async fn log(client: &Client, entries: Vec<Transfer>) -> Result {
+pub async fn log(client: &Client, mut entries: Vec<Transfer>) -> Result {
+    // A marker moves no money, so it does no harm if a forgotten one is logged again.
+    client.vouch_for(&mut entries).await?;
     let refusals = client.submit(entries).await?;
     // These refusals leave their IDs unused, so a later run would not find the marker.
     if refusals.outcomes.contains(&Outcome::IdUnverifiable) {

@@ -212,7 +212,8 @@ async fn write_transfers(
         .into_iter()
         .zip(&earlier)
         .filter(|(_, receipt)| receipt.is_none());
-    let unsent: Vec<_> = unsent.map(|(line, _)| line).collect();
+    let mut unsent: Vec<_> = unsent.map(|(line, _)| line).collect();
+    client.vouch_for(&mut unsent).await?;
     let mut sent = Vec::new();
     if !unsent.is_empty() {
         sent.extend(client.submit(unsent).await?.iter());

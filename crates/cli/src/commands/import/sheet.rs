@@ -404,6 +404,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         attachment: Vec::new(),
         created_at: None,
         named_by_date: false,
+        id_checked: false,
     };
     let mut derived = None;
     transfer.id = match (row.optional("id", UUID)?, ids) {

@@ -38,6 +38,7 @@ impl Asked<'_> {
         let redated = other.map(|it| Transfer {
             created_at: self.transfer.created_at,
             named_by_date: self.transfer.named_by_date,
+            id_checked: self.transfer.id_checked,
             ..it
         });
         redated == Some(self.transfer)
@@ -207,6 +208,7 @@ mod tests {
             linked: false,
             created_at: None,
             named_by_date: false,
+            id_checked: false,
             reference: Reference::EMPTY,
         };
         let uses = history

@@ -53,7 +53,7 @@ impl StateMachine {
                 let uses = Vec::from_iter(chains(&asked).flat_map(judge::logged));
                 first_use::repeats(outcomes)
                     .map(|nth| match uses[nth] {
-                        same @ FirstUse::Same(..) => (nth, same),
+                        found @ (FirstUse::Same(..) | FirstUse::Conflict(Some(_))) => (nth, found),
                         _ if is_unverifiable(nth) => (nth, FirstUse::Unknown),
                         other => (nth, other),
                     })

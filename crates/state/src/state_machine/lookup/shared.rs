@@ -80,6 +80,7 @@ impl StateMachine {
         let with_its_date = |it| Transfer {
             created_at: transfer.created_at,
             named_by_date: transfer.named_by_date,
+            id_checked: transfer.id_checked,
             ..it
         };
         Ok(decided.any(|it| with_its_date(it) == transfer))
