@@ -294,6 +294,6 @@ fn a_request_from_a_peer_is_checked_like_one_from_a_client() {
 fn outcomes_are_numbered_as_in_the_api() {
     let numbers =
         (0..=u8::MAX).filter_map(|number| Some((number, Outcome::from_number(number)? as u8)));
-    let expected = (1..=12).chain(15..=30).chain(40..=42);
+    let expected = (1..=12).chain(15..=30).chain(40..=42).chain([130]);
     assert!(numbers.eq(expected.map(|number| (number, number))));
 }
