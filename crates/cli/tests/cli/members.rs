@@ -196,10 +196,9 @@ async fn all_six_members_move_under_load_and_receipts_verify_from_the_first_keys
         ),
     )
     .assert_ok();
-    assert_eq!(
-        fetched.lines().filter(|it| extended.contains(it)).count(),
-        6
-    );
+    let (dates, keys): (Vec<_>, Vec<_>) = fetched.lines().partition(|it| it.starts_with('#'));
+    assert_eq!(keys.iter().filter(|&it| extended.contains(it)).count(), 6);
+    assert_eq!(dates.len(), 6);
 
     // Each --peers still names only the founders, and one disk is empty.
     let remembered = cluster.root().join("certs/replica-6.founding.peers");

@@ -43,6 +43,7 @@ struct Loading {
     limits: ClientLimits,
     begun: OnceLock<(Snapshot, AccountsLoader)>,
     next_part: AtomicU32,
+    loaded_parts: AtomicU32,
 }
 
 enum Stage {
@@ -60,7 +61,8 @@ struct Remainder {
     next_part: usize,
 }
 
-/// Returns the workers, which may run at once. Exactly one gives the result.
+/// Returns the workers, which may run at once. Exactly one gives the result, unless another fails
+/// or is dropped.
 pub(crate) fn load(
     store: &Store,
     manifest: &Manifest,
@@ -74,6 +76,7 @@ pub(crate) fn load(
         limits,
         begun: OnceLock::new(),
         next_part: AtomicU32::new(0),
+        loaded_parts: AtomicU32::new(0),
     });
     let garbled = unparsable(manifest.snapshot);
     let worker = |loading| {
@@ -106,6 +109,7 @@ impl Stage {
                 if part < parts {
                     let is_valid = loading.load_accounts(part, bytes)?;
                     *taken = None;
+                    (loading.loaded_parts).fetch_add(is_valid.into(), Ordering::Relaxed);
                     return if is_valid {
                         Ok(None)
                     } else {
@@ -140,6 +144,10 @@ impl Stage {
                 let Some(mut loading) = Arc::into_inner(loading) else {
                     return Ok(Some(None));
                 };
+                // A worker that has failed or been dropped may have left its part unloaded.
+                if loading.loaded_parts.load(Ordering::Relaxed) < loading.begin()? {
+                    return Ok(Some(None));
+                }
                 let (snapshot, accounts) = loading.begun.take().expect("this worker has begun");
                 *self = Self::Holds(Box::new(Remainder {
                     loading,

@@ -148,3 +148,38 @@ fn a_checkpoint_that_lacks_an_account_table_is_refused() {
             .is_err()
     );
 }
+
+#[test]
+fn a_load_whose_other_worker_was_dropped_at_a_damaged_table_ends_with_nothing() {
+    let mut rig = Rig::at_level(
+        Geometry {
+            segment_blocks: 1,
+            ..TINY
+        },
+        mendlog_base::Level::NEWEST,
+    );
+    for number in 1..=8 {
+        rig.commit(&[request(
+            1,
+            number,
+            (number * 4..number * 4 + 4).map(account),
+        )]);
+        rig.finish_maintenance();
+    }
+    let manifest = newest_manifest(&rig);
+    assert!(manifest.account_tables.len() >= 2);
+    let first = FileName::Table(manifest.account_tables[0].name);
+    rig.disk.edit(first, |bytes| bytes.fill(0));
+    let store = mendlog_store::Store::new(
+        rig.disk.clone(),
+        rig.store.ledger(),
+        rig.store.geometry(),
+        0,
+    );
+
+    let mut workers = StateMachine::open_in_parts(&store, Some(manifest), 1);
+    assert!(workers.remove(0).finish().is_err());
+    for mut worker in workers {
+        assert!(worker.finish().unwrap().is_none());
+    }
+}
