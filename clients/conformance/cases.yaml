@@ -449,6 +449,19 @@ cases:
       - {as: bank-1, transfers: {ids: [$id-b]}, expect: {entries: [{transfer: {named_by_date: true}}]}}
       - {accounts: [3], expect: [{balance: 7}]}
 
+  - name: an ID that cannot be verified is no final refusal, and can be named by its date
+    short_window: true
+    level: 5
+    steps:
+      - apply_controls: [{kind: set_limit, bank: 1, limit: id_with_date, value: 1}]
+      - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}
+      - {as: bank-1, forget: $id-a}
+      - raise_level: 6
+      - {as: bank-1, submit: [{id: $id-a, debit: 1, credit: 2, amount: 5}], expect: [id_unverifiable]}
+      - {as: bank-1, pay: {id: $id-b, debit: 1, credit: 2, amount: 7}, expect: {error: precondition}}
+      - {as: bank-1, pay: {id: $id-b, created_at: $soon, named_by_date: true, debit: 1, credit: 2, amount: 7}}
+      - {accounts: [2], expect: [{balance: 12}]}
+
   - name: a TLS session that breaks after a control is sent leaves its outcome unknown
     steps:
       - {as: cut, connect: {holder: operator, proxied: true, deadline: 5}}

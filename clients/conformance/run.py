@@ -250,6 +250,9 @@ class Scenario:
     def do_resume(self, _: str, which: str) -> None:
         self._cluster.signal(SIGCONT, *self._replicas(which))
 
+    def do_raise_level(self, _: str, level: int) -> None:
+        self._cluster.raise_level(level)
+
     def do_lose_next_answer(self, _: str, __: None) -> None:
         self._proxies.armed.set()
 

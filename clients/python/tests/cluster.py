@@ -100,6 +100,21 @@ class Cluster:
                 print(f"replica {replica}:\n{(self.home / f'{replica}.log').read_text()}")
         self._scratch.cleanup()
 
+    def raise_level(self, level: int) -> None:
+        """Restarts a cluster with TLS so that it offers every level, and raises the ledger to this one."""
+        for replica, old in enumerate(self.processes):
+            old.kill()
+            old.wait()
+            assert isinstance(old.args, list)
+            command = [it for it in old.args if not it.startswith("--max-level")]
+            with open(self.home / f"{replica}.log", "ab") as log:
+                env = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
+                self.processes[replica] = subprocess.Popen(command, stdout=log, stderr=log, env=env)
+        self.primary()
+        operator = self.tls("operator")
+        security = ["--tls-ca", operator.ca, "--tls-cert", operator.cert, "--tls-key", operator.key]
+        run("level", "raise", level, "--addresses", ",".join(self.addresses), *security)
+
     def directories(self) -> list[Path]:
         return [self.home / str(replica) for replica in range(len(self.addresses))]
 
