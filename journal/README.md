@@ -45,6 +45,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [export.md](export.md) | Exporting a cycle as of one position; funding; headroom |
 | [positive-evidence.md](positive-evidence.md) | What shows that an old cluster has stopped, or is accounted for |
 | [commit-path.md](commit-path.md) | Making commit records cheap, and why two rounds on the disk are unsafe |
+| [slow-disks.md](slow-disks.md) | Waiting for a slow disk that every majority needs, instead of changing views |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
 | [cluster-clock.md](cluster-clock.md) | How erring low expired holds early, and why the time is now two bounds |

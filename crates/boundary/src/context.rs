@@ -59,6 +59,9 @@ pub struct Context {
     /// The free space on the disk, when it was last measured.
     pub free_bytes: Option<u64>,
     pub window_reservations: WindowReservations,
+    /// How long even the smallest batch may take, because the cluster needs a very slow disk. It is
+    /// usually zero.
+    pub disk_delay: std::time::Duration,
     pub key_seed: KeySeed,
     pub hash_seed: HashSeed,
     pub store: Store,

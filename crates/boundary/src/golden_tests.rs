@@ -984,6 +984,12 @@ fn bodies() -> Vec<Body> {
             is_preferred: true,
             neighbours: ReplicaSet::NONE.with(ReplicaId(3)),
         }),
+        Body::DiskPace(crate::message::DiskPace {
+            pending_micros: 1,
+            recent_micros: 2,
+            superblock_micros: 3,
+            usual_micros: 4,
+        }),
         Body::Archived { epochs: 1 },
         Body::Clock {
             sample: Box::new(gossip().clock_sample),

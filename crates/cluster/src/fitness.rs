@@ -42,7 +42,13 @@ pub struct Condition {
     pub applied: Option<Head>,
     /// How long a trivial job has been waiting for a thread that serves reads.
     pub read_lane_wait: Duration,
+    /// How long a write takes on a slow disk that every primary would have to wait for, or zero.
+    pub awaited_write: Duration,
 }
+
+/// How many writes of one disk a batch may wait for: the two that are in progress, its own two, and
+/// the record of its commit. One more allows for a write that is longer than the rest.
+const WRITES_PER_BATCH: u32 = 6;
 
 /// Measures how well this replica keeps up, and decides whether it should lead.
 #[derive(Default)]
@@ -64,6 +70,11 @@ pub struct Fitness {
     /// batches were slow is added to it, and time during which they were quick is subtracted. A
     /// high score makes the primary unfit to lead.
     slow_batch_score: Duration,
+    /// When this replica's last view ended with a high score, if batches have stayed slow since. The
+    /// other replicas are then no better, so for a long while that is no reason to resign again.
+    resigned_in_vain_at: Option<Instant>,
+    /// When any primary last had a slow batch.
+    slow_batch_at: Instant,
     /// When `slow_batch_score` was last updated.
     scored_at: Instant,
     pull_rate: PullRate,
@@ -168,6 +179,16 @@ impl Fitness {
         {
             return None;
         }
+        // While commits wait for a slow disk anyway, a late log costs nothing, and the state machine gets
+        // its work in large steps. A view change on that disk would stop payments for seconds.
+        let reason = self.reason_not_to_lead(cx, condition)?;
+        if matches!(reason, Reason::Slow | Reason::Lagging)
+            && condition.applied.is_some()
+            && !condition.awaited_write.is_zero()
+            && !self.is_slow_apart_from_log(cx, condition)
+        {
+            return None;
+        }
         let can_serve = self.has_working_state_machine(cx, condition.applied)
             && !condition.is_disk_full
             && !condition.is_retiring;
@@ -176,10 +197,7 @@ impl Fitness {
         } else {
             cx.tuning.timeout
         };
-        if cx.now - view_began <= min_tenure {
-            return None;
-        }
-        self.reason_not_to_lead(cx, condition)
+        (cx.now - view_began > min_tenure).then_some(reason)
     }
 
     /// Whether the state machine is open and still following the log, so that it can answer reads.
@@ -208,14 +226,16 @@ impl Fitness {
     /// Whether batches, reads, log flushes or the state machine are persistently slow on this
     /// replica.
     fn is_slow(&self, cx: &Context, condition: Condition) -> bool {
-        if self.slow_batch_score.max(condition.read_lane_wait) > cx.tuning.call_timeout {
-            return true;
-        }
         let is_always_late = self.log.behind.is_some()
             && self
                 .late_since
                 .is_some_and(|since| cx.now - since > SLOW_DISK_PERIOD);
-        is_always_late || self.log.is_stuck(cx) || self.state_machine.is_stuck(cx)
+        is_always_late || self.log.is_stuck(cx) || self.is_slow_apart_from_log(cx, condition)
+    }
+
+    fn is_slow_apart_from_log(&self, cx: &Context, condition: Condition) -> bool {
+        self.slow_batch_score.max(condition.read_lane_wait) > cx.tuning.call_timeout
+            || self.state_machine.is_stuck(cx)
     }
 }
 
@@ -296,14 +316,32 @@ impl Fitness {
 
     /// Updates the scores at the end of a gossip period. On a primary, `latency` is the latency of
     /// the period's slowest batch, or zero if no batch was answered. On a backup it is `None`.
-    /// Batch latency is the only sign of slow links, since acks still arrive over them.
-    pub fn end_period(&mut self, cx: &Context, latency: Option<Duration>) {
+    /// Batch latency is the only sign of slow links, since acks still arrive over them. The
+    /// time that any primary would have spent on an `awaited_write` does not count.
+    pub fn end_period(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        latency: Option<Duration>,
+        awaited_write: Duration,
+    ) {
         self.pull_rate.end_period(cx.quorums.witnesses());
+        let gossiped = peers.gossip(cx).map(|(_, it)| it.latency_micros);
+        let mut latencies = gossiped.map(Duration::from_micros).chain(latency);
+        if latencies.any(|it| it > cx.tuning.slow_batch_latency()) {
+            self.slow_batch_at = cx.now;
+        }
+        let is_still_slow = cx.now - self.slow_batch_at < cx.tuning.overdue_memory();
+        self.resigned_in_vain_at
+            .take_if(|at| !is_still_slow || cx.now - *at > cx.tuning.vain_resignation_memory());
         let Some(latency) = latency else {
+            if self.slow_batch_score > cx.tuning.call_timeout {
+                self.resigned_in_vain_at = Some(cx.now);
+            }
             self.slow_batch_score = Duration::ZERO;
             return;
         };
-        if latency.is_zero() {
+        if latency.is_zero() || self.resigned_in_vain_at.is_some() {
             return;
         }
         // A quick batch lowers the score for slow batches but does not reset it. On links that keep
@@ -311,6 +349,7 @@ impl Fitness {
         // hide the problem.
         let elapsed = cx.now - self.scored_at;
         self.scored_at = cx.now;
+        let latency = latency.saturating_sub(awaited_write * WRITES_PER_BATCH);
         self.slow_batch_score = if latency > cx.tuning.slow_batch_latency() {
             let penalty = elapsed.min(latency).min(cx.tuning.max_slow_batch_penalty());
             (self.slow_batch_score + penalty).min(cx.tuning.max_slow_batch_score())

@@ -12,6 +12,7 @@ pub mod placement;
 mod pull_rate;
 mod recent_rate;
 pub mod sites;
+pub mod slow_disks;
 pub mod straggling;
 pub mod time_note;
 

@@ -201,7 +201,7 @@ impl Placement {
 }
 
 /// `replica`, and those that it hears and is not known to be unheard by.
-fn links(cx: &Context, peers: &Peers, replica: ReplicaId) -> ReplicaSet {
+pub(crate) fn links(cx: &Context, peers: &Peers, replica: ReplicaId) -> ReplicaSet {
     let own = (cx.me, peers.detector.reachable(cx));
     let all = peers
         .gossip(cx)

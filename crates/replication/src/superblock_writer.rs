@@ -41,6 +41,8 @@ struct Attempt {
     is_end_marked: bool,
     /// Whether the log may be written meanwhile.
     overlaps: bool,
+    /// When it was first tried.
+    began: Instant,
 }
 
 /// Keeps the superblock on the disk up to date.
@@ -146,6 +148,11 @@ impl SuperblockWriter {
     /// and so left the copies that it was updating in an unknown state.
     pub fn excludes_appends(&self) -> bool {
         self.attempt.as_ref().is_some_and(|it| !it.overlaps)
+    }
+
+    /// When the write began that is in flight, or has failed and will be retried.
+    pub fn pending_since(&self) -> Option<Instant> {
+        self.attempt.as_ref().map(|it| it.began)
     }
 
     /// Whether a write to the log should start, if there is one to make.
@@ -271,6 +278,7 @@ impl SuperblockWriter {
             },
             is_end_marked,
             overlaps,
+            began: cx.now,
         })
     }
 

@@ -267,6 +267,8 @@ pub enum Mark {
     FullDiskSeen,
     /// A quorum served while faults on the other replicas were still in place.
     ServedWithFaultsInPlace,
+    /// A quorum served although some of its disks were slow.
+    ServedOnSlowDisks,
     /// `verify` found nothing wrong on a disk that had been through crashes but had no injected
     /// damage.
     VerifiedAfterCrash,

@@ -96,7 +96,7 @@ impl Backup {
             common.failed_view_changes = 0;
         }
         if commit.blocks > self.start.blocks {
-            common.catch_up_timeouts = 0;
+            common.stalled_views = 0;
         }
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct Candidate {
     stage: Stage,
     /// When the current stage began.
     since: Instant,
+    /// The last time at which the view change was held up by a slow disk.
+    awaited_disk_at: Option<Instant>,
     retry_timer: RetryTimer,
 }
 
@@ -95,6 +97,7 @@ impl Candidate {
             stalemate: None,
             stage: Stage::Gathering,
             since: common.now,
+            awaited_disk_at: None,
             retry_timer: RetryTimer::default(),
         }
     }
@@ -179,7 +182,17 @@ impl Candidate {
             }
             _ => {}
         }
-        if common.now >= self.gives_up_at(common) {
+        if self.awaits_disk(common) {
+            self.awaited_disk_at = Some(common.now);
+            // If earlier attempts have failed on this disk, the view will need the back-off too.
+            if common.failed_view_changes > 0 {
+                common.stalled_views = common.stalled_views.max(1);
+            }
+        }
+        let is_excused = self
+            .awaited_disk_at
+            .is_some_and(|at| common.now - at < common.step_timeout());
+        if common.now >= self.gives_up_at(common) && !is_excused {
             return ViewChangeResult::Failed(match self.stage {
                 Stage::Gathering if self.stalemate.is_none() => Reason::TooFewPromises,
                 Stage::Gathering | Stage::Forked => Reason::ForkedLog,
@@ -333,6 +346,18 @@ impl Candidate {
             .values()
             .map(|report| report.commit)
             .fold(Head::GENESIS, Head::max)
+    }
+
+    /// Whether the view change is waiting for a slow disk that another candidate would need too. A
+    /// cold start may need more reports than a majority's.
+    fn awaits_disk(&self, common: &Common) -> bool {
+        let disks = common.busy_disks;
+        let owes_report = |voter| !self.reports.contains_key(&voter);
+        match self.stage {
+            Stage::Forked => false,
+            Stage::Gathering if self.has_majority(common) => disks.writing.iter().any(owes_report),
+            _ => disks.are_needed,
+        }
     }
 
     /// When the current stage times out. If a majority has reported but the reports cannot be

@@ -80,6 +80,16 @@ pub enum Effect {
     Stalemate(Stalemate),
 }
 
+/// The replicas whose disks are in the middle of slow writes, as far as the caller knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BusyDisks {
+    /// Those whose writes are expected to finish.
+    pub writing: ReplicaSet,
+    /// Whether every majority, whoever leads it, has to wait for a busy disk. A view change would then
+    /// not help, so the wait counts toward no timeout of a primary or a candidate.
+    pub are_needed: bool,
+}
+
 /// The state that a replica keeps whatever its role.
 pub(crate) struct Common {
     pub me: ReplicaId,
@@ -106,9 +116,10 @@ pub(crate) struct Common {
     /// How many times this replica has resigned, abandoned a view change or received a pre-vote too
     /// late, since it last saw a view commit. The timeouts grow with this count.
     pub failed_view_changes: u32,
-    /// How many times this replica has resigned for lack of progress while it waited for a backup to
-    /// catch up, since it last saw a view commit something.
-    pub catch_up_timeouts: u32,
+    /// How many times this replica has resigned for lack of progress, since it last saw a view
+    /// commit a new batch. As the primary, it keeps the count until batches commit promptly.
+    pub stalled_views: u32,
+    pub busy_disks: BusyDisks,
     /// An amount that is added to the election timeout and to the timeouts of a view change. The
     /// caller's failure detector sets it while the whole cluster keeps stalling.
     pub extra_timeout: Duration,

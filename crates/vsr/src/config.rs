@@ -15,13 +15,13 @@ pub(crate) const FAR_AFTER_FIRST_ROUNDS: u32 = 3;
 pub(crate) const MAX_UNRECORDED_HEADS: usize = 1024;
 
 /// How long a primary that hears its backups may go without a commit before it resigns, as a
-/// multiple of the timeout for one step of a view change. The wait is long because slow disks are
-/// the likely cause, and a view change would add to their load.
+/// multiple of the timeout for one step of a view change. Time in which it waits for a slow disk
+/// that every majority needs does not count.
 pub(crate) const NO_PROGRESS_STEPS: u32 = 6;
 
-/// Each time that a primary has resigned while it waited for a backup to catch up, it waits four
-/// times as long the next time, but at most this many times over. With the default timeout that is
-/// 50 s, in which the largest batch crosses a link of 400 kbit/s.
+/// Each time that a primary has resigned for lack of progress, it waits four times as long the next
+/// time: once, or up to this many times over for a backup that is catching up. With the default timeout
+/// that is 50 s, in which the largest batch crosses a link of 400 kbit/s.
 pub(crate) const MAX_CATCH_UP_BACKOFFS: u32 = 3;
 
 /// How long a candidate allows for fetching the chosen log, as a multiple of the timeout for one

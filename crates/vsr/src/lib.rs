@@ -60,7 +60,7 @@ mod reason;
 mod voter;
 
 pub use choose::{Availability, Cause, Choice, Doubt, Evidence, Logs, Part, Witness, choose};
-pub use common::Effect;
+pub use common::{BusyDisks, Effect};
 pub use config::Timing;
 pub use findings::{Examined, Fetched, Findings, Stalemate};
 pub use lineage::{Lineage, StartName};

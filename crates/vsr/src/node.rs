@@ -14,8 +14,8 @@ use crate::primary::Primary;
 use crate::read_index::ReadIndexRequests;
 use crate::voter::Voter;
 use crate::{
-    BootId, Effect, Fetched, Findings, HardState, LogState, Membership, Message, ReadId, Reason,
-    Remnant, Report, Timing,
+    BootId, BusyDisks, Effect, Fetched, Findings, HardState, LogState, Membership, Message, ReadId,
+    Reason, Remnant, Report, Timing,
 };
 
 /// One replica's part in the protocol.
@@ -104,7 +104,8 @@ impl Node {
             successor: None,
             has_skipped_views: false,
             failed_view_changes: 0,
-            catch_up_timeouts: 0,
+            stalled_views: 0,
+            busy_disks: BusyDisks::default(),
             extra_timeout: Duration::ZERO,
             suspicion_timeout: None,
             effects,
@@ -302,14 +303,17 @@ impl Node {
     /// answer heartbeats, which is a reason to resign. This returns false if the replica has
     /// already resigned for that reason and been elected again, since the re-election shows that no
     /// other replica has better links. Nor are the links to blame while views keep waiting for a
-    /// backup that is catching up, which confirms no heartbeats.
+    /// backup that is catching up or has a slow disk, since it confirms no heartbeats after a restart.
     pub fn is_remote(&self) -> bool {
         let Role::Primary(primary) = &self.role else {
             return false;
         };
-        let awaits_backup =
-            self.common.catch_up_timeouts > 0 && primary.awaits_catch_up(&self.common);
-        !self.was_remote && !awaits_backup && primary.quorum_rtt.is_remote(&self.common)
+        let awaits_backup = self.common.stalled_views > 0 && primary.awaits_catch_up(&self.common);
+        let awaits_disk = self.common.busy_disks.are_needed && !primary.established;
+        !self.was_remote
+            && !awaits_backup
+            && !awaits_disk
+            && primary.quorum_rtt.is_remote(&self.common)
     }
 
     /// Call when a client's read arrives. Answer it once its [`query_bound`](Self::query_bound) has
@@ -611,8 +615,8 @@ impl Node {
         match &self.role {
             Role::Primary(primary) => {
                 self.was_remote = primary.quorum_rtt.is_remote(&self.common);
-                if reason == Reason::NoProgress && primary.awaits_catch_up(&self.common) {
-                    self.common.catch_up_timeouts = self.common.catch_up_timeouts.saturating_add(1);
+                if reason == Reason::NoProgress {
+                    self.common.stalled_views = self.common.stalled_views.saturating_add(1);
                 }
                 self.common.effects.push(Effect::Resigned { view, reason });
             }
@@ -673,6 +677,21 @@ impl Node {
     /// replace it.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.common.suspicion_timeout = timeout;
+    }
+
+    /// Whether this replica is trying to lead again after a failed attempt, and has yet to see batches
+    /// commit promptly.
+    pub fn is_backed_off(&self) -> bool {
+        match self.role {
+            Role::Candidate(_) => self.common.failed_view_changes > 0,
+            Role::Primary(_) => self.common.stalled_views > 0,
+            Role::Idle | Role::Voter(_) | Role::Backup(_) => false,
+        }
+    }
+
+    /// Says which disks are busy with slow writes. Call it before each [`poll`](Self::poll).
+    pub fn set_busy_disks(&mut self, disks: BusyDisks) {
+        self.common.busy_disks = disks;
     }
 
     /// Resigns, and never campaigns again. It is for a clean shutdown.

@@ -50,6 +50,10 @@ pub(crate) struct Primary {
     /// When the view last committed something, or last had a good reason not to commit, such as
     /// being idle or halted.
     progressed_at: Instant,
+    /// The last time at which the view was held up by a slow disk that any primary would need.
+    awaited_disk_at: Instant,
+    /// The last time at which the view had gone without progress for over a timeout.
+    overdue_at: Option<Instant>,
     /// Whether a majority has acked the starting log in this view, and recorded it as committed.
     pub established: bool,
 }
@@ -132,6 +136,8 @@ impl Primary {
             reads: VecDeque::new(),
             checks_records_at: None,
             progressed_at: common.now,
+            awaited_disk_at: common.now,
+            overdue_at: None,
             established: false,
         }
     }
@@ -219,6 +225,12 @@ impl Primary {
             || is_idle && common.members.is_witness_set(caught_up.with(common.me))
         {
             self.progressed_at = common.now;
+        }
+        if common.busy_disks.are_needed {
+            self.awaited_disk_at = common.now;
+        }
+        if common.now - self.progressed_at > common.timing.timeout {
+            self.overdue_at = Some(common.now);
         }
         // Check progress before sending a heartbeat. A heartbeat sent just before resigning could
         // arrive after the `Resign` message, and the backups would then wait for this primary
@@ -349,11 +361,16 @@ impl Primary {
         if let Some(head) = self.commits.committed()
             && (!self.established || head.blocks > self.commit.blocks)
         {
+            // The starting log is often on every disk already, so it shows nothing about new batches.
+            let usual = common.timeout_for_steps(NO_PROGRESS_STEPS);
+            let is_prompt = self.overdue_at.is_none_or(|at| common.now - at > usual);
+            if is_prompt && head.blocks > self.start.blocks {
+                common.stalled_views = 0;
+            }
             self.established = true;
             self.commit = self.commit.max(head);
             self.progressed_at = common.now;
             common.failed_view_changes = 0;
-            common.catch_up_timeouts = 0;
             common.effects.push(Effect::Commit(head));
         }
     }
@@ -497,7 +514,9 @@ impl Primary {
             .is_witness_set(self.in_reach(common, |peer| peer.counts))
         {
             Err(Reason::TooFewCaughtUp)
-        } else if common.now - self.progressed_at > self.progress_timeout(common) {
+        } else if common.now - self.progressed_at.max(self.awaited_disk_at)
+            > self.progress_timeout(common)
+        {
             Err(Reason::NoProgress)
         } else {
             Ok(())
@@ -510,18 +529,20 @@ impl Primary {
         !common.members.is_majority(current)
     }
 
-    /// How long the view may go without progress.
+    /// How long the view may go without progress. It grows once this replica has resigned in vain.
     ///
-    /// A backup reports progress only when a whole answer to a pull has arrived, which on a slow
+    /// It grows furthest for a backup that is catching up. A backup reports progress only when a whole answer to a pull has arrived, which on a slow
     /// link takes seconds. A view change discards the answers that are on their way, so if every view
     /// were shorter than that, the backup would never catch up. The first wait is still short,
     /// because another primary may reach a majority that does not need the backup.
     fn progress_timeout(&self, common: &Common) -> Duration {
         let usual = common.timeout_for_steps(NO_PROGRESS_STEPS);
-        if common.catch_up_timeouts == 0 || !self.awaits_catch_up(common) {
-            return usual;
-        }
-        let factor = 4_u32.pow(common.catch_up_timeouts.min(MAX_CATCH_UP_BACKOFFS));
+        let most_backoffs = match common.stalled_views {
+            0 => return usual,
+            _ if self.awaits_catch_up(common) => MAX_CATCH_UP_BACKOFFS,
+            _ => 1,
+        };
+        let factor = 4_u32.pow(common.stalled_views.min(most_backoffs));
         usual.max(common.timing.timeout * NO_PROGRESS_STEPS * factor)
     }
 

@@ -141,11 +141,33 @@ impl Tuning {
         self.timeout * 16
     }
 
+    /// A replica that has resigned for its slow batches, only for the others' to be as slow, does not
+    /// do so again for this long. It is nine minutes by default.
+    pub fn vain_resignation_memory(&self) -> Duration {
+        self.timeout * 4096
+    }
+
     /// How long a primary waits, after its disk fills, before it resigns. The backups store the
     /// same data, so their disks are probably full too. The wait gives them time to report that in
     /// their gossip.
     pub fn disk_full_settle(&self) -> Duration {
         self.gossip_period() * 3
+    }
+
+    /// A disk is busy while a write of its log or superblock takes longer than this. The few quicker
+    /// writes that a step of a view change needs fit in one timeout.
+    pub fn slow_write_time(&self) -> Duration {
+        self.heartbeat
+    }
+
+    /// The status names a disk whose writes usually take longer than this.
+    pub fn reported_write_time(&self) -> Duration {
+        self.timeout * 2
+    }
+
+    /// A write that has taken this long is not expected to finish.
+    pub fn hung_write_time(&self) -> Duration {
+        self.call_timeout * 2
     }
 
     /// A batch that takes longer than this to be answered has used too much of its callers'

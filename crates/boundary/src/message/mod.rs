@@ -8,6 +8,7 @@
 //! new, add a variant to [`Body`] with a new tag (20 and 35 are retired), and give its wire version in [`Body::since`].
 
 mod clearance;
+mod disk_pace;
 mod gossip;
 mod link;
 mod machine;
@@ -30,6 +31,7 @@ use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts};
+pub use disk_pace::DiskPace;
 pub use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping, StoreIds,
     WantedTimeouts,
@@ -210,6 +212,8 @@ pub enum Body {
 
     /// To the primary: how well the sender is placed to lead.
     Place(Place) = 120,
+    /// How long the sender's writes take. It is sent only while they are slow.
+    DiskPace(DiskPace) = 220,
 
     /// A `DoViewChange` with its sender's lineage, or a `Heartbeat` with its view's.
     WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
@@ -241,6 +245,7 @@ impl Body {
             )
             | Self::Roster(_)
             | Self::Place(_) => WireVersion::FINALITY,
+            Self::DiskPace(_) => WireVersion::V14,
             Self::Protocol(
                 mendlog_vsr::Message::CheckRecord { .. }
                 | mendlog_vsr::Message::CheckRecordOk { .. },
@@ -528,6 +533,7 @@ impl Message {
             Body::Protocol(message) => message.kind(),
             Body::WithLineage(pair) => pair.0.kind(),
             Body::Place(_) => "place",
+            Body::DiskPace(_) => "disk-pace",
             Body::Roster(_) => "roster",
             Body::Machine(_) => "machine",
             Body::Testimony(_) => "testimony",

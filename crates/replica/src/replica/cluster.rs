@@ -15,6 +15,7 @@ use crate::cluster::fitness::{Condition, Fitness};
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
 use crate::cluster::placement::Placement;
+use crate::cluster::slow_disks::{PendingWrites, SlowDisks};
 use crate::cluster::straggling::{LeftBehind, OwnProgress, Straggling};
 use crate::cluster::time_note::TimeNote;
 use crate::context::Context;
@@ -37,6 +38,7 @@ pub(super) struct Cluster {
     placement: Placement,
     straggling: Straggling,
     acks: AckMonitor,
+    slow_disks: SlowDisks,
     alarms: Alarms,
     /// The active view as of the last poll, or `None` if no view was active.
     active: Option<View>,
@@ -58,6 +60,7 @@ impl Cluster {
             placement: Placement::default(),
             straggling: Straggling::default(),
             acks: AckMonitor::default(),
+            slow_disks: SlowDisks::default(),
             alarms: Alarms::default(),
             active: None,
             active_since: cx.now,
@@ -93,6 +96,17 @@ impl Cluster {
     /// Why this replica's acks do not count, if they do not.
     pub fn acks(&self) -> &AckMonitor {
         &self.acks
+    }
+
+    /// Which replicas' disks are slow.
+    pub fn slow_disks(&self) -> &SlowDisks {
+        &self.slow_disks
+    }
+
+    /// Times this replica's writes, and works out what slow disks add to a commit.
+    pub fn observe_writes(&mut self, cx: &mut Context, pending: PendingWrites) {
+        self.slow_disks.observe_writes(cx, pending);
+        cx.disk_delay = self.slow_disks.delay(cx, &self.peers);
     }
 
     /// This replica's alarms, as of the last poll.
@@ -163,6 +177,7 @@ impl Cluster {
                 self.peers.sites.on_report(from, place.neighbours);
                 self.placement.on_place(cx, from, place);
             }
+            Body::DiskPace(pace) => self.slow_disks.on_report(cx, from, pace),
             Body::Clock {
                 sample,
                 wants_reply,
@@ -234,6 +249,7 @@ impl Cluster {
 
     /// Records which view is active.
     pub fn observe_view(&mut self, cx: &Context, node: &Node) {
+        self.slow_disks.set_backed_off(node.is_backed_off());
         if self.active != node.active_view() {
             self.active = node.active_view();
             self.active_since = cx.now;
@@ -296,7 +312,9 @@ impl Cluster {
     pub fn end_period(&mut self, cx: &mut Context, log: &Log, latency: Option<Duration>) {
         self.clocks
             .poll(cx, self.peers.detector.reachable(cx), log.head().time);
-        self.fitness.end_period(cx, latency);
+        let awaited_write = self.slow_disks.awaited_write(cx, &self.peers);
+        self.fitness
+            .end_period(cx, &self.peers, latency, awaited_write);
     }
 
     /// Why writes must be refused, if they must: a committed entry is lost, too few replicas have
@@ -460,6 +478,7 @@ impl Cluster {
             commit: log.heard_commit(),
             applied: applier.applied().filter(|_| applier.skipped().is_none()),
             read_lane_wait: self.health.probe_wait(cx),
+            awaited_write: self.slow_disks.awaited_write(cx, &self.peers),
         }
     }
 
@@ -502,6 +521,13 @@ impl Cluster {
     /// Which replica is best placed to lead.
     pub fn placement(&self) -> &Placement {
         &self.placement
+    }
+
+    /// On the primary: the better placed backup to hand over to now, if any, and why. Beside a slow
+    /// disk that every primary needs, a better place gains too little to pay for a view change.
+    pub fn due_successor(&self, cx: &Context) -> Option<(ReplicaId, Reason)> {
+        let successor = self.placement.due_successor(cx, &self.peers);
+        successor.filter(|_| self.slow_disks.awaited_write(cx, &self.peers) < cx.tuning.timeout)
     }
 
     /// Why this replica should hand over, if it is the primary.

@@ -180,6 +180,7 @@ impl Replica {
             }
             Body::Gossip(_)
             | Body::Place(_)
+            | Body::DiskPace(_)
             | Body::Clock { .. }
             | Body::ClockWithBound { .. }
             | Body::KnownTime { .. }

@@ -104,7 +104,7 @@ impl Replica {
         self.poll_requests();
         self.poll_background();
         if self.cx.may_write {
-            self.replication.poll_disk(&mut self.cx, &self.support);
+            self.replication.poll_disk(&mut self.cx, &mut self.support);
         }
     }
 

@@ -171,6 +171,7 @@ impl Replica {
             tuning,
             window_capacities: Default::default(),
             free_bytes: None,
+            disk_delay: Default::default(),
             window_reservations: Default::default(),
             key_seed,
             hash_seed,

@@ -91,6 +91,7 @@ impl Replica {
                 )
             }
             None if self.misses_the_primary() => return Some(PRIMARY_UNHEARD.into()),
+            None if let Some(why) = self.why_view_change_is_slow() => why,
             None if let Some(why) = self.why_no_view() => {
                 let keep_log = self
                     .support
@@ -168,7 +169,16 @@ impl Replica {
             let clocks = self.support.cluster.clocks();
             clocks.expiry_warning(&self.cx, reachable, logged, deadline)
         });
-        let notices = [clocks, expiry, id_window, undated, budget, unverifiable];
+        let disks = self.support.cluster.slow_disks().notice(&self.cx);
+        let notices = [
+            disks,
+            clocks,
+            expiry,
+            id_window,
+            undated,
+            budget,
+            unverifiable,
+        ];
         notices.into_iter().flatten().collect()
     }
 
@@ -422,6 +432,13 @@ impl Replica {
                  empty, and hold between them all that may have been acknowledged; {empty}{advice}"
             )
         })
+    }
+
+    /// Why no view is active, if the cause is a slow disk.
+    fn why_view_change_is_slow(&self) -> Option<String> {
+        self.why_no_view()?;
+        let cluster = &self.support.cluster;
+        cluster.slow_disks().why_no_view(&self.cx, cluster.peers())
     }
 
     /// Names the replicas in touch that count as empty, if any do. Their directories need not look it.

@@ -26,6 +26,7 @@
 //! A request is refused only when it has waited in a queue for `Tuning::max_queue_delay`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use mendlog_base::Instant;
 use mendlog_ledger::Request;
@@ -87,6 +88,8 @@ struct Pool {
     in_flight: usize,
     waiting: usize,
     window: CongestionWindow,
+    /// What a slow disk may add to any write's latency.
+    disk_delay: Duration,
     /// Whether room has been freed since the queues were last checked.
     has_freed: bool,
     /// A lower bound on the arrival time of every waiting request.
@@ -111,6 +114,12 @@ impl Admission {
                 ..Pool::default()
             };
         }
+    }
+
+    /// Records what a slow disk may add to any write's latency.
+    pub fn set_disk_delay(&mut self, delay: Duration) {
+        self.small.disk_delay = delay;
+        self.large.disk_delay = delay;
     }
 
     /// Admits a write and returns its share of the limit, if its bank has room and no backlog.
@@ -214,7 +223,7 @@ impl Pool {
                 tuning,
                 write.departure,
                 write.transfers,
-                target(tuning),
+                target(tuning, self.disk_delay),
             );
         }
     }
@@ -282,10 +291,11 @@ impl Flow {
     }
 }
 
-fn target(tuning: &Tuning) -> Target {
+fn target(tuning: &Tuning, delay: Duration) -> Target {
     Target {
         queueing: tuning.admission_queueing(),
         preferred: None,
+        delay,
     }
 }
 
@@ -316,7 +326,7 @@ mod tests {
             &tuning,
             write.departure,
             limit / 5,
-            target(&tuning),
+            target(&tuning, Duration::ZERO),
         );
         pool.has_freed = true;
         pool.release(Instant(0), &tuning, &mut Released::default());

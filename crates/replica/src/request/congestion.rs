@@ -47,6 +47,9 @@ pub(super) struct Target {
     pub queueing: Duration,
     /// A lower latency, and the fewest transfers to which the window shrinks for its sake.
     pub preferred: Option<(Duration, usize)>,
+    /// A latency that the path is known to have however little is sent. It is added to every target,
+    /// since a smaller window would only lower the throughput.
+    pub delay: Duration,
 }
 
 impl CongestionWindow {
@@ -81,20 +84,20 @@ impl CongestionWindow {
         }
         let size = self.size(tuning);
         let (floor, longest) = if size < tuning.initial_window() {
-            (1, tuning.prompt_batch_latency())
+            (1, tuning.prompt_batch_latency() + target.delay)
         } else {
-            let longest = self.unloaded + target.queueing;
+            let longest = self.unloaded.max(target.delay) + target.queueing;
             (
                 tuning.initial_window(),
-                longest.min(tuning.slow_batch_latency()),
+                longest.min(tuning.slow_batch_latency() + target.delay),
             )
         };
         let meanwhile = (self.delivered - departure.delivered) as usize;
         let delivered_in =
             |span: Duration| (meanwhile as f64 * span.div_duration_f64(latency)) as usize;
-        let preferred = target
-            .preferred
-            .map_or(usize::MAX, |(span, least)| delivered_in(span).max(least));
+        let preferred = target.preferred.map_or(usize::MAX, |(span, least)| {
+            delivered_in(span + target.delay).max(least)
+        });
         let wanted = delivered_in(longest).min(preferred);
         if wanted > size {
             self.size = Some(wanted.min(size + GROWTH * transfers));
@@ -164,6 +167,7 @@ mod tests {
                 let target = Target {
                     queueing: tuning.replication_queueing(),
                     preferred: Some((Duration::from_millis(90), tuning.usual_window_transfers)),
+                    delay: Duration::ZERO,
                 };
                 self.window
                     .on_delivered(self.now, tuning, departure, BATCH, target);

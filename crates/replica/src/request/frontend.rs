@@ -635,6 +635,7 @@ impl Frontend {
         halt: Option<Rejection>,
         outgoing: &mut Vec<(CallId, Request)>,
     ) {
+        self.admission.set_disk_delay(cx.disk_delay);
         let mut released = self.admission.release(cx.now, &cx.tuning);
         let held_back = std::mem::take(&mut self.checked).into_iter();
         let held_back = held_back.filter(|&number| number >= self.first);

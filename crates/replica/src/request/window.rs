@@ -94,6 +94,8 @@ pub(super) struct ReplicationWindow {
     flush_time: Duration,
     /// How many such writes had finished at the last look, and their total time.
     flushes: (u64, Duration),
+    /// What a slow disk may add to any batch's latency.
+    disk_delay: Duration,
     /// A moving average of the share of a full batch's latency that comes after its commit.
     applying_share: f64,
     /// A moving average of the time from any batch's commit until it has been applied.
@@ -208,6 +210,11 @@ impl ReplicationWindow {
         }
     }
 
+    /// Records what a slow disk may add to any batch's latency.
+    pub fn set_disk_delay(&mut self, delay: Duration) {
+        self.disk_delay = delay;
+    }
+
     /// Gives an unused window room for at least this many transfers.
     pub fn start_with(&mut self, transfers: usize) {
         self.whole = CongestionWindow::starting_at(transfers);
@@ -309,6 +316,7 @@ impl ReplicationWindow {
         let [whole, one_bank] = floors.map(|(span, floor)| Target {
             queueing: tuning.replication_queueing(),
             preferred: Some((self.duration(span), floor)),
+            delay: self.disk_delay,
         });
         self.whole
             .on_delivered(now, tuning, departure, transfers, whole);

@@ -76,6 +76,8 @@ pub struct Log {
     /// The index just past the last block of the most recently started write.
     writing_end: u64,
     writing_since: Instant,
+    /// When the first attempt at the current write began. A lack of room ends the write.
+    pending_since: Option<Instant>,
     /// A moving average of how long a write takes, or `None` before the first write has finished.
     write_time: Option<Duration>,
     not_before: Instant,
@@ -178,6 +180,7 @@ impl Log {
             writing: false,
             writing_end: 0,
             writing_since: cx.now,
+            pending_since: None,
             write_time: None,
             not_before: cx.now,
             truncations: found.critical.truncations,
@@ -276,6 +279,11 @@ impl Log {
     /// Whether a write is in flight.
     pub fn is_writing(&self) -> bool {
         self.writing
+    }
+
+    /// When the write began that is in flight, or has failed and will be retried.
+    pub fn pending_since(&self) -> Option<Instant> {
+        self.pending_since
     }
 
     /// The average time that recent writes took.
@@ -598,6 +606,9 @@ impl Log {
             .blocks
             .saturating_sub(cx.tuning.max_lag_blocks());
         self.forget(cx, applied.max(keep_from));
+        if self.is_idle() {
+            self.pending_since = None;
+        }
 
         // After a truncation, do not write until the superblock records the truncation. Until then,
         // the head in the superblock refers to blocks that this write would overwrite.
@@ -645,6 +656,7 @@ impl Log {
         }
         self.writing = true;
         self.writing_since = cx.now;
+        self.pending_since.get_or_insert(cx.now);
         let first = &self.recent[self.written];
         self.writing_end = first.batch.start() + blocks.len() as u64;
         if first.extends {
@@ -690,6 +702,9 @@ impl Log {
             use io::ErrorKind::{QuotaExceeded, StorageFull};
             matches!(error.kind(), StorageFull | QuotaExceeded)
         });
+        if !self.failed || self.was_refused {
+            self.pending_since = None;
+        }
         match result {
             // Count a batch as flushed only if it is still in the log. Some of the written batches
             // may have been truncated while the write was in flight.

@@ -266,6 +266,21 @@ impl Cluster {
         })
     }
 
+    /// Makes each flush of these replicas' disks take `time` longer. Zero ends the fault.
+    pub fn slow_flushes(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        time: Duration,
+    ) -> &mut Self {
+        self.each(whom, |world, replica| {
+            world.inject(
+                Fault::SlowDisk,
+                format_args!("r{replica}, {time:?} a flush"),
+            );
+            world.machine(replica).flush_time = time;
+        })
+    }
+
     /// Sets the capacity of these replicas' disks so that each has exactly `bytes` of free space.
     pub fn leave_room(&mut self, whom: impl IntoIterator<Item = u8>, bytes: u64) -> &mut Self {
         self.each(whom, |world, replica| {

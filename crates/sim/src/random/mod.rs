@@ -19,6 +19,7 @@ mod quorum_stress;
 mod restore;
 mod sites;
 mod slips;
+mod slow_disks;
 mod special_scenarios;
 mod startup;
 mod targeted_faults;
@@ -304,6 +305,7 @@ impl Nemesis {
             .run_for(cluster.world.setup.tuning.timeout * 2)
             .assert_served_by(numbers(core));
         cluster.world.coverage.reach(Mark::ServedWithFaultsInPlace);
+        slow_disks::check_liveness_on_slow_disks(cluster, core);
         took
     }
 

@@ -31,6 +31,8 @@ pub struct Machine {
     pub condition: DiskCondition,
     /// How many times longer than usual the machine's disk operations take.
     pub slowness: u32,
+    /// The time that each flush takes besides.
+    pub flush_time: Duration,
     /// No disk operation on this machine completes before this simulated time.
     pub stalled_until: Duration,
     /// How the replica crashes when [`Drive::crash_after_ops`] runs out.
@@ -178,6 +180,7 @@ impl Machine {
             has_stepped_forward: false,
             condition: DiskCondition::default(),
             slowness: 1,
+            flush_time: Duration::ZERO,
             stalled_until: Duration::ZERO,
             crash_kind: CrashKind::PowerCut,
             forged: false,

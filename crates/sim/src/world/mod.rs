@@ -748,12 +748,15 @@ impl World {
         }
         take_bucket_time(&self.buckets);
         machine.disk.drive().job_writes = Some(Vec::new());
+        let earlier_flushes = machine.disk.drive().flushes;
         let done = Box::new(job.run());
         let bucket_time = take_bucket_time(&self.buckets);
 
         let mut drive = machine.disk.drive();
         let (calls, blocks) = drive.take_work();
         let writes = drive.job_writes.take().unwrap_or_default();
+        // Tiny geometries spread one append over many files, which no real one does.
+        let flush_time = machine.flush_time * (drive.flushes - earlier_flushes).min(4) as u32;
         let dead = drive.dead;
         let crash_kind = machine.crash_kind;
         drop(drive);
@@ -775,7 +778,7 @@ impl World {
             self.inject(Fault::CrashMidWrite, format_args!("r{me}, in {name}"));
             return self.end(me, crash_kind);
         }
-        let delay = stall + bucket_time + self.rng.about(work + micros(10));
+        let delay = stall + flush_time + bucket_time + self.rng.about(work + micros(10));
         if let Some(process) = &mut self.machines[me.index()].process {
             (process.write_order).observe(me, lane, handed_out..self.now + delay, &writes);
         }

@@ -44,7 +44,8 @@ fn resignations_and_abandoned_candidacies_are_counted_by_reason() {
 
     cluster.heal().nominate(C).run_until_leading(C).settle();
     cluster
-        .stall([A, B, D], Lane::Superblock)
+        .lose(Messages::of("prepare"))
+        .lose(Messages::of("pulled"))
         .submit(C, transfer(1, 2, 1));
     assert_eq!(
         labels(cluster.run_for(seconds(1)).status(C).counters.resignations),

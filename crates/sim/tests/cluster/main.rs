@@ -61,6 +61,7 @@ mod seeds;
 mod settlement;
 mod sites;
 mod skipping;
+mod slow_disks;
 mod slow_links;
 mod slow_writes;
 mod splicing;

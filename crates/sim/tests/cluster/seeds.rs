@@ -80,6 +80,7 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::HorizonMoved,
         Mark::ForgottenIdReused,
         Mark::NumberLapsed,
+        Mark::ServedOnSlowDisks,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }

@@ -3,12 +3,13 @@
 use mendlog_datadir::superblock::{Critical, State};
 
 use super::Replication;
+use crate::cluster::slow_disks::PendingWrites;
 use crate::context::Context;
 use crate::replica::support::Support;
 
 impl Replication {
     /// Starts the next write of the superblock or the log.
-    pub fn poll_disk(&mut self, cx: &mut Context, support: &Support) {
+    pub fn poll_disk(&mut self, cx: &mut Context, support: &mut Support) {
         let applied = support.apply.applied().map_or(0, |applied| applied.blocks);
         // The superblock and the log usually take turns on the disk. The superblock goes first, since
         // acks are waiting for it.
@@ -34,6 +35,11 @@ impl Replication {
             .filter(|critical| critical.levels.required >= wanted.critical.levels.required);
         self.log
             .poll(cx, recorded.map(|critical| critical.truncations), applied);
+        let pending = PendingWrites {
+            log: self.log.pending_since(),
+            superblock: self.superblock_writer.pending_since(),
+        };
+        support.cluster.observe_writes(cx, pending);
     }
 
     /// Writes the superblock, and nothing else, to record a proposed or newly joined founding.

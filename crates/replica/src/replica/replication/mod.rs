@@ -240,7 +240,7 @@ impl Replication {
             self.node.resign(reason);
         }
         let cluster = &support.cluster;
-        if let Some((successor, reason)) = cluster.placement().due_successor(cx, cluster.peers()) {
+        if let Some((successor, reason)) = cluster.due_successor(cx) {
             self.node.hand_over(successor, reason);
         }
     }

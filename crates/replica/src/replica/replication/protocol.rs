@@ -22,6 +22,9 @@ impl Replication {
     /// Polls the protocol and carries out its effects. An effect can change the state of the log,
     /// so this repeats until the effects make no further change.
     pub fn poll_protocol(&mut self, cx: &mut Context, support: &mut Support) {
+        let cluster = &support.cluster;
+        self.node
+            .set_busy_disks(cluster.slow_disks().busy(cx, cluster.peers()));
         if self.candidacy.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
                 cx,

@@ -57,6 +57,12 @@ struct InflightBatch {
     requests: Vec<Request>,
 }
 
+/// How long a batch may go unapplied before the window closes. A slow disk's delay does not count,
+/// since a batch of one transfer would have it too.
+fn overdue_after(cx: &Context) -> Duration {
+    cx.tuning.call_timeout + cx.disk_delay
+}
+
 impl Batcher {
     /// A batcher with nothing in flight. `was_overdue` is whether the window must start small.
     pub fn new(was_overdue: bool) -> Self {
@@ -127,7 +133,7 @@ impl Batcher {
     /// Unapplied batches from earlier views count too. Otherwise each new primary would add to the
     /// backlog.
     fn update_draining(&mut self, cx: &Context, primary: &PrimaryState) {
-        let is_overdue = |batch: &InflightBatch| cx.now - batch.sealed_at > cx.tuning.call_timeout;
+        let is_overdue = |batch: &InflightBatch| cx.now - batch.sealed_at > overdue_after(cx);
         self.is_draining |= self.inflight.front().is_some_and(is_overdue);
         let has_inherited = primary.applied.blocks < primary.start.blocks;
         self.is_draining |= has_inherited && primary.apply_lag > cx.tuning.call_timeout;
@@ -273,6 +279,7 @@ impl Batcher {
         let apply_time = committed_at.map(|at| cx.now - at);
         self.window.on_apply_time(apply_time.unwrap_or_default());
         let applying_share = apply_time.map_or(0.0, |it| it.div_duration_f64(latency));
+        self.window.set_disk_delay(cx.disk_delay);
         self.window.on_applied(
             cx.now,
             &cx.tuning,
@@ -282,7 +289,7 @@ impl Batcher {
         );
         // `update_draining` misses an overdue batch if the log is so far ahead of the state
         // machine that nothing may be sealed, and one job then applies the whole backlog.
-        if latency > cx.tuning.call_timeout {
+        if latency > overdue_after(cx) {
             self.window.start_slowly();
         }
         self.worst_latency = self.worst_latency.max(latency);
