@@ -773,7 +773,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V28](V28.md) | A warning stays for good after a restore onto old backups | open |
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
-| [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | open |
+| [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | fixed |
 | [W268](W268.md) | A restore in the simulator makes no plan | open |
 | [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |

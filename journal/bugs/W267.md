@@ -1,13 +1,17 @@
 # W267: the simulator rejects the commit point of a replica with a full disk
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a run of fresh seeds, by a model.
 
 **How it showed.** In seed 1000000007002139 of six replicas, a replica started with position 21 as committed, which no record on its disk names. The simulator calls that a break of *Durable*.
 
-**Cause.** Probably the check. The disk was full, its log ended at 21, and its superblock vouched for a commit at 25. The check wants a record of exactly the commit point. It was not shown that the replica can know that its log leads to the commit that it vouched for.
+**Cause.** The check. A superblock that vouches for a view has two commit points: that of its own log, and that of the vouched log. The check saw only the greater.
+Decoding the seed's superblocks showed 21 as the first and 25 as the second, so the replica started with exactly what it had recorded.
+It knew that 21 was committed because it had accepted the batch that ends at 25, whose parent is 21, and had only failed to write it.
 
-**Fix.** None. The check was left as it is, until that has been shown.
+**Fix.** The check compares with the commit point of the disk's own log, which is the one that a start uses. It still wants an exact match and a majority of acks. The seed passes with that field added.
 
-**Test.** `known_bug_w267_a_replica_with_a_full_disk_starts_with_a_commit_that_it_has_recorded`
+**Test.** `a_full_disk_that_has_vouched_restarts_with_the_part_of_the_commit_that_it_holds`
+
+**Cost.** None. Only the simulator's check changed.

@@ -198,6 +198,8 @@ pub struct RecordedLog {
     pub head: Head,
     /// How much of the log, or of the vouched log, is recorded as committed.
     pub commit: Head,
+    /// How much of the log itself is recorded as committed.
+    pub own_commit: Head,
     /// The log that the replica reports in place of its own, if its disk had no room for a view.
     pub vouched: Option<Vouched>,
     /// Where the local log begins, after pruning.
@@ -223,6 +225,7 @@ impl RecordedLog {
             log_view: state.critical.hard_state.log_view,
             head: state.head,
             commit: state.commit.max(state.critical.hard_state.vouched_commit()),
+            own_commit: state.commit,
             vouched: state.critical.hard_state.vouched_log(),
             floor: state.critical.floor,
             required_level: state.critical.levels.required,

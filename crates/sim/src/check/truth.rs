@@ -254,7 +254,7 @@ impl GroundTruth {
         medium: &Medium,
     ) -> View {
         let superblocks = stored_superblocks(medium);
-        let is_in_superblock = superblocks.iter().any(|it| it.commit == commit);
+        let is_in_superblock = superblocks.iter().any(|it| it.own_commit == commit);
         let is_in_side_record = stored_blocks(medium, FileName::SideRecords)
             .any(|block| SideRecord::all_in(&block).any(|it| it.commit == commit));
         ensure!(

@@ -320,6 +320,29 @@ fn a_restarted_replica_vouches_again_only_after_it_has_flushed_a_superblock() {
     assert_reads_go_on(&mut cluster, &[B, C, D]);
 }
 
+/// Bug W267. The superblock then has two commit points: its own log's, and the vouched log's.
+#[test]
+fn a_full_disk_that_has_vouched_restarts_with_the_part_of_the_commit_that_it_holds() {
+    let mut cluster = six();
+    let before = cluster.run_for(seconds(1)).status(F).commit;
+    cluster.lose(Messages::of("prepare-ok"));
+    cluster.submit(A, transfer(1, 2, 100));
+    let held = cluster.run_for(millis(10)).status(F).durable;
+    submit_a_large_batch(cluster.leave_room([F], 0));
+    assert!(before < held && cluster.status(F).durable == held);
+
+    // The next view's log is acked and recorded, but no replica learns that it has committed.
+    cluster.crash([A]).heal().nominate(B);
+    cluster.lose(Messages::of("commit-recorded"));
+    cluster.run_until_leading(B).run_for(millis(300));
+    assert_eq!(cluster.world.truth.commit_position(), before);
+
+    cluster.crash([F]).partition([F]).start([F]);
+    assert_eq!(cluster.status(F).commit, held);
+    make_room(cluster.heal(), [F]).start([A]).assert_converges();
+    assert_eq!(cluster.assert_guarantees_hold().balance(2), 1100);
+}
+
 fn with_a_small_window() -> Setup {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 64;

@@ -171,12 +171,6 @@ fn known_bug_w266_a_recovery_from_saved_surveys_asks_nothing_about_one_log() {
 }
 
 #[test]
-#[should_panic(expected = "which its disk does not record")]
-fn known_bug_w267_a_replica_with_a_full_disk_starts_with_a_commit_that_it_has_recorded() {
-    simulate(1_000_000_007_002_139, 6, Trace::Off);
-}
-
-#[test]
 #[should_panic(expected = "no plan: these sources hold different logs")]
 fn known_bug_w268_a_restore_of_one_log_makes_a_plan() {
     simulate(1_000_000_006_000_075, 6, Trace::Off);
