@@ -775,7 +775,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
 | [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | fixed |
 | [W268](W268.md) | A restore in the simulator makes no plan | open |
-| [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
+| [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | fixed |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |
 | [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | fixed |

@@ -120,7 +120,9 @@ impl Notes {
                 }
             }
             if copies == [None, None] {
-                notes.may_hide_wait |= kind == NoteKind::Wait && failure.is_some();
+                // Without a second copy the first write never finished, and so noted nothing.
+                let was_written = files.contains(&FileName::Note(kind, 1));
+                notes.may_hide_wait |= kind == NoteKind::Wait && failure.is_some() && was_written;
                 notes.bad_sector = notes.bad_sector.or(failure);
             }
             notes.copies.push((kind, copies));

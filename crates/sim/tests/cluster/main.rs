@@ -73,6 +73,7 @@ mod store_records;
 mod stores;
 mod superblock;
 mod superseded;
+mod torn_notes;
 mod unchecked_stores;
 mod undated_ids;
 mod view_change;

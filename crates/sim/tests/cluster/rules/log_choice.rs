@@ -372,8 +372,7 @@ fn rule_8_a_replica_gives_up_its_note_of_a_wait_once_its_peers_would_know() {
 }
 
 #[test]
-#[should_panic(expected = "cannot read wait-0")]
-fn known_bug_w269_a_torn_first_write_of_the_wait_note_holds_up_no_start() {
+fn a_torn_first_write_of_the_wait_note_holds_up_no_start() {
     let (mut cluster, _) = waiting_without_the_holder();
     cluster.crash(ALL).tamper([A, B, C, D, F], |drive| {
         (drive.medium).make_unreadable((FileName::Note(NoteKind::Wait, 0), 0));
