@@ -780,7 +780,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |
 | [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | fixed |
 | [Z1](Z1.md) | One slow disk among four stops every payment | fixed |
-| [W276](W276.md) | Some clients are never served by a cluster that looks healthy | open |
+| [W276](W276.md) | Some clients are never served by a cluster that looks healthy | fixed |
 | [W277](W277.md) | A lagging replica turns a payment away during a cold start | open |
 | [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | fixed |
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |

@@ -255,7 +255,7 @@ impl Cluster {
                 } else {
                     ""
                 },
-                status.trouble,
+                [vec![status.trouble], status.warnings].concat().join("; "),
             )
         };
         self.world

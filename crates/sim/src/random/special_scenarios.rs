@@ -251,13 +251,14 @@ impl Nemesis {
                     && warnings.is_some_and(|it| it.contains("jumped forward"))
             })
         };
+        let confirmers = (voters.len() - cluster.world.setup.quorum()).max(1);
         if voters.minus(wrong).len() < cluster.world.setup.quorum() && is_any_far_off {
             for replica in wrong.iter() {
                 cluster.world.machine(replica).correct_clock();
             }
             cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup));
-        } else if !voters.minus(doubting(cluster)).is_empty() {
-            // An earlier correction needs the operator only if no clock is left to confirm it.
+        } else if voters.minus(doubting(cluster)).len() >= confirmers {
+            // An earlier correction needs the operator only if too few clocks are left to confirm it.
             return;
         }
         for replica in doubting(cluster).iter() {
@@ -486,6 +487,36 @@ pub(super) fn await_health(cluster: &mut Cluster) {
 mod tests {
     use super::*;
     use crate::{Rng, Setup};
+
+    /// Bug W276.
+    #[test]
+    fn the_operator_accepts_the_time_only_if_too_few_clocks_can_confirm_a_correction() {
+        let in_doubt = |cluster: &mut Cluster| {
+            let cluster = cluster.run_for(seconds(3));
+            let warnings = (0..5).map(|it| cluster.status(it).warnings.concat());
+            warnings.filter(|it| it.contains("accept-time")).count()
+        };
+        for (wrong, doubting) in [(3, 0), (4, 4)] {
+            let mut cluster = Cluster::formatted(Setup::of(5));
+            cluster
+                .jump_clock(0..wrong, -1000)
+                .start(0..5)
+                .run_for(seconds(2));
+            cluster
+                .world
+                .machines
+                .iter_mut()
+                .for_each(|it| it.correct_clock());
+            assert_eq!(in_doubt(&mut cluster), doubting);
+
+            Nemesis::draw(Rng::new(0), 5).correct_too_many_wrong_clocks(&mut cluster);
+
+            assert_eq!(in_doubt(&mut cluster), 0);
+            let is_accepted = |it: &_| matches!(it, mendlog_replica::Event::WaitEnded(_));
+            assert_eq!(cluster.has_event(is_accepted), doubting > 0);
+            cluster.commit_all([mendlog_ledger::Operation::Transfer(crate::hold(1, 2, 1, 4))]);
+        }
+    }
 
     /// Bug W265.
     #[test]

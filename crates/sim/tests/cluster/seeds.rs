@@ -182,12 +182,6 @@ fn a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
 }
 
 #[test]
-#[should_panic(expected = "some clients were never served")]
-fn known_bug_w276_a_healthy_cluster_serves_every_client() {
-    simulate(1_000_000_007_009_640, 5, Trace::Off);
-}
-
-#[test]
 fn a_copy_is_made_only_after_the_batches_in_flight_have_committed() {
     simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
     simulate_wrong_disks(808_000_031_001_050, 6, Trace::Off);
