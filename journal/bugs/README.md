@@ -774,7 +774,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
 | [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | fixed |
-| [W268](W268.md) | A restore in the simulator makes no plan | open |
+| [W268](W268.md) | A restore in the simulator makes no plan | fixed |
 | [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | fixed |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |

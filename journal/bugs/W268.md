@@ -1,6 +1,6 @@
 # W268: a restore in the simulator makes no plan
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a run of fresh seeds, by a model.
 
@@ -8,8 +8,11 @@
 
 Seed 1000000007013625 of five replicas fails in the same way.
 
-**Cause.** Not diagnosed. It may be a gap in the simulator, as [W263](W263.md) was.
+**Cause.** A gap in the simulator. Both seeds restore twice. The first plan was made while the only store's listings left out keys, so it never saw the last objects of the log that it gave up.
+The second plan did see them. No report names that branch, so the planner rightly listed two logs and asked for one to be named. The simulated operator had no case for that.
 
-**Fix.** None was tried.
+**Fix.** The operator names the furthest log if an earlier plan was blind in that way, the furthest was not given up, and every other was. The plan is then checked as usual. With that change both seeds pass.
 
-**Test.** `known_bug_w268_a_restore_of_one_log_makes_a_plan`
+**Test.** `the_operator_names_the_log_only_if_an_earlier_plan_could_not_see_the_other`
+
+**Cost.** None. Only the simulator changed.

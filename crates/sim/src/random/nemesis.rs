@@ -83,6 +83,8 @@ pub(super) struct Nemesis {
     pub(super) given_foreign_blocks: ReplicaSet,
     /// For each loss in a store that a restore has listed, its incarnation and where its blocks end.
     pub(super) listed_losses: Vec<(u64, u64)>,
+    /// Whether a restore was planned while a store's listings hid some of the log that it gave up.
+    pub(super) has_planned_blindly: bool,
     scheduled: Vec<(Duration, Action)>,
 }
 
@@ -131,6 +133,7 @@ impl Nemesis {
             upgrades: None,
             member_changes: None,
             listed_losses: Vec::new(),
+            has_planned_blindly: false,
             enabled_faults,
             fault_rates,
             gap: rng.span(millis(30), millis(600)),

@@ -44,6 +44,7 @@ impl Nemesis {
         let losses = losses.filter_map(|it| Some((it.incarnation?, it.blocks.end)));
         self.listed_losses.extend(losses);
         let is_blind = has_missed_a_tip(&cluster.world, plan.kept.blocks, &self.listed_losses);
+        self.has_planned_blindly |= is_blind;
         cluster.wipe(cluster.all());
         self.forget_old_disks();
 
@@ -139,7 +140,8 @@ impl Nemesis {
                 Err(RestoreError::TwoLogs(branches))
                     if settings.branch.is_none()
                         && (has_new_tip
-                            || are_pieces_of_a_lost_log(&cluster.world, &branches)
+                            || (self.has_planned_blindly || has_cut_objects(&cluster.world))
+                                && are_pieces_of_a_lost_log(&cluster.world, &branches)
                             || are_parted_by_a_hole(&cluster.world, &branches)) =>
                 {
                     settings.branch = Some(branches[0].hash);
@@ -227,14 +229,14 @@ fn is_own_ledger(world: &World, plan: &Plan) -> bool {
     first.is_none_or(|it| it.block().ledger() == plan.founding.ledger)
 }
 
-/// Whether the first branch is this cluster's log, and the rest can only be what a damaged or
-/// missing object has cut from a log that an earlier restore gave up.
+/// Whether the first branch is this cluster's log, and the rest are from a log that an earlier restore
+/// gave up. That restore names them, unless an object has been cut from them or a listing hid them.
 fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
     let (Some(founding), [own, others @ ..]) = (world.recovered, branches) else {
         return false;
     };
     let is_given_up = |it: &Branch| world.truth.was_given_up(it.hash, founding.first_view());
-    has_cut_objects(world) && !is_given_up(own) && others.iter().all(is_given_up)
+    !is_given_up(own) && others.iter().all(is_given_up)
 }
 
 /// Whether every branch is a part of this cluster's log, the first is the furthest, and a damaged or
@@ -300,6 +302,39 @@ fn mend_buckets(world: &mut World) {
 mod tests {
     use super::*;
     use crate::Setup;
+
+    /// Bug W268.
+    #[test]
+    fn the_operator_names_the_log_only_if_an_earlier_plan_could_not_see_the_other() {
+        let plans_again = |is_known_to_be_blind| {
+            let mut cluster = Cluster::with(Setup {
+                buckets: 1,
+                ..Setup::of(1)
+            });
+            for _ in 0..2 {
+                cluster.commit_blocks(2).run_for(seconds(5));
+            }
+            cluster.destroy_all_disks();
+            let bucket = cluster.bucket(0);
+            let tip = bucket.keys("/log/").pop().unwrap();
+            let hidden = bucket.objects.with_objects(|it| it.remove(&tip)).unwrap();
+            let plan = cluster.restore(&Settings::default(), &[]);
+            cluster.start([0]).open(&plan).commit_blocks(8);
+            cluster.run_for(seconds(5)).destroy_all_disks();
+            bucket.objects.with_objects(|it| it.insert(tip, hidden));
+
+            let mut nemesis = Nemesis::draw(crate::Rng::new(0), 1);
+            nemesis.has_planned_blindly = is_known_to_be_blind;
+            nemesis
+                .plan_restore(&mut cluster, &mut Vec::new())
+                .is_some()
+        };
+
+        assert!(plans_again(true));
+        let failure = std::panic::catch_unwind(|| plans_again(false)).unwrap_err();
+        let failure = failure.downcast::<String>().unwrap();
+        assert!(failure.contains("hold different logs"), "{failure}");
+    }
 
     /// Bug W264.
     #[test]

@@ -171,12 +171,6 @@ fn known_bug_w266_a_recovery_from_saved_surveys_asks_nothing_about_one_log() {
 }
 
 #[test]
-#[should_panic(expected = "no plan: these sources hold different logs")]
-fn known_bug_w268_a_restore_of_one_log_makes_a_plan() {
-    simulate(1_000_000_006_000_075, 6, Trace::Off);
-}
-
-#[test]
 fn a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
     mendlog_sim::simulate_disaster(1_000_000_007_012_989, 1, Trace::Off);
 }
