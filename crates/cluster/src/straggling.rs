@@ -231,7 +231,8 @@ impl Race {
         }
         let has_gone_on = peer.lead.is_some_and(|it| it.0 < gossip.applied);
         peer.went_on_at = (has_gone_on && is_serving(gossip)).then_some(cx.now);
-        if self.own >= peer.latest.0 {
+        // A peer that is not serving is no better a place for callers, however far it has got.
+        if self.own >= peer.latest.0 || !is_serving(gossip) {
             peer.late_rounds = 0;
         } else if self.own > peer.own_then
             && awake - peer.latest.1 >= cx.tuning.gossip_period() * 3 / 4

@@ -79,8 +79,8 @@ fn repairing_one_entry_among_thirty_thousand_takes_one_block_and_one_round_trip(
     );
 }
 
+/// Bug W277. The case has lost an uncommitted block, so the payment is held until the cluster asks.
 #[test]
-#[should_panic(expected = "LeftBehind")]
-fn known_bug_w277_a_lagging_replica_holds_a_payment_through_a_cold_start() {
-    assert_eq!(Experiment::CrashedAndLagging.run(111), Verdict::Recovered);
+fn a_lagging_replica_holds_a_payment_through_a_cold_start() {
+    assert_eq!(Experiment::CrashedAndLagging.run(111), Verdict::Asked);
 }
