@@ -22,6 +22,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [duplicate-processes.md](duplicate-processes.md) | Cloned replicas and copied clusters: what can be survived, and what no protocol can |
 | [log-choice.md](log-choice.md) | One rule for choosing a view's log, and the model that tests it |
 | [cold-start.md](cold-start.md) | Which starts wait for their stores, what counts as an answer, and `Permits` |
+| [anchors.md](anchors.md) | The register that a cold start and a plan write, and the one function that decides who may serve |
 | [replica-structure.md](replica-structure.md) | One place for timeouts, one failure detector, no import cycles, and invariants in release builds |
 | [owners.md](owners.md) | Dividing the replica into a life cycle and six owners, and membership as a value |
 | [replica-crates.md](replica-crates.md) | Moving the replica's lower layers into crates of their own |

@@ -1,6 +1,6 @@
 # K14: a wrong waiver or `--gone` leaves two ledgers
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
@@ -18,4 +18,6 @@ The plan sees the same in two as well: the old machines have burnt, or are cut o
 | Clients remember the newest incarnation | A bank on the old side of the cut has never seen it |
 | No waivers | A store that is gone for good would need a plan, whose `--gone` is the same word |
 
-**Test.** `known_bug_k14_a_replaced_cluster_does_not_pay_under_a_wrong_waiver`
+**Fixed later.** `waive-store` and `accept-move` are gone. A cold start needs most of its [anchors](../anchors.md), and a plan fences them. What remains is a false `--gone` for a cluster that is running, which is in the fault model, with the two histories above.
+
+**Test.** `no_command_lets_a_replaced_cluster_start_without_its_only_store`

@@ -424,7 +424,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K11](K11.md) | Standbys with a copy's disks serve its ledger | fixed |
 | [K12](K12.md) | Retired machines form a second cluster | fixed |
 | [K13](K13.md) | Four disks of another ledger serve it | fixed |
-| [K14](K14.md) | A wrong waiver or `--gone` leaves two ledgers | open |
+| [K14](K14.md) | A wrong waiver or `--gone` leaves two ledgers | fixed |
 | [K15](K15.md) | A plan cannot know of a cluster that left no trace in its sources | open |
 | [K16](K16.md) | Two sites fill one plan, and both pay | fixed |
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
@@ -654,7 +654,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W61](W61.md) | Machines that go back in place of their spares exit | fixed |
 | [W62](W62.md) | A moved replica that reaches one of two stores claims in neither | fixed |
 | [W63](W63.md) | A machine that was replaced during one store's outage holds up a start of four | fixed |
-| [W64](W64.md) | Machines that joined while no store recorded them are left behind in a cold start | open |
+| [W64](W64.md) | Machines that joined while no store recorded them are left behind in a cold start | fixed |
 | [W65](W65.md) | Two sites with one plan both start if their only store is new | fixed |
 | [W70](W70.md) | An operator at its limit is told that a bank's paid ID is unused | fixed |
 | [W73](W73.md) | `--id` pays again if the other sender's ID is forgotten before the write arrives | fixed |
@@ -730,7 +730,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V26](V26.md) | A replica that missed the end of a denial does not rejoin while that replica leads | open |
 | [W183](W183.md) | Old machines start without voters that they cannot call back | fixed |
 | [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | fixed |
-| [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | open |
+| [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | fixed |
 | [W221](W221.md) | One unreadable object of a given-up log keeps a store out of use | fixed |
 | [W222](W222.md) | `accept-time` does nothing while the log's time is ahead of a doubted clock | fixed |
 | [W181](W181.md) | A restore onto a backup that is epochs behind relies on the original | fixed |
@@ -770,7 +770,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |
 | [W272](W272.md) | A replica that is catching up refuses calls for longer than the lab allows | open |
 | [V27](V27.md) | Old backups cannot restore a ledger that was restored onto them | fixed |
-| [V28](V28.md) | A warning stays for good after a restore onto old backups | open |
+| [V28](V28.md) | A warning stays for good after a restore onto old backups | fixed |
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
 | [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
 | [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | fixed |
@@ -791,7 +791,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W281](W281.md) | A pause of the callers ends the wait of old machines | fixed |
 | [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | fixed |
 | [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |
-| [W310](W310.md) | An older note of a member's stores replaces a newer one | open |
 | [Y1](Y1.md) | A copy serves if its file system has no birth times | fixed |
 | [Z2](Z2.md) | `member replace` beside two failed disks stops the cluster | fixed |
 | [Y7](Y7.md) | A gateway takes a BIC with `XXX` for another bank | fixed |
@@ -799,3 +798,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [Z6](Z6.md) | A statement for a past time shows today's balance | fixed |
 | [Z11](Z11.md) | A cap in a misspelt currency is confirmed | fixed |
 | [Z10](Z10.md) | An import blames an unchanged file | fixed |
+| [W310](W310.md) | An older note of a member's stores replaces a newer one | fixed |

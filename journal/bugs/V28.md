@@ -1,6 +1,6 @@
 # V28: a warning stays for good after a restore onto old backups
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the operator's tools, by a model.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The index of the backup's last blocks is lost, so the comparison cannot learn their hashes. It does not ask whether the loss of that index was accepted.
 
-**Fix.** None was tried. The warning must stay for an index that is only out of reach, so the comparison would have to know what each consent covers.
+**At first.** None was tried. The warning must stay for an index that is only out of reach, so the comparison would have to know what each consent covers.
 
-**Test.** `known_bug_v28_entries_that_a_plan_gave_up_leave_no_warning`
+**Fixed later.** A comparison no longer doubts a hash whose index every store lacks, in an epoch whose loss has been accepted. An index that is only out of reach still warns.
+
+**Test.** `entries_that_a_plan_gave_up_leave_no_warning`

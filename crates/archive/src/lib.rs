@@ -21,7 +21,6 @@ mod anchor;
 mod archive;
 mod bucket;
 mod generation;
-mod homes;
 mod key;
 mod memory;
 mod metadata;
@@ -34,7 +33,6 @@ pub use anchor::{Anchor, AnchorId, Reading, Record, Register, RegisterError};
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use generation::{PLAN_BITS, generation};
-pub use homes::{Home, Homes, ListedHomes, Place};
 pub use key::{Object, is_archive_key, part_blocks};
 pub use memory::MemoryBucket;
 pub use metadata::{

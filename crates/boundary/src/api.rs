@@ -224,6 +224,12 @@ pub enum Rejection {
         "a return's original is not a payment that the ledger has logged, and nothing ran; send what GetReturnable gives, unchanged"
     )]
     ForgedReturn,
+    /// The level cannot be raised to 6, because the anchors could not vouch for a cold start, or a store
+    /// would halt the cluster. Clients get `FAILED_PRECONDITION`. It is sent only when every replica offers level 6.
+    #[error(
+        "level 6 needs every store and anchor to be healthy, and no store to hold another log; mend or drop those that `mendlog status` names, and try again"
+    )]
+    NotAnchored,
 }
 
 /// Which queue or quota had no room for a call.
@@ -322,13 +328,14 @@ impl Rejection {
             Self::NumberUsed
             | Self::LevelNotOffered(_)
             | Self::LevelTooLow(_)
+            | Self::NotAnchored
             | Self::ForgedReturn => false,
         }
     }
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 31] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -359,6 +366,7 @@ impl Rejection {
         Self::IdWindowFull,
         Self::AttachmentRateLimit,
         Self::ForgedReturn,
+        Self::NotAnchored,
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -394,6 +402,7 @@ impl Rejection {
             Self::IdWindowFull => "id_window_full",
             Self::AttachmentRateLimit => "attachment_rate_limit",
             Self::ForgedReturn => "forged_return",
+            Self::NotAnchored => "not_anchored",
         }
     }
 }
@@ -755,9 +764,6 @@ pub enum StopReason {
     /// incarnation's number.
     #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
-    /// A store says that this member has moved to another machine.
-    #[error("the archive says that this member has moved to another machine")]
-    Displaced,
     /// The disk has pruned history that no peer has reached, and that the archive does not have.
     #[error(
         "this disk has pruned history that no other replica has reached and that the archive does not have, so it \
@@ -788,10 +794,6 @@ impl StopReason {
             Self::Unexpected { .. } => {
                 "check that the right disk is mounted. Only if this replica is meant to leave its ledger for the one \
                  on this disk, delete the file that --founding-file names, which by default lies beside --tls-key"
-            }
-            Self::Displaced => {
-                "find out what else is running with this --archive, and keep this directory; see \"Moving a stopped \
-                 cluster\" in docs/operations.md"
             }
             Self::OtherMachine { .. } | Self::NoMachine => {
                 "a copy of a member's files never serves. If this is the member's own machine, mount its state \

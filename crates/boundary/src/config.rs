@@ -129,8 +129,8 @@ pub struct ArchiveConfig {
     pub scratch: Option<Arc<dyn Scratch>>,
     /// Where this replica listens. It records that in the buckets, so that a restore can ask it.
     pub addresses: Option<Addresses>,
-    /// An ID that stays with this machine when its data disk is copied or moved.
-    pub machine: Option<u64>,
+    /// A third anchor, which holds no data. With it, a cold start can do without either store.
+    pub anchor: Option<Arc<dyn Bucket>>,
 }
 
 impl ArchiveConfig {
@@ -146,7 +146,7 @@ impl Default for ArchiveConfig {
             keep: Duration::MAX,
             scratch: None,
             addresses: None,
-            machine: None,
+            anchor: None,
         }
     }
 }

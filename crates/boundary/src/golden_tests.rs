@@ -1105,14 +1105,11 @@ fn whereabouts() -> crate::message::Whereabouts {
         peer: "b:2".into(),
         client: None,
     };
-    let place = mendlog_archive::Place {
-        addresses,
-        machine: Some(3),
-    };
+    let place = (addresses, Some(3));
     crate::message::Whereabouts {
         place: Some(place.clone()),
         tokens: vec![4],
-        homes: vec![("c".into(), vec![mendlog_archive::Home { place, token: 5 }])],
+        homes: vec![("c".into(), vec![(place, 5)])],
     }
 }
 

@@ -8,7 +8,8 @@ use std::fmt;
 /// What a wait is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WaitKind {
-    /// A store of the archive has not answered since a cold start. The subject is the store's name.
+    /// A cold start lacks the answer of a store or an anchor. The subject is its name if it may be
+    /// declared lost. Otherwise there is none, and only a plan can do without it.
     Store,
     /// A store holds entries that the disks lack. The subject is the hash of the disks' last block.
     /// Only a plan ends this wait, so that no position is used twice in one incarnation.
@@ -17,7 +18,8 @@ pub enum WaitKind {
     Time,
     /// No log is sure to be the right one for a new view. The subject names the latest log.
     Log,
-    /// The cluster has started on other machines than a store records, and may be a copy. There is no subject.
+    /// The cluster has started on other machines or under other names, and may be a copy. There is no
+    /// subject. Only a plan lets it serve there.
     Move,
 }
 
@@ -58,12 +60,15 @@ pub struct Decision {
 }
 
 impl Decision {
-    /// The command line that makes this decision.
+    /// The command line that makes this decision. It is empty if the doubt can only be settled.
     pub fn command(&self) -> String {
         let subject = &self.subject;
         match self.kind {
-            WaitKind::Store => format!("mendlog waive-store '{}'", subject.replace('\'', r"'\''")),
-            WaitKind::Move => "mendlog accept-move".into(),
+            WaitKind::Store if !subject.is_empty() => {
+                format!("mendlog anchor drop '{}'", subject.replace('\'', r"'\''"))
+            }
+            WaitKind::Store => String::new(),
+            WaitKind::Move => "mendlog recover".into(),
             WaitKind::Time => "mendlog accept-time".into(),
             WaitKind::OldDisks => format!("mendlog recover --branch {subject}"),
             WaitKind::Log => format!("mendlog accept-log {subject}"),
@@ -84,14 +89,14 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let command = self.decision.command();
         let purpose = match self.decision.kind {
-            WaitKind::Move => {
-                "if the old machines have not run since they were copied, and never will"
-            }
+            _ if command.is_empty() => return f.write_str(&self.doubt),
+            WaitKind::Store => "only if it is destroyed",
+            WaitKind::Move => "to move the ledger here",
             WaitKind::Log => "to start from it",
             WaitKind::OldDisks => {
                 "to plan giving those entries up, with every store in this replica's --archive"
             }
-            _ => "to go on regardless",
+            WaitKind::Time => "to go on regardless",
         };
         write!(f, "{}; {purpose}, run `{command}`", self.doubt)
     }

@@ -94,14 +94,32 @@ impl ArchiveFlags {
 
     /// Creates a client for each store, without contacting it.
     pub fn open(&self, if_absent: IfAbsent) -> Result<Vec<Arc<dyn Bucket>>> {
-        let open = |url: &ArchiveUrl| {
-            url.open(if_absent).map_err(|error| match error {
-                // Not a mistake in the settings, after which systemd would not try again.
-                OpenStoreError::System(_) => Error::new(format!("cannot use {url}: {error}")),
-                OpenStoreError::Url(_) => usage(format!("cannot use {url}: {error}")),
-            })
+        self.urls()?
+            .iter()
+            .map(|it| open_bucket(it, if_absent))
+            .collect()
+    }
+
+    /// Parses the value of `--anchor`, which must be a third bucket beside two stores.
+    pub fn third_anchor(&self, text: Option<&str>) -> Result<Option<ArchiveUrl>> {
+        let Some(text) = text.filter(|it| !it.is_empty()) else {
+            return Ok(None);
         };
-        self.urls()?.iter().map(open).collect()
+        let url: ArchiveUrl =
+            (text.parse()).map_err(|error| usage(format!("cannot use --anchor: {error}")))?;
+        let stores = self.urls()?;
+        if stores.iter().any(|it| it.to_string() == url.to_string()) {
+            return Err(usage(format!(
+                "{url} is a store, and so an anchor already; give --anchor a third bucket"
+            )));
+        }
+        if stores.len() < ArchiveConfig::MAX_BUCKETS {
+            return Err(usage(
+                "--anchor needs two stores in --archive, since two anchors tolerate no outage"
+                    .into(),
+            ));
+        }
+        Ok(Some(url))
     }
 
     /// Like [`Self::open`], for commands that cannot work without the stores: each store must
@@ -113,6 +131,15 @@ impl ArchiveFlags {
             .map(mendlog_server::with_retries)
             .collect())
     }
+}
+
+/// Creates a client for a store or an anchor, without contacting it.
+pub fn open_bucket(url: &ArchiveUrl, if_absent: IfAbsent) -> Result<Arc<dyn Bucket>> {
+    url.open(if_absent).map_err(|error| match error {
+        // Not a mistake in the settings, after which systemd would not try again.
+        OpenStoreError::System(_) => Error::new(format!("cannot use {url}: {error}")),
+        OpenStoreError::Url(_) => usage(format!("cannot use {url}: {error}")),
+    })
 }
 
 fn usage(message: String) -> Error {

@@ -7,9 +7,8 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use mendlog_base::Hash;
 use mendlog_replica::Founding;
 use mendlog_server::Handle;
 use tempfile::NamedTempFile;
@@ -104,33 +103,6 @@ impl FoundingFile {
     /// The path of this file.
     pub fn path(&self) -> &Path {
         &self.path
-    }
-
-    /// This machine's ID, which is drawn once and kept beside this file. Without one, the replica is
-    /// known by its addresses alone.
-    pub fn machine_id(&self) -> Option<u64> {
-        let path = self.path.with_added_extension("machine");
-        self.read_or_draw_id(&path)
-            .inspect_err(|error| tracing::warn!(%error, "cannot use {}", path.display()))
-            .ok()
-    }
-
-    fn read_or_draw_id(&self, path: &Path) -> io::Result<u64> {
-        if !path.try_exists()? {
-            let mut file = NamedTempFile::new_in(self.directory())?;
-            writeln!(file, "{:016x}", rand::random::<u64>())?;
-            file.as_file().sync_all()?;
-            match file.persist_noclobber(path) {
-                Err(it) if it.error.kind() != ErrorKind::AlreadyExists => return Err(it.error),
-                _ => File::open(self.directory())?.sync_all()?,
-            }
-        }
-        // A copy of the file has another time of birth, so copying the whole directory gives a new ID.
-        let born = std::fs::metadata(path)?.created().unwrap_or(UNIX_EPOCH);
-        let born = born.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut bytes = std::fs::read(path)?;
-        bytes.extend(born.as_nanos().to_le_bytes());
-        Ok(Hash::of(&bytes).short())
     }
 
     fn directory(&self) -> &Path {

@@ -62,6 +62,7 @@ mod tests {
                 Rejection::NumberUsed
                     | Rejection::LevelNotOffered(_)
                     | Rejection::LevelTooLow(_)
+                    | Rejection::NotAnchored
                     | Rejection::ForgedReturn
             );
             let is_recognized = super::is_from_replica(&rejection.to_string());

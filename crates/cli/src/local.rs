@@ -46,8 +46,6 @@ pub struct LocalCluster {
     options: Options,
     /// The URLs that the replicas are given with `--archive`.
     pub archive: Vec<String>,
-    /// Whether the archive lies beside the data directories, so that no other cluster uses it.
-    has_own_archive: bool,
 }
 
 impl LocalCluster {
@@ -58,7 +56,6 @@ impl LocalCluster {
         let replicas = ports.iter().map(replica).collect::<Result<_, _>>()?;
         Ok(Self {
             archive: Vec::new(),
-            has_own_archive: false,
             certs: None,
             options: Options::default(),
             name,
@@ -110,7 +107,6 @@ impl LocalCluster {
     pub fn archive_locally(&mut self) -> Result {
         let directory = std::path::absolute(self.root.join("archive"))?;
         self.archive = vec![ArchiveUrl::spell_directory(&directory)];
-        self.has_own_archive = true;
         Ok(())
     }
 
@@ -347,11 +343,6 @@ impl LocalCluster {
             .any(|it| it.wait.kind == WaitKind::Time.label())
         {
             accept_time(&self.replicas).await;
-        }
-        // Other ports count as a move.
-        let moved = WaitKind::Move.label();
-        if self.has_own_archive && statuses.iter().any(|it| it.wait.kind == moved) {
-            join_all(self.replicas.iter().map(|it| it.end_wait(moved, ""))).await;
         }
         let primary = statuses
             .iter()

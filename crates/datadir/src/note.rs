@@ -10,7 +10,6 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_archive::{BucketId, Home, Place};
 use mendlog_base::{Hash, Level, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, LedgerId, NoteKind};
 use mendlog_vsr::Lineage;
@@ -40,17 +39,6 @@ pub struct LineageNote {
     pub view: View,
     /// The cold starts that the disk's log may have been through.
     pub lineage: Lineage,
-}
-
-/// The contents of the `homes` note.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct HomesNote {
-    /// The incarnation that the homes belong to.
-    pub incarnation: u64,
-    /// Every home that this disk has had or claimed, oldest first.
-    pub homes: Vec<Home>,
-    /// Each record that this disk has claimed or found to be its own: its bucket, its number and its place.
-    pub held: Vec<(BucketId, u64, Place)>,
 }
 
 /// Whose note it is: the member and its ledger.

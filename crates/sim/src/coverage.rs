@@ -455,7 +455,7 @@ impl Mark {
             | Rejection::AttachmentRateLimit
             | Rejection::IdWindowFull => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
-            Rejection::LevelNotOffered(_) => Self::RefusedRaise,
+            Rejection::LevelNotOffered(_) | Rejection::NotAnchored => Self::RefusedRaise,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
             Rejection::ForgedReturn => {
                 panic!("a return was called forged, but no client has the key")

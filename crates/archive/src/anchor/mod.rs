@@ -72,7 +72,10 @@ pub enum RegisterError {
     /// An anchor has a record of this incarnation, which is of a later generation than the writer's.
     #[error("incarnation {0:016x} has replaced this one")]
     Fenced(u64),
-    /// An anchor that was needed has failed.
+    /// The anchor at this URL was needed, and did not take the record.
+    #[error("{0} has not taken the record ({1})")]
+    Refused(String, Outage),
+    /// A bucket that was needed has failed.
     #[error(transparent)]
     Unavailable(#[from] Outage),
 }

@@ -142,6 +142,13 @@ impl Register {
         let nth = nth.ok_or_else(|| RegisterError::NoMajority(vec![url.to_owned()]))?;
         let identity = MetadataError::allow_lost(Identity::read(&**self.readings[nth].bucket()))?;
         identity.map(|it| it.require(self.ledger)).transpose()?;
+        if self.readings[nth].record().is_none() {
+            // This may be a bucket that has just been enrolled under another URL.
+            self.readings[nth] = Reading::read(self.readings[nth].bucket().clone(), self.ledger)?;
+            if self.readings[nth].record().is_some() {
+                return Err(RegisterError::Outrun);
+            }
+        }
         self.expect_no_other_anchor(nth, nonce)?;
 
         // Keep a blank bucket's ID, which another writer may be about to use, unless a set has it already.
@@ -172,7 +179,10 @@ impl Register {
             let detail = format!("it is the anchor {url}, under another URL");
             Err(Outage::new(OutageCause::Duplicate, detail).into())
         };
-        let has_same_id = |&it: &usize| it != nth && self.readings[it].id() == Some(last.anchor);
+        // Of two URLs of one bucket that is no anchor yet, the first is taken.
+        let is_prior =
+            |it: usize| it < nth || it > nth && self.anchor_at(self.readings[it].url()).is_some();
+        let has_same_id = |&it: &usize| is_prior(it) && self.readings[it].id() == Some(last.anchor);
         let Some(other) = (0..self.readings.len()).find(has_same_id) else {
             let url = self.readings[nth].url();
             let sets = self.sets().concat();
@@ -354,7 +364,14 @@ impl Writers {
                     accepted: accepted.clone().or(last.accepted),
                     ..last
                 };
-                tasks.push(Box::new(move || *result = reading.append(entry)));
+                tasks.push(Box::new(move || {
+                    *result = reading.append(entry).map_err(|error| match error {
+                        RegisterError::Unavailable(it) => {
+                            RegisterError::Refused(reading.url().into(), it)
+                        }
+                        other => other,
+                    })
+                }));
             }
         }
         match runner {

@@ -80,6 +80,15 @@ impl Archive {
         Ok(MetadataError::allow_lost(found)?.is_some())
     }
 
+    /// Whether [`Self::put_compared`] has been called at all, whatever the ends were then.
+    pub fn has_ever_compared(&self) -> Result<bool, Outage> {
+        let directory = self.prefix.name() + "/";
+        let start = format!("{directory}compared-");
+        let listed = self.bucket.list(&directory, &start, 1);
+        let keys = listed.map_err(crate::BucketError::into_outage)?;
+        Ok(keys.iter().any(|it| it.starts_with(&start)))
+    }
+
     /// A digest of the objects with which these incarnations' logs end. It changes if any log grows.
     pub fn log_ends(&self, incarnations: &[u64]) -> Result<Hash, Outage> {
         let mut names = Vec::new();

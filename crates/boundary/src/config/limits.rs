@@ -193,6 +193,23 @@ pub const BASE_SEARCH_ATTEMPTS: u32 = 10;
 /// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 
+/// How long a cold start that has a majority of the anchors still waits for a silent store, which may
+/// hold payments that the disks lack.
+pub const SILENT_STORE_WAIT: Duration = Duration::from_secs(5);
+
+/// How long the primary of a cold start waits for its anchors before it gives way to a peer that reaches more.
+pub const COLD_START_HAND_OVER: Duration = Duration::from_secs(6);
+
+/// How often an unchanged record is written again. That shows that the anchors take writes, and keeps
+/// the last record ahead of any expiry rule.
+pub const ANCHOR_RECORD_PERIOD: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How long a replica remembers `mendlog anchor drop`, if it cannot act on it at once.
+pub const ANCHOR_DROP_LIFE: Duration = Duration::from_secs(5 * 60);
+
+/// How long the primary has to mend an anchor before the status warns of it.
+pub const ANCHOR_WARNING_DELAY: Duration = Duration::from_secs(10);
+
 /// How long a cold start waits for a store before the status reports that to the operator.
 pub const START_CHECK_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -1,7 +1,7 @@
 //! What replicas tell each other in order to clear a view to serve. `fencing` sends and judges it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_archive::{BucketId, Home, Place};
+use mendlog_archive::{Addresses, BucketId};
 use mendlog_base::View;
 
 /// Identifies one election. A view's number does not, since old disks use the numbers again.
@@ -21,20 +21,18 @@ pub struct Clearance {
     pub is_cleared: bool,
     /// Whether this process has ever been caught up in a cleared view.
     pub has_served: bool,
-    /// How often an unchecked store has turned out to contradict the log. Each time, every process
+    /// How often a store has turned out to contradict the log. Each time, every process
     /// forgets that it has served.
     pub revocations: u32,
     /// The length in blocks of the longest log that a store is known to have contradicted.
     pub halted_at: Option<u64>,
     /// Always false, and ignored. In wire version 12, an operator could accept the log in spite of that.
     pub are_disks_accepted: bool,
-    /// The name of each store in the sender's settings, and its answer about the view's log. Once the
-    /// view is cleared, `Checked` or `Agrees` marks each store that any replica has checked since the cold start.
+    /// The name of each store in the sender's settings, and its answer about the view's log.
     pub stores: Vec<(String, Verdict)>,
-    /// The names of the stores that the operator has waived for this cold start.
+    /// Always empty, and ignored. In wire version 13, an operator could waive stores.
     pub waived: Vec<String>,
-    /// In a cleared view, the names of the sender's unchecked stores. Otherwise, those that it has
-    /// found to contradict the log, and has not compared with a later view's.
+    /// The stores that the sender has found to contradict the log, and has not compared with a later view's.
     pub owed: Vec<String>,
 }
 
@@ -49,15 +47,37 @@ pub struct ClearanceNames {
     pub revoked_view: Option<ElectionId>,
 }
 
-/// Where a replica in a cold start runs, and where its stores say that the voters live.
+/// Where a replica of wire version 13 runs, which no longer counts. Its bytes are still decoded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Whereabouts {
-    /// Where the sender runs, if it has addresses.
     pub place: Option<Place>,
-    /// The tokens of the homes that its disk has had.
+    /// The tokens of its disk's homes. That version ignores them if there is no `place`.
     pub tokens: Vec<u64>,
-    /// The name of each store that it has read, with each voter's latest home there.
-    pub homes: Vec<(String, Vec<Home>)>,
+    /// Each voter's place and token, by store.
+    pub homes: Vec<(String, Vec<(Place, u64)>)>,
+}
+
+/// A replica's addresses, and its machine.
+type Place = (Addresses, Option<u64>);
+
+impl Whereabouts {
+    /// Carries a [`Clearance::election`] where wire version 13 does not look for it.
+    pub fn hiding(election: Option<ElectionId>) -> Self {
+        let tokens = election.map_or(Vec::new(), |it| vec![it.view.0, it.voters]);
+        Self {
+            tokens,
+            ..Self::default()
+        }
+    }
+
+    /// The reverse of [`Self::hiding`].
+    pub fn hidden_election(&self) -> Option<ElectionId> {
+        let (None, &[view, voters]) = (&self.place, &self.tokens[..]) else {
+            return None;
+        };
+        let view = View(view);
+        Some(ElectionId { view, voters })
+    }
 }
 
 /// What one store has told one replica about the log of a cold start.
@@ -78,25 +98,15 @@ pub enum Verdict {
     Agrees(BucketId),
     /// The store, whose ID is given if it has one, holds entries that the log lacks.
     Contradicts(Option<BucketId>),
-    /// The store agrees, but the replica has moved, and could not record its new addresses there.
+    /// Only wire version 13 sends this, for a replica that has moved.
     Unrecorded,
-    /// The replica has not moved, but cannot compare the log. Wire version 12 has `Asking` for this.
+    /// The replica cannot compare the log.
     Uncompared,
-    /// In a cleared view: the store agreed, and was given the twin object with the number `mark`. Wire
-    /// version 12 has `Agrees` for this.
+    /// Only wire version 13 sends this, for `Agrees` in a cleared view.
     Checked { id: BucketId, mark: u64 },
 }
 
 impl Verdict {
-    /// The nearest answer that the previous release can decode.
-    pub fn in_wire_12(self) -> Self {
-        match self {
-            Self::Uncompared => Self::Asking,
-            Self::Checked { id, .. } => Self::Agrees(id),
-            older => older,
-        }
-    }
-
     /// The ID of a store that has been compared with the log.
     pub fn id(self) -> Option<BucketId> {
         match self {

@@ -172,8 +172,7 @@ pub enum Body {
 
     /// What the sender has found in the bucket with this ID.
     BucketNews(BucketId, BucketNews) = 83,
-    /// While a restored ledger is closed: the members that have had a store which the sender lacks,
-    /// and the sender itself if its gossip does not identify all its stores.
+    /// Only wire version 13 sends this, and it is ignored.
     PeerStores(BTreeMap<MemberId, StoreIds>) = 174,
 
     /// Where the sender runs, and where its disk has run.

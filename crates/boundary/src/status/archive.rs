@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mendlog_archive::Outage;
+use mendlog_archive::{Anchor, Outage};
 use mendlog_base::Position;
 use mendlog_ledger::StoreRecord;
 
@@ -28,6 +28,8 @@ pub struct ArchiveStatus {
     pub buckets: Vec<BucketStatus>,
     /// The stores that the log records.
     pub recorded: Vec<StoreRecord>,
+    /// The set of anchors, as the newest record in reach names it.
+    pub anchors: Vec<Anchor>,
 }
 
 /// The state of one bucket.
@@ -37,7 +39,7 @@ pub struct BucketStatus {
     pub name: String,
     /// The bucket's ID, if the log records it or a majority of the replicas has used it.
     pub id: Option<mendlog_archive::BucketId>,
-    /// Whether it has been compared with the log since the cold start, by listings that were current.
+    /// Whether this process has compared it with the log, by listings that were current.
     pub is_compared: bool,
     /// Whether this replica's calls to the bucket succeed.
     pub health: BucketHealth,

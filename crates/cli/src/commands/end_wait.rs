@@ -2,25 +2,48 @@
 
 use futures::future::join_all;
 use mendlog_replica::WaitKind;
+use mendlog_server::ArchiveUrl;
 
 use super::status;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::print;
 
-/// Let a cluster that has just started serve without an answer from one store of its archive
-///
-/// Only the stores can show that the disks are old copies, or that a restore has replaced the
-/// cluster. So waive a store only if you know that neither is so. The waiver is for this start only.
+/// Change the anchors, the buckets that say which incarnation of the ledger may start
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  mendlog waive-store s3://harrowgate-ledger")]
-pub struct WaiveStore {
-    /// The store, as `mendlog status` names it
-    store: String,
-    #[command(flatten)]
-    cluster: Cluster,
+  mendlog anchor drop s3://harrowgate-ledger")]
+pub struct Anchor {
+    #[command(subcommand)]
+    command: AnchorCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum AnchorCommand {
+    /// Declare that an anchor is destroyed, and go on with the others
+    ///
+    /// A start of the whole cluster needs most of the anchors, so with two, a lost one holds it up.
+    /// Such a start must keep half of them. A cluster that is serving may drop any. If the anchor is only
+    /// out of reach, payments that no other copy has are lost, and a plan that reads only that anchor
+    /// makes a second ledger. If the bucket answers again, it is compared with the log and added anew.
+    #[command(after_help = "\
+Examples:
+  mendlog anchor drop s3://harrowgate-ledger")]
+    Drop {
+        /// The anchor, as `mendlog status` names it
+        url: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+}
+
+/// Runs `mendlog anchor`.
+pub async fn anchor(args: Anchor) -> Result {
+    let AnchorCommand::Drop { url, cluster } = args.command;
+    // A URL from the settings may have options that are no part of the anchor's name.
+    let name = url.parse::<ArchiveUrl>().map_or(url, |it| it.to_string());
+    send(&cluster, WaitKind::Store, &name).await
 }
 
 /// Let a cluster start from the latest log, when its disks disagree and none is from a copy
@@ -63,30 +86,6 @@ pub async fn accept_time(args: AcceptTime) -> Result {
     send(&args.cluster, WaitKind::Time, "").await
 }
 
-/// Confirm that a stopped cluster has moved to these machines
-///
-/// The archive cannot tell a move from a copy, such as a staging system, that was given the real
-/// stores. So confirm only if the old replicas were stopped before their directories were copied,
-/// and have not run since. They can never serve again.
-#[derive(clap::Args)]
-#[command(after_help = "\
-Examples:
-  mendlog accept-move")]
-pub struct AcceptMove {
-    #[command(flatten)]
-    cluster: Cluster,
-}
-
-/// Runs `mendlog accept-move`.
-pub async fn accept_move(args: AcceptMove) -> Result {
-    send(&args.cluster, WaitKind::Move, "").await
-}
-
-/// Runs `mendlog waive-store`.
-pub async fn waive_store(args: WaiveStore) -> Result {
-    send(&args.cluster, WaitKind::Store, &args.store).await
-}
-
 /// Sends a decision to every replica. It fails unless at least one of them was waiting for it.
 pub async fn send(cluster: &Cluster, kind: WaitKind, subject: &str) -> Result {
     let replicas = cluster.replicas()?;
@@ -106,7 +105,11 @@ pub async fn send(cluster: &Cluster, kind: WaitKind, subject: &str) -> Result {
     let reports = status::ask(&replicas).await;
     let mut statuses = reports.iter().flat_map(|report| &report.status);
     let help = match statuses.find_map(|status| status.wait.as_option()) {
+        Some(wait) if wait.command.is_empty() => wait.doubt.clone(),
         Some(wait) => format!("{}; the command for that is `{}`", wait.doubt, wait.command),
+        None if kind == WaitKind::Store => {
+            "only an anchor that gives no answer can be dropped; `mendlog archive drop` removes a store that works".to_owned()
+        }
         None => "none of the replicas that answered is waiting for a decision".to_owned(),
     };
     let error = Error::new("no replica is waiting for that decision, so nothing has changed");

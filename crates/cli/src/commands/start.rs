@@ -19,7 +19,7 @@ use mendlog_server::{
     Server, StartError, TlsFiles, WATERMARK_PATH_FILE,
 };
 
-use crate::archive::{ArchiveFlags, find_foreign_store};
+use crate::archive::{ArchiveFlags, find_foreign_store, open_bucket};
 use crate::data::{self, Member};
 use crate::denials_file;
 use crate::error::{Error, Exit, Result};
@@ -65,6 +65,15 @@ pub struct Args {
     bank_metrics: bool,
     #[command(flatten)]
     archive: ArchiveFlags,
+    /// A third anchor: a small bucket that holds no data, in none of the stores' sites. With it, the whole
+    /// cluster can start while either store is down. It needs two stores, and has the same form of URL
+    #[arg(
+        long,
+        value_name = "URL",
+        env = "MENDLOG_ANCHOR",
+        hide_env_values = true
+    )]
+    anchor: Option<String>,
     /// Run with TLS although no --archive is given. Nothing can then show that a start of the whole
     /// cluster is on old disks, and the disks fill up
     #[arg(long, env = "MENDLOG_ALLOW_NO_ARCHIVE", value_parser = clap::builder::BoolishValueParser::new())]
@@ -143,7 +152,6 @@ pub async fn run(args: Args) -> Result {
             renamed_since: name_file.renamed_since(options.config.expected_founding),
         });
     }
-    options.config.archive.machine = founding_file.as_ref().and_then(FoundingFile::machine_id);
     let watermark_path = state.as_ref().map(|it| it.member_file("watermark"));
     let watermark_file = watermark_path
         .clone()
@@ -238,7 +246,7 @@ async fn serve(
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", member.data.display()));
             // The service manager does not restart a process that exits with this code.
-            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine | StopReason::Displaced) { Exit::Usage } else { error.code() };
+            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine) { Exit::Usage } else { error.code() };
             return Err(error.help(reason.advice()).exit(exit));
         }
     }
@@ -272,7 +280,8 @@ impl Args {
 
     fn archive(&self) -> Result<ArchiveConfig> {
         let data = std::path::absolute(&self.member.data)?;
-        for url in self.archive.urls()? {
+        let anchor = self.archive.third_anchor(self.anchor.as_deref())?;
+        for url in self.archive.urls()?.iter().chain(&anchor) {
             if url.directory().is_some_and(|path| path.starts_with(&data)) {
                 return Err(Error::new(format!(
                     "{url} is inside --data, and would be lost with it"
@@ -283,6 +292,9 @@ impl Args {
         }
         Ok(ArchiveConfig {
             buckets: self.archive.open(IfAbsent::Create)?,
+            anchor: anchor
+                .map(|it| open_bucket(&it, IfAbsent::Create))
+                .transpose()?,
             keep: self.keep,
             scratch: Some(Arc::new(ScratchDirectory::in_data_directory(&data))),
             ..ArchiveConfig::default()

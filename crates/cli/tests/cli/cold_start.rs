@@ -15,10 +15,15 @@ use crate::restore::{confirmed, declaring_gone};
 const PAY: &str = "pay --from 1 --to 2 --amount 7";
 
 impl Cluster {
-    /// Asserts that the cluster waits for `count` stores in turn, and waives each.
-    pub async fn waive_stores(&mut self, count: usize) -> &mut Self {
-        for _ in 0..count {
+    /// Asserts that the cluster waits for `count` stores in turn, and declares each lost.
+    pub async fn drop_anchors(&mut self, count: usize) -> &mut Self {
+        let mut dropped = Vec::new();
+        while dropped.len() < count {
             let wait = assert_waits(self, "store").await;
+            if dropped.contains(&wait.subject) {
+                continue;
+            }
+            dropped.push(wait.subject.clone());
             let ended = self.replica(0).end_wait(&wait.kind, &wait.subject).await;
             assert!(ended.unwrap());
         }
@@ -82,7 +87,7 @@ fn run_named_command(cluster: &Cluster, wait: &Wait) {
 }
 
 #[tokio::test]
-async fn a_cold_start_waits_for_an_unmounted_store_until_it_is_back_or_waived() {
+async fn a_cold_start_waits_for_a_sole_store_that_is_unmounted_until_it_is_back() {
     let mut cluster = stopped().await;
     let [store, away] = ["store", "away"].map(|it| cluster.root().join(it));
     fs::rename(&store, &away).unwrap();
@@ -92,17 +97,72 @@ async fn a_cold_start_waits_for_an_unmounted_store_until_it_is_back_or_waived() 
     cluster.run("status --wait 0s").assert_fails(5, "not safe");
     assert!(wait.doubt.contains("is empty"), "{wait:?}");
     cluster
-        .run("waive-store file:///other")
-        .assert_fails(1, &wait.command);
+        .run(&format!("anchor drop file://{}", store.display()))
+        .assert_fails(1, "is empty");
     fs::remove_dir_all(&store).ok();
     fs::rename(&away, &store).unwrap();
     cluster.run(PAY).assert_ok();
+}
 
-    cluster.kill(0..3);
-    fs::rename(&store, &away).unwrap();
+/// A stopped cluster of three with the stores `store` and `more`, and perhaps the anchor `third`.
+async fn stopped_with_two_stores(has_third: bool) -> Cluster {
+    let mut cluster = Cluster::formatted(3);
+    let root = cluster.root().to_owned();
+    let flags = [
+        ("archive", "store"),
+        ("archive", "more"),
+        ("anchor", "third"),
+    ];
+    let flags = &flags[..2 + usize::from(has_third)];
+    cluster.add_flags(
+        flags
+            .iter()
+            .map(|(flag, name)| format!("--{flag}=file://{}/{name}", root.display())),
+    );
+    cluster.start(0..3).settle().await;
+    open_accounts(&cluster.client()).await;
+    pay_and_stop(&mut cluster).await;
+    cluster
+}
+
+#[tokio::test]
+async fn with_two_anchors_a_start_goes_on_without_one_only_at_the_operators_word() {
+    let mut cluster = stopped_with_two_stores(false).await;
+    fs::remove_dir_all(cluster.root().join("more")).unwrap();
+
     let wait = assert_waits(cluster.start(0..3), "store").await;
+
+    assert!(wait.command.starts_with("mendlog anchor drop"), "{wait:?}");
+    cluster
+        .run("anchor drop file:///other")
+        .assert_fails(1, &wait.command);
     run_named_command(&cluster, &wait);
     cluster.run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn with_a_third_anchor_a_start_needs_no_operator_although_any_one_is_destroyed() {
+    for name in ["store", "more", "third"] {
+        let mut cluster = stopped_with_two_stores(true).await;
+        let path = cluster.root().join(name);
+        fs::remove_dir_all(&path).unwrap();
+        fs::write(path, "").unwrap();
+
+        cluster.start(0..3).run(PAY).assert_ok();
+    }
+}
+
+#[tokio::test]
+async fn a_third_anchor_needs_two_other_stores() {
+    let cluster = Cluster::formatted(1);
+    let url = |name: &str| format!("file://{}/{name}", cluster.root().display());
+    for (stores, why) in [
+        (url("a"), "needs two stores"),
+        ([url("a"), url("c")].join(","), "an anchor already"),
+    ] {
+        let flags = ["--archive", &stores, "--anchor", &url("c")];
+        Ran::of(cluster.start_command(0).args(flags)).assert_fails(2, why);
+    }
 }
 
 #[tokio::test]
@@ -281,7 +341,7 @@ async fn a_replica_that_lacks_one_of_the_clusters_stores_does_not_open_the_ledge
     start_with_stores(&mut cluster, ["store more"; 3]);
     until_closed(&cluster, 2).await;
     start_with_stores(cluster.kill(0..3), ["store"; 3]);
-    until_closed(cluster.waive_stores(1).await, 2).await;
+    until_closed(cluster.drop_anchors(1).await, 2).await;
     cluster.run(&open).assert_fails(1, "relies on the store");
 
     start_with_stores(cluster.kill(0..3), ["store more"; 3]);

@@ -156,7 +156,7 @@ fn the_demo_repairs_all_that_it_breaks_and_leaves_nothing_behind() {
 #[tokio::test]
 async fn dev_starts_again_on_other_ports_with_no_further_command() {
     let directory = TempDir::new().unwrap();
-    for home in ["-home-0-1", "-home-0-2"] {
+    for _ in 0..2 {
         let listen = format!("{}:{}", host(), ports());
         let (mut child, welcome) = dev(directory.path(), &["--replicas", "1", "--listen", &listen]);
         assert!(welcome.contains(&listen), "{welcome}");
@@ -166,8 +166,10 @@ async fn dev_starts_again_on_other_ports_with_no_further_command() {
                 .join("mendlog-data/archive/incarnations")
                 .read_dir();
             let mut objects = objects.into_iter().flatten().flatten();
-            let is_there = objects.any(|it| it.file_name().to_string_lossy().ends_with(home));
-            is_there.then_some(()).ok_or(home.into())
+            let is_there = objects.any(|it| it.file_name().to_string_lossy().contains("-at-"));
+            is_there
+                .then_some(())
+                .ok_or("no address is recorded".into())
         })
         .await;
         signal(&child, Signal::INT);

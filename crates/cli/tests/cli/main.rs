@@ -35,7 +35,6 @@ mod members;
 mod metrics;
 mod migration;
 mod mistakes;
-mod moves;
 mod nonces;
 mod old_ids;
 mod old_keys;

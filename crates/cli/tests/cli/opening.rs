@@ -439,28 +439,6 @@ async fn with_a_store_that_only_member_2_has(replicas: usize) -> Cluster {
 }
 
 #[tokio::test]
-async fn no_restart_forgets_the_store_of_a_member_that_has_gone() {
-    const WHY: &str = "another store that member 2 had";
-    let mut cluster = with_a_store_that_only_member_2_has(6).await;
-    let first = stays_closed_at(cluster.kill([2]), 0, WHY).await;
-
-    // Without its note, a replica depends on its peers.
-    cluster.kill([1]);
-    for copy in ["peer_stores-0", "peer_stores-1"] {
-        fs::write(cluster.data(1).join(copy), "").unwrap();
-    }
-    stays_closed_at(cluster.start([1]), 1, WHY).await;
-    // After a restart of them all, only the notes are left.
-    let rest = [0, 1, 3, 4, 5];
-    let last = stays_closed_at(cluster.stop(rest).start(rest), 1, WHY).await;
-
-    assert_eq!(token(&last), token(&first));
-    let confirm = format!("open --confirm {}", token(&last));
-    cluster.run(&confirm).assert_ok();
-    cluster.run(PAY).assert_ok();
-}
-
-#[tokio::test]
 async fn a_member_that_returns_with_the_same_stores_as_the_others_needs_no_token() {
     let mut cluster = with_a_store_that_only_member_2_has(3).await;
     stays_closed_at(cluster.kill([2]), 0, "another store that member 2 had").await;
@@ -544,55 +522,6 @@ fn give_stores(cluster: &mut Cluster, of_member_2: &[&str], of_rest: &[&str]) {
     });
 }
 
-/// All of six members but member 2.
-const REST: [usize; 5] = [0, 1, 3, 4, 5];
-
-/// A closed cluster that serves reads, whose member 2 has been restarted with these stores. The store
-/// `down` is out of reach.
-async fn with_member_2_given(stores: &[&str]) -> Cluster {
-    let mut cluster = restored(6).await;
-    let read_at = async |cluster: &Cluster, replica| {
-        let read = format!("account show 1 --addresses {}", cluster.address(replica));
-        succeeds(cluster, &read).await;
-    };
-    cluster.start(0..6);
-    for replica in cluster.all() {
-        read_at(&cluster, replica).await;
-    }
-    // A file in the directory's place keeps the store out of reach.
-    fs::write(cluster.root().join("down"), "").unwrap();
-    give_stores(&mut cluster, stores, &["archive"]);
-    read_at(cluster.stop([2]).start([2]), 2).await;
-    cluster
-}
-
-#[tokio::test]
-async fn a_store_that_only_one_member_names_and_has_never_reached_needs_a_token() {
-    const WHY: &str = "another store that member 2 had";
-    let mut cluster = with_member_2_given(&["down"]).await;
-    stays_closed_at(&cluster, 0, WHY).await;
-
-    cluster.kill([2]).stop(REST).start(REST);
-
-    let refusal = stays_closed_at(&cluster, 0, WHY).await;
-    let confirm = format!("open --confirm {}", token(&refusal));
-    cluster.run(&confirm).assert_ok();
-    cluster.run(PAY).assert_ok();
-}
-
-#[tokio::test]
-async fn a_new_store_does_not_stand_in_for_one_that_a_silent_member_never_reached() {
-    const WHY: &str = "another store that member 2 had";
-    let mut cluster = with_member_2_given(&["archive", "down"]).await;
-    stays_closed_at(&cluster, 0, "member 2 has more stores").await;
-    stays_closed_at(cluster.kill([2]), 0, WHY).await;
-
-    give_stores(&mut cluster, &[], &["archive", "new"]);
-    cluster.stop(REST).start(REST);
-
-    stays_closed_at(&cluster, 0, WHY).await;
-}
-
 #[tokio::test]
 async fn a_member_that_has_another_url_for_the_same_store_needs_no_token() {
     let mut cluster = restored(3).await;
@@ -611,80 +540,15 @@ async fn a_member_that_has_another_url_for_the_same_store_needs_no_token() {
     .await;
 }
 
+/// Bug W310.
 #[tokio::test]
-async fn naming_a_silent_members_store_for_a_while_does_not_forget_it() {
-    const WHY: &str = "another store that member 2 had";
-    let mut cluster = with_member_2_given(&["down"]).await;
-    stays_closed_at(&cluster, 0, WHY).await;
-    give_stores(cluster.kill([2]), &[], &["archive", "down"]);
-    cluster.stop(REST).start(REST);
-    // Each replica has then brought its note up to date.
-    for replica in REST {
-        eventually(async || match cluster.replica(replica).status().await {
-            Ok(status) if !status.wait.kind.is_empty() => Ok(()),
-            other => Err(format!("{other:?}")),
-        })
-        .await;
-    }
+async fn a_store_that_only_one_member_has_is_given_nothing_that_an_opening_could_miss() {
+    let cluster = with_a_store_that_only_member_2_has(3).await;
 
-    give_stores(&mut cluster, &[], &["archive"]);
-    cluster.stop(REST).start(REST);
+    stays_closed_at(&cluster, 0, "member 2 has more stores").await;
+    uploaded(&cluster).await;
 
-    stays_closed_at(&cluster, 0, WHY).await;
-}
-
-#[tokio::test]
-async fn what_a_member_had_earlier_does_not_hide_a_store_that_it_named_later() {
-    const WHY: &str = "another store that member 2 had";
-    let mut cluster = with_member_2_given(&["archive", "down"]).await;
-    stays_closed_at(&cluster, 0, "member 2").await;
-    cluster.kill([2]);
-    let [down, later] = ["down", "later"].map(|it| cluster.root().join(it));
-    fs::rename(&down, later).unwrap();
-    fs::create_dir(down).unwrap();
-    give_stores(&mut cluster, &["archive", "later"], &["archive", "down"]);
-    let read_at = async |cluster: &Cluster, replica| {
-        let read = format!("account show 1 --addresses {}", cluster.address(replica));
-        succeeds(cluster, &read).await;
-    };
-    for replica in REST {
-        read_at(cluster.stop([replica]).start([replica]), replica).await;
-    }
-
-    read_at(cluster.stop([0]).start([2]), 2).await;
-    stays_closed_at(&cluster, 1, "member 2").await;
-    cluster.kill([2]).start([0]);
-
-    stays_closed_at(&cluster, 0, WHY).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "Opened the ledger")]
-async fn known_bug_w310_an_older_note_of_a_members_stores_does_not_replace_a_newer_one() {
-    let mut cluster = with_member_2_given(&["archive", "down"]).await;
-    let read_at = async |cluster: &Cluster, replica| {
-        let read = format!("account show 1 --addresses {}", cluster.address(replica));
-        succeeds(cluster, &read).await;
-    };
-    // Nothing shows when a note has been passed on and written.
-    let spread = || tokio::time::sleep(std::time::Duration::from_secs(3));
-    stays_closed_at(&cluster, 0, "member 2").await;
-    spread().await;
-    fs::write(cluster.root().join("later"), "").unwrap();
-    give_stores(cluster.stop([0, 2]), &["archive", "later"], &["archive"]);
-    read_at(cluster.start([2]), 2).await;
-    spread().await;
-    cluster.kill([2]);
-    fs::remove_file(cluster.root().join("down")).unwrap();
-    fs::create_dir(cluster.root().join("down")).unwrap();
-
-    for store in ["later", "down"] {
-        give_stores(&mut cluster, &[], &["archive", store]);
-        for replica in REST {
-            read_at(cluster.kill([replica]).start([replica]), replica).await;
-        }
-        spread().await;
-    }
-
-    stays_closed_at(&cluster, 1, "another store that member 2 had").await;
+    let objects = crate::s3::files_under(&cluster.root().join("other"));
+    let mut paths = objects.iter().map(|it| it.0.to_string_lossy());
+    assert!(!paths.any(|it| it.contains("/log/")), "{objects:?}");
 }

@@ -123,18 +123,10 @@ async fn cut_off_from_its_archive(mut cluster: Cluster) -> Cluster {
         has_log.then_some(()).ok_or(format!("{ran:?}"))
     })
     .await;
+    let drop = format!("archive drop file://{} {operator}", archive.display());
+    cluster.run(&drop).assert_ok();
     cluster.stop([0]).flags = Box::new(move |_| flags.clone());
     cluster.start([0]);
-    eventually(async || {
-        match cluster.run(&format!(
-            "waive-store file://{} {operator}",
-            archive.display()
-        )) {
-            ran if ran.code == Some(0) => Ok(()),
-            ran => Err(format!("{ran:?}")),
-        }
-    })
-    .await;
     cluster.settle().await;
     cluster
 }
@@ -520,16 +512,12 @@ async fn a_plan_says_that_its_store_may_be_a_copy_at_the_same_url() {
 #[tokio::test]
 async fn addresses_that_a_cluster_has_left_do_not_show_that_it_has_stopped() {
     let mut before = cut_off_from_its_archive(Cluster::formatted(1)).await;
-    let store = format!("file://{}", before.root().join("archive").display());
+
     let mut moved = Cluster::formatted(1);
     std::fs::remove_dir_all(moved.data(0)).unwrap();
     std::fs::rename(before.stop([0]).data(0), moved.data(0)).unwrap();
     moved.start([0]);
-    eventually(async || match moved.run(&format!("waive-store {store}")) {
-        ran if ran.code == Some(0) => Ok(()),
-        ran => Err(format!("{ran:?}")),
-    })
-    .await;
+
     moved.settle().await;
 
     let restore = confirm_restore(&before, "");

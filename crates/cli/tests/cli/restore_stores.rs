@@ -260,8 +260,7 @@ async fn an_abandoned_restore_to_a_position_inside_a_batch_leaves_the_old_cluste
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cluster pays without the merged payment")]
-async fn known_bug_w201_payments_that_are_merged_into_a_store_in_use_halt_the_cluster() {
+async fn payments_that_are_merged_into_a_store_in_use_halt_the_cluster() {
     let root = tempfile::tempdir().unwrap();
     let [store, backup, snapshot] = ["store", "backup", "snapshot"].map(|it| root.path().join(it));
     let mut cluster = running(&url(&store)).await;
@@ -281,8 +280,7 @@ async fn known_bug_w201_payments_that_are_merged_into_a_store_in_use_halt_the_cl
 
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
-        let is_noticed =
-            status.wait.kind == "old_disks" || status.archive.stores[0].health == "forked";
+        let is_noticed = status.wait.kind == "old_disks";
         is_noticed.then_some(()).ok_or(format!("{status:?}"))
     })
     .await;

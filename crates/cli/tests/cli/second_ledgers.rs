@@ -37,8 +37,7 @@ fn pays(cluster: &Cluster) -> bool {
 }
 
 #[tokio::test]
-#[should_panic(expected = "both ledgers pay")]
-async fn known_bug_k14_a_replaced_cluster_does_not_pay_under_a_wrong_waiver() {
+async fn no_command_lets_a_replaced_cluster_start_without_its_only_store() {
     let mut old = Cluster::formatted(1);
     let [store, moved] = ["store", "moved"].map(|it| old.root().join(it));
     old.add_flags([format!("--archive=file://{}", store.display())]);
@@ -51,11 +50,18 @@ async fn known_bug_k14_a_replaced_cluster_does_not_pay_under_a_wrong_waiver() {
     old.stop([0]);
     let mut old = stopped(old).await;
     let mut new = recovered_copy(&old);
-    fs::rename(&store, &moved).unwrap();
-    let flag = format!("--archive=file://{}", moved.display());
+    let flag = format!("--archive=file://{}", store.display());
     assert!(pays(new.add_flags([flag]).start([0])));
+    new.stop([0]);
+    fs::rename(&store, &moved).unwrap();
 
-    old.start([0]).waive_stores(1).await;
+    let drop = format!("anchor drop file://{}", store.display());
+    old.start([0]);
+    eventually(async || match old.run(&drop) {
+        ran if ran.stderr.contains("is empty") => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
 
     assert!(!pays(&old), "both ledgers pay");
 }

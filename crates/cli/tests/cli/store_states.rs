@@ -205,8 +205,8 @@ enum Outcome {
     Balance(i64),
 }
 
-/// Waives any store that the cluster waits for, and opens it if it is closed.
-async fn insist(cluster: &Cluster, may_waive: bool) -> Result<Outcome, String> {
+/// Drops any anchor that the cluster waits for, and opens it if it is closed.
+async fn insist(cluster: &Cluster, may_drop: bool) -> Result<Outcome, String> {
     let status = cluster
         .replica(0)
         .status()
@@ -214,7 +214,7 @@ async fn insist(cluster: &Cluster, may_waive: bool) -> Result<Outcome, String> {
         .map_err(|it| it.to_string())?;
     match status.wait.kind.as_str() {
         "old_disks" => return Ok(Outcome::Halted),
-        "store" if may_waive => _ = cluster.run(&format!("waive-store {}", status.wait.subject)),
+        "store" if may_drop => _ = cluster.run(&format!("anchor drop {}", status.wait.subject)),
         _ if status.closed => {
             let refusal = cluster.run("open --deadline 2s").stderr;
             if let Some((_, token)) = refusal.split_once("--confirm ") {
@@ -225,7 +225,7 @@ async fn insist(cluster: &Cluster, may_waive: bool) -> Result<Outcome, String> {
                 {
                     return Ok(Outcome::Listed);
                 }
-            } else if may_waive && status.warnings.concat().contains("does not list an object") {
+            } else if may_drop && status.warnings.concat().contains("does not list an object") {
                 return Ok(Outcome::Waiting);
             }
         }

@@ -26,7 +26,6 @@ mod extent;
 mod fence;
 mod follow;
 mod history;
-mod homes;
 mod in_place;
 mod install;
 mod lineage;

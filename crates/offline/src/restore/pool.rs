@@ -482,7 +482,6 @@ fn survey_all(
     }
     for disk in &mut disks {
         disk.watermark = disk.survey.watermark()?;
-        disk.left_for = super::homes::unknown_to(&disk.survey, &sources.buckets)?;
     }
     Ok(disks)
 }

@@ -14,7 +14,7 @@ use mendlog_archive::{
 use mendlog_base::{Hash, Head, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, Sources};
 use mendlog_state::{Epoch, is_cut_from};
-use mendlog_store::{Address, BlockRef, LogBlock, Store};
+use mendlog_store::{Address, BlockRef, Damage, Flaw, LogBlock, Store};
 
 use super::log_audit::OwnHashes;
 use super::succession::{self, Lineage, Standing};
@@ -27,7 +27,7 @@ use crate::message::Verdict;
 pub(crate) enum Subject {
     /// The log from which a view that is not cleared has started.
     Start(Head),
-    /// The growing log of a cluster that has not checked the bucket since its cold start.
+    /// The growing log of a cluster that is serving.
     RunningLog,
 }
 
@@ -59,6 +59,8 @@ pub(super) enum Doubt {
     Unwritable,
     /// It has old blocks for which the log's own hashes cannot be read.
     UnknownHash,
+    /// An earlier incarnation has added entries to it, while this one was using it.
+    EarlierLog,
 }
 
 /// What some objects that are not of the committed log turn out to be, least serious first.
@@ -83,6 +85,8 @@ pub(super) struct Request {
     pub from: u64,
     pub own: OwnHashes,
     pub epochs: Vec<Epoch>,
+    /// In how many of them the operator has accepted losses.
+    pub loss_accepted_epochs: u32,
     /// Reads the indexes of those epochs from the disk or from any bucket.
     pub history: Store,
     /// This bucket, and any other that can be read.
@@ -154,10 +158,15 @@ impl Request {
             )?;
             other = other.max(self.other_log(&theirs, Vec::from_iter(last))?);
         }
-        if matches!(other, OtherLog::Genuine(_))
-            || self.has_unlisted_loss(store, archive, &roster, &earlier)?
-        {
+        if matches!(other, OtherLog::Genuine(_)) {
             return Ok(Found::Verdict(Verdict::Contradicts(id)));
+        }
+        if self.has_unlisted_loss(store, archive, &roster, &earlier)? {
+            // If the store has agreed before, they came later, from a cluster that should have stopped.
+            if self.subject != Subject::RunningLog || !archive.has_ever_compared()? {
+                return Ok(Found::Verdict(Verdict::Contradicts(id)));
+            }
+            self.doubt.set(Some(Doubt::EarlierLog));
         }
         let beyond = match self.other_log(archive, beyond)?.max(other) {
             OtherLog::Genuine(_) if self.subject != Subject::RunningLog => {
@@ -428,21 +437,26 @@ impl Request {
 
     /// The hash of a block in an epoch that has ended, if its index can be read.
     fn old_hash(&self, index: u64) -> Option<Hash> {
-        let read = || {
-            let epoch = self.epochs.iter().find(|it| index < it.end.blocks)?;
+        let epoch = self.epochs.iter().find(|it| index < it.end.blocks);
+        let read = |epoch: &Epoch| {
             if epoch.end.blocks == index + 1 {
-                return Some(epoch.end.hash);
+                return Ok(Some(epoch.end.hash));
             }
-            let segments = epoch.segments(&self.history).ok()?;
-            let segment = segments.iter().find(|it| index < it.end.blocks)?;
-            let names = segment.log_blocks(&self.history, index..index + 1);
-            Some(names.ok()?.pop()?.hash)
+            let segments = epoch.segments(&self.history)?;
+            let Some(segment) = segments.iter().find(|it| index < it.end.blocks) else {
+                return Ok(None);
+            };
+            let mut names = segment.log_blocks(&self.history, index..index + 1)?;
+            Ok::<_, Damage>(names.pop().map(|it| it.hash))
         };
-        let hash = read();
-        if hash.is_none() {
-            self.doubt.set(Some(Doubt::UnknownHash));
+        match epoch.map(|it| (it.number, read(it))) {
+            Some((_, Ok(Some(hash)))) => return Some(hash),
+            // No store has the index, and the operator has accepted that, so no later look would know more.
+            Some((number, Err(it)))
+                if it.flaw != Flaw::Unreachable && number < self.loss_accepted_epochs => {}
+            _ => self.doubt.set(Some(Doubt::UnknownHash)),
         }
-        hash
+        None
     }
 
     /// Reads some of those objects, to find one that is genuine and has not been given up. An object

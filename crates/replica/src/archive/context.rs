@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mendlog_archive::Reader;
 use mendlog_base::{Head, Level, ReplicaId, Timestamp};
-use mendlog_ledger::{StoreName, StoreSet};
+use mendlog_ledger::StoreSet;
 use mendlog_state::{ArchiveMarks, Epoch};
 use mendlog_store::Store;
 
@@ -36,18 +36,6 @@ pub(crate) struct ReplicaContext<'a> {
     pub uncleared_start: Option<Head>,
     /// Whether enough of that log has been applied to compare the buckets with it.
     pub can_judge_start: bool,
-    /// Whether a store has contradicted that log.
-    pub is_halted: bool,
-    /// The stores that the operator has waived for it.
-    pub waived: &'a [String],
-    /// The stores that have agreed with it for another member.
-    pub agreed_elsewhere: &'a [mendlog_archive::BucketId],
-    /// Whether a witness set of the peers in that view are at home, so that no other machines can serve.
-    pub are_peers_at_home: bool,
-    /// A store in which one of those peers has found another machine in this member's place.
-    pub displaced_by: Option<StoreName>,
-    /// Whether that start has yet to claim its homes in stores that are new.
-    pub new_stores: NewStores,
     /// Whether the prune floor would rise, if the next epoch had been rechecked.
     pub would_prune: bool,
     /// Whether the cluster would serve as it should with this replica's state machine closed.
@@ -55,18 +43,6 @@ pub(crate) struct ReplicaContext<'a> {
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
-}
-
-/// What a cold start does about stores that are empty.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum NewStores {
-    /// Nothing. They are given identities once the cluster serves.
-    #[default]
-    Ignored,
-    /// The log follows a plan and records no store, so only these can exclude a second site.
-    Needed,
-    /// Nothing else is in doubt, so they may now be given identities, which a claim needs.
-    Writable,
 }
 
 impl<'a> ReplicaContext<'a> {

@@ -8,8 +8,7 @@
 //! | An audit finds | Then |
 //! |---|---|
 //! | A hole before the supposed end | The hole is uploaded, and the status shows the lag meanwhile |
-//! | Blocks that differ from the committed log, or go beyond the cluster's | The bucket is reported as `forked` |
-//! | No mark of the cluster's check | It may be another bucket with the same ID, and is compared again |
+//! | Blocks that differ from the committed log, or go beyond the cluster's | The bucket is reported as `forked`, and is [compared](super::comparison) again |
 
 use std::ops::Range;
 
@@ -44,10 +43,6 @@ pub(super) struct LogAudit {
     beyond: Option<(u64, Instant)>,
     /// Whether `beyond` has stood for long enough that this replica is not merely lagging.
     is_ahead: bool,
-    /// The mark of the cluster's check of the bucket.
-    mark: Option<u64>,
-    /// The last mark that an audit looked for, and whether it was there.
-    sought_mark: Option<(u64, bool)>,
 }
 
 /// What an audit's job needs.
@@ -63,9 +58,6 @@ pub(super) struct AuditRequest {
     is_trusted: bool,
     /// Whether to record in the bucket that it holds two logs, if it does.
     may_record: bool,
-    mark: Option<u64>,
-    /// Whether the bucket had that mark at the last look.
-    had_mark: bool,
 }
 
 /// What an audit found.
@@ -77,7 +69,6 @@ pub(super) struct Audited {
     /// Whether the bucket holds two logs, or `None` if this audit could not tell.
     has_two_logs: Option<bool>,
     beyond: Option<u64>,
-    sought_mark: Option<(u64, bool)>,
 }
 
 /// Where to find the hashes of this replica's committed blocks.
@@ -108,22 +99,6 @@ impl LogAudit {
             return None;
         };
         Some(Outage::new(OutageCause::Forked, detail))
-    }
-
-    /// Sets the mark to look for. A new one is sought at once, since uploads wait for it.
-    pub fn set_mark(&mut self, cx: &Context, mark: Option<u64>) {
-        self.mark = mark;
-        if self.has_mark().is_none() {
-            self.due_at = cx.now;
-        }
-    }
-
-    /// Whether the bucket has the mark, or needs none. It is `None` until an audit has looked.
-    pub fn has_mark(&self) -> Option<bool> {
-        let Some(mark) = self.mark else {
-            return Some(true);
-        };
-        self.sought_mark.filter(|it| it.0 == mark).map(|it| it.1)
     }
 
     /// Judges the blocks that were beyond this replica's log when they were found. The log may have
@@ -176,8 +151,6 @@ impl LogAudit {
             marked,
             reach: reach(cx, replica.log, replica.peers),
             is_relist,
-            mark: self.mark,
-            had_mark: self.has_mark() == Some(true),
             is_trusted: replica.is_trusted,
             may_record: replica.is_trusted && self.has_two_logs,
         })
@@ -199,7 +172,6 @@ impl LogAudit {
             self.relist_at = cx.now;
         }
         self.has_two_logs = audited.has_two_logs.unwrap_or(self.has_two_logs);
-        self.sought_mark = audited.sought_mark.or(self.sought_mark);
         self.beyond = audited
             .beyond
             .map(|end| self.beyond.unwrap_or((end, cx.now)));
@@ -297,18 +269,12 @@ impl AuditRequest {
                 || self.has_other_parent(store, archive, &crossing)?);
         let has_two_logs = self.has_two_logs(archive, is_different)?;
         let beyond = first_genuine(archive, &beyond)?;
-        let is_in_doubt = self.is_relist || !self.had_mark || is_different || beyond.is_some();
-        let sought_mark = match self.mark.filter(|_| is_in_doubt) {
-            Some(mark) => Some((mark, archive.has_twin(mark)?)),
-            None => None,
-        };
         archive.expect_bucket(self.id)?;
         let committed = self.supposed.start..self.supposed.end.min(self.own.end());
         Ok(Audited {
             end: log_end(store, end),
             holes: holes(committed, &covered),
             has_two_logs,
-            sought_mark,
             beyond: beyond.map(|object| object.blocks.end),
         })
     }

@@ -17,7 +17,7 @@
 //! |---|---|
 //! | `connected` | Holds the buckets, and looks for blocks that none of them has |
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
-//! | `start_check` | Decides when a bucket is compared with the log: at a cold start, or while it is unchecked |
+//! | `start_check` | Decides when a bucket is compared with the log: at a cold start, before its first upload, and after any sign of another log |
 //! | `comparison` | Finds out whether a bucket holds entries that the log lacks |
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `succession` | Finds out whether a restore has replaced this cluster |
@@ -29,9 +29,7 @@
 //! | `consent` | Ties the operator's consent to a loss to the blocks that were missing then |
 //! | `inventory` | Lists old epochs, to find history that a bucket has lost |
 //! | `recorded` | Keeps the log's set of stores up to date, and proves the others whole before one is dropped |
-//! | `moves` | Numbers this member's moves, so that only one machine can stand for it |
-//! | `used` | Remembers the stores below level 4, where the log cannot |
-//! | `peer_stores` | Remembers the stores that only other members have, while a restored ledger is closed |
+//! | `anchors` | Reads the anchors, and writes their records |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
@@ -43,6 +41,7 @@
 //! wasteful. Progress is kept in the buckets themselves, and not in the superblock. See
 //! `docs/design/archive.md`.
 
+mod anchors;
 mod backlog;
 mod base_finder;
 mod comparison;
@@ -53,12 +52,10 @@ mod epoch_markers;
 mod inventory;
 mod log_audit;
 mod log_upload;
-mod moves;
 mod news;
 mod pacer;
 mod pass;
 mod passes;
-mod peer_stores;
 mod probe;
 mod prune;
 mod recompute;
@@ -69,41 +66,39 @@ mod succession;
 mod target;
 mod task;
 mod turns;
-mod used;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::Archive;
-use mendlog_base::{Hash, Instant, Level};
-use mendlog_ledger::{Control, RecordStore, StoreName};
+use mendlog_base::{Hash, Instant, Level, MemberId, Timestamp};
+use mendlog_ledger::{Control, RecordStore, StoreSet, StoreState};
 use mendlog_state::{ArchiveMarks, Checkpoint};
 use mendlog_store::{Address, Damage, FileName, Store};
 
+pub(crate) use anchors::{AnchorFacts, Readiness, Serving};
+use anchors::{Anchors, StoreFacts};
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
 use connected::Connected;
 use consent::{ConsentWatch, Excuses};
-pub(crate) use context::{NewStores, ReplicaContext};
+pub(crate) use context::ReplicaContext;
 use context::{Sources, marks};
-pub(crate) use moves::Unsettled;
-use moves::{Moves, Visited};
 use pacer::Pacer;
-use peer_stores::PeerStores;
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
 use removal::Removal;
+pub(crate) use start_check::Finding;
 use start_check::{Checked, StartCheck};
-pub(crate) use start_check::{CheckedStore, Finding};
 use succession::Lineage;
 use target::{Outcome, Target};
-use used::UsedStores;
 
 use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::config::ARCHIVE_REVIEW_PERIOD;
 use crate::context::Context;
-use crate::message::{ArchiveGossip, StoreIds, Verdict, Whereabouts};
+use crate::message::{ArchiveGossip, StoreIds, Verdict};
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event};
 
 /// One replica's part in keeping the archive.
@@ -115,6 +110,8 @@ pub(crate) struct Archiver {
     review_at: Instant,
     /// How many blocks were committed when the replica became trusted, if it still is.
     trusted_from: Option<u64>,
+    /// See [`ReplicaContext::is_up_to_date`].
+    is_up_to_date: bool,
     removal: Removal,
     recompute: Recompute,
     /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
@@ -123,12 +120,7 @@ pub(crate) struct Archiver {
     consent: ConsentWatch,
     lineage: Lineage,
     start_checks: Vec<StartCheck>,
-    /// `None` if the replica has no addresses to record.
-    moves: Option<Moves>,
-    /// `None` until the disk's notes have been read.
-    used: Option<UsedStores>,
-    /// `None` until the disk's notes have been read.
-    peer_stores: Option<PeerStores>,
+    anchors: Anchors,
     base_finder: BaseFinder,
     recorded: Recorded,
     /// What this replica would log about the stores, if it is the primary, and the marks on which
@@ -148,8 +140,7 @@ enum JobResult {
     Target(usize, Outcome),
     /// The job compared the bucket with this index with the log of a cold start.
     Checked(usize, Checked),
-    /// The job read this member's homes in the bucket with this index.
-    Visited(usize, Visited),
+    Anchors(anchors::Outcome),
     Recompute(Attempt),
     Base(BaseSearch, Result<Option<Checkpoint>, base_finder::Failure>),
 }
@@ -160,8 +151,6 @@ pub(crate) enum Discovery {
     Damage(Damage),
     /// A restore has replaced this cluster. The value is the new incarnation's number.
     Superseded(u64),
-    /// Another machine has taken this member's place.
-    Displaced,
 }
 
 impl Archiver {
@@ -172,32 +161,23 @@ impl Archiver {
             start_checks: Vec::from_iter(
                 config.buckets.iter().map(|it| StartCheck::new(it.name())),
             ),
+            anchors: Anchors::new(&config),
             config,
             cluster,
             connected: None,
             review_at: Instant(0),
             trusted_from: None,
+            is_up_to_date: false,
             removal: Removal::default(),
             recompute: Recompute::default(),
             lost_block: None,
             consent: ConsentWatch::default(),
             lineage: Lineage::default(),
-            moves: None,
-            used: None,
-            peer_stores: None,
             base_finder: BaseFinder::default(),
             recorded: Recorded::default(),
             store_change: None,
             store_warning: None,
             has_too_few_stores: false,
-        }
-    }
-
-    /// Takes note of the stores that the cluster has checked since its cold start. Any other bucket
-    /// is compared with the log even in a view that is cleared.
-    pub fn set_checked(&mut self, checked: &[CheckedStore]) {
-        for check in &mut self.start_checks {
-            check.set_checked(checked);
         }
     }
 
@@ -207,36 +187,79 @@ impl Archiver {
     }
 
     /// The name of each bucket, with its answer about a log.
-    pub fn verdicts(&self, now: Instant, subject: Subject) -> Vec<(String, Verdict)> {
-        let verdict = |(nth, check): (usize, &StartCheck)| {
-            let compared = check.verdict(subject);
-            (self.moves.as_ref()).map_or(compared, |it| it.verdict(now, nth, compared))
+    pub fn verdicts(&self, subject: Subject) -> Vec<(String, Verdict)> {
+        let verdict = |it: &StartCheck| (it.finding().name.to_string(), it.verdict(subject));
+        self.start_checks.iter().map(verdict).collect()
+    }
+
+    /// The incarnation that an anchor has shown to have replaced this one.
+    pub fn successor(&self) -> Option<u64> {
+        self.anchors.successor()
+    }
+
+    /// What the anchors have answered. `stores` is what the log records, if it has been applied.
+    pub fn anchor_facts(
+        &self,
+        cx: &Context,
+        stores: Option<&StoreSet>,
+        is_serving: bool,
+    ) -> AnchorFacts {
+        self.anchors.facts(cx, stores, is_serving)
+    }
+
+    /// Whether the anchors could vouch for a cold start at level 6.
+    pub fn readiness(&self) -> Readiness {
+        self.anchors.readiness()
+    }
+
+    /// Takes the operator's word that the anchor with this URL or name is lost.
+    pub fn drop_anchor(&mut self, cx: &Context, url: &str, is_serving: bool) {
+        self.anchors.drop_anchor(cx, url, is_serving);
+    }
+
+    /// Writes the record of a cold start to the anchors that count in `facts`.
+    pub fn record_start(
+        &mut self,
+        cx: &mut Context,
+        start: u64,
+        facts: AnchorFacts,
+        machines: &[(MemberId, u64)],
+        time: Timestamp,
+    ) {
+        self.anchors.record_start(cx, start, facts, machines, time);
+    }
+
+    /// Whether [`Self::review_anchors`] has anything to do.
+    pub fn are_anchors_due(&self, cx: &mut Context) -> bool {
+        self.anchors.is_review_due(cx)
+    }
+
+    /// Keeps the anchors' record up to date. `serving` is given in a cleared view, with the log's stores.
+    pub fn review_anchors(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        serving: Option<(Serving, Arc<StoreSet>)>,
+    ) {
+        let describe = |(nth, target): (usize, &Target)| {
+            let record = self.recorded.record_of(nth);
+            let check = &self.start_checks[nth];
+            let is_sound = target.is_usable() && target.is_shared() && check.has_agreed(target);
+            let agreed = target.id().filter(|_| is_sound);
+            StoreFacts {
+                agreed,
+                is_everywhere: record.is_some()
+                    || agreed.is_some_and(|id| self.recorded.do_peers_have(cx, peers, nth, id)),
+                is_dropped: record.is_some_and(|it| it.state == StoreState::Dropped),
+                is_failing: target.is_failing() || check.has_other_log(),
+            }
         };
-        let names = self
-            .config
-            .buckets
-            .iter()
-            .map(|it| StoreName::of(it.name()).to_string());
-        names
-            .zip(self.start_checks.iter().enumerate().map(verdict))
-            .collect()
-    }
-
-    /// Reads the disk's notes of where this member has lived, and of the stores that it has used.
-    pub fn read_notes(&mut self, cx: &Context) {
-        self.used = Some(UsedStores::open(cx));
-        self.peer_stores = Some(PeerStores::open(cx));
-        self.moves = Moves::open(cx, &self.config);
-    }
-
-    /// The stores with which this replica served below level 4, and that its settings now leave out.
-    pub fn left_out_stores(&self, cx: &Context) -> Vec<(String, mendlog_archive::BucketId)> {
-        (self.used.as_ref()).map_or(Vec::new(), |it| it.left_out(cx, &self.config))
-    }
-
-    /// The memory of other members' stores, once the disk's notes have been read.
-    pub fn peer_stores_mut(&mut self) -> Option<&mut PeerStores> {
-        self.peer_stores.as_mut()
+        let stores = Vec::from_iter(self.targets().iter().enumerate().map(describe));
+        let (serving, log) = serving
+            .filter(|_| stores.len() == self.config.buckets.len())
+            .unzip();
+        self.anchors
+            .review(cx, serving, &log.unwrap_or_default(), &stores);
     }
 
     /// Which stores this replica has.
@@ -249,36 +272,9 @@ impl Archiver {
         }
     }
 
-    /// Handles the result of writing the note of the stores.
-    pub fn on_stores_written(&mut self, cx: &mut Context, result: std::io::Result<()>) {
-        if let Some(used) = &mut self.used {
-            used.on_written(cx, result);
-        }
-    }
-
-    /// Handles the result of writing the note of the homes.
-    pub fn on_homes_written(&mut self, cx: &mut Context, result: std::io::Result<()>) {
-        if let Some(moves) = &mut self.moves {
-            moves.on_written(cx, result);
-        }
-    }
-
-    /// Why this replica does not count toward a cold start, if the cause is where it runs.
-    pub fn unsettled(&self, now: Instant) -> Option<Unsettled> {
-        self.moves.as_ref()?.unsettled(now)
-    }
-
-    /// See [`Moves::whereabouts`].
-    pub fn whereabouts(&self) -> Whereabouts {
-        self.moves
-            .as_ref()
-            .map(Moves::whereabouts)
-            .unwrap_or_default()
-    }
-
-    /// Takes the operator's word that this replica has moved. Returns false if it has no move to make.
-    pub fn accept_move(&mut self) -> bool {
-        self.moves.as_mut().is_some_and(Moves::accept)
+    /// Whether this replica serves, and has applied all that was committed when it began to.
+    pub fn is_up_to_date(&self) -> bool {
+        self.is_up_to_date
     }
 
     /// Whether there is an archive.
@@ -453,6 +449,7 @@ impl Archiver {
     /// Starts the probes, uploads and passes that are due. The buckets are reviewed once per
     /// [`ARCHIVE_REVIEW_PERIOD`], and after each finished job.
     pub fn poll(&mut self, cx: &mut Context, mut replica: ReplicaContext) {
+        self.is_up_to_date = replica.is_trusted;
         let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
             if cx.founding.is_some() && cx.now >= self.review_at {
                 self.review_at = cx.now + ARCHIVE_REVIEW_PERIOD;
@@ -470,25 +467,19 @@ impl Archiver {
         }
         let progress = replica.applied.zip(self.trusted_from);
         replica.is_up_to_date = progress.is_some_and(|(applied, from)| applied.blocks >= from);
+        self.is_up_to_date = replica.is_up_to_date;
         if let Some(epochs) = self.consent.poll(replica) {
             let shown = self.loss(replica.checkpoints).map(|it| it.epoch);
             for target in self.connected.iter_mut().flat_map(|it| &mut it.targets) {
                 target.passes.accept_losses(epochs, shown);
             }
         }
+        self.anchors.poll(cx, replica.uncleared_start.is_some());
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(founding, replica);
         if let Some(connected) = &self.connected {
             for (nth, check) in self.start_checks.iter_mut().enumerate() {
                 check.poll(cx, replica, nth, connected, &self.lineage);
-            }
-            if let Some(moves) = &mut self.moves {
-                let subject = replica
-                    .uncleared_start
-                    .map_or(Subject::RunningLog, Subject::Start);
-                moves.poll(cx, replica, &connected.targets, |nth| {
-                    self.start_checks[nth].verdict(subject)
-                });
             }
         }
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
@@ -507,8 +498,10 @@ impl Archiver {
         }
         self.recorded = Recorded::new(replica.stores(), &connected.targets);
         for (nth, target) in connected.targets.iter_mut().enumerate() {
-            target.set_mark(cx, self.start_checks[nth].mark());
-            target.is_admitted = self.start_checks[nth].admits(target);
+            // A plan asks only for the stores that the log or the anchors name.
+            let is_named = self.recorded.record_of(nth).is_some() || self.anchors.names(nth);
+            target.is_compared = self.start_checks[nth].admits(target);
+            target.is_admitted = target.is_compared && is_named;
             target.set_record(replica, self.recorded.record_of(nth));
         }
         let lost_block = connected.review(cx, replica, &self.recompute);
@@ -530,10 +523,6 @@ impl Archiver {
 
     /// Works out what to log about the stores, and what to tell the operator.
     fn review_stores(&mut self, cx: &mut Context, replica: ReplicaContext) {
-        if let Some(used) = self.used.as_mut().filter(|_| replica.is_trusted) {
-            let targets = self.connected.as_ref().map(|it| &it.targets[..]);
-            used.poll(cx, &self.config, targets.unwrap_or_default());
-        }
         let level = replica
             .checkpoints
             .state_machine()
@@ -563,6 +552,7 @@ impl Archiver {
             .or_else(|| self.recorded.warning())
             .or_else(|| self.start_checks.iter().find_map(StartCheck::warning))
             .or_else(|| self.targets().iter().find_map(|it| it.warning(cx)))
+            .or_else(|| self.anchors.warning(cx))
             .or_else(|| self.targets().iter().find_map(Target::move_warning))
             .or(too_few.map(String::from));
     }
@@ -611,13 +601,14 @@ impl Archiver {
         let (target, outcome) = match job.0 {
             JobResult::Target(target, outcome) => (target, outcome),
             JobResult::Checked(nth, checked) => {
+                self.anchors.review_soon(cx);
                 return self.start_checks[nth]
                     .on_checked(cx, checked)
                     .map(Discovery::Superseded);
             }
-            JobResult::Visited(nth, visited) => {
-                let must_stop = self.moves.as_mut()?.on_visited(cx, nth, visited);
-                return must_stop.then_some(Discovery::Displaced);
+            JobResult::Anchors(outcome) => {
+                self.anchors.on_finished(cx, outcome);
+                return None;
             }
             JobResult::Base(search, result) => {
                 let damage = self.base_finder.on_finished(cx, search, result);
@@ -692,6 +683,7 @@ impl Archiver {
             archived_epochs: marks(checkpoints).archived_epochs,
             loss: self.loss(checkpoints).filter(|_| is_halted),
             recorded: self.recorded.records().to_vec(),
+            anchors: self.anchors.register(cx).anchors(),
             buckets,
         })
     }
@@ -709,7 +701,7 @@ impl Archiver {
             checkpoints.state_machine()?.stores(),
             self.targets(),
             &self.store_ids(),
-            self.peer_stores.as_ref(),
+            &self.anchors.register(cx),
         )
     }
 

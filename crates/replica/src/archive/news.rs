@@ -1,7 +1,6 @@
 //! What replicas tell one another about a bucket, beyond their gossip.
 
 use mendlog_archive::BucketId;
-use mendlog_base::ReplicaId;
 
 use super::Archiver;
 use crate::context::Context;
@@ -15,12 +14,7 @@ pub(super) fn tell(cx: &mut Context, id: BucketId, news: BucketNews) {
 
 impl Archiver {
     /// Handles a peer's news of the bucket with this ID.
-    pub fn on_news(&mut self, cx: &mut Context, from: ReplicaId, id: BucketId, news: BucketNews) {
-        if let Some(moves) = &mut self.moves
-            && matches!(news, BucketNews::Overtaken | BucketNews::AtHome)
-        {
-            moves.on_news(cx, from, id, news == BucketNews::AtHome);
-        }
+    pub fn on_news(&mut self, cx: &Context, id: BucketId, news: BucketNews) {
         let targets = self.connected.iter_mut().flat_map(|it| &mut it.targets);
         for target in targets.filter(|it| it.id() == Some(id)) {
             target.on_news(cx, news);

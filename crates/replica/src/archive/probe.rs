@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use mendlog_archive::{
-    Addresses, Archive, BucketId, Fork, Homes, Identity, Incarnation, ListedEpochMarker,
-    ListedHomes, MetadataError, Origin, Outage, OutageCause, Roster,
+    Addresses, Archive, BucketId, Fork, Identity, Incarnation, ListedEpochMarker, MetadataError,
+    Origin, Outage, OutageCause, Roster,
 };
 use mendlog_base::{Hash, Head};
 use mendlog_state::Checkpoint;
@@ -35,7 +35,6 @@ pub(super) enum Probed {
         was_emptied: bool,
         /// Whether this replica has moved, and the bucket would not record that.
         has_old_addresses: bool,
-        homes: ListedHomes,
     },
 }
 
@@ -165,10 +164,6 @@ impl ProbeRequest {
             // A bucket that refuses writes can still be read. The next probe tries again.
             has_old_addresses = roster.has_moved(archive, addresses).unwrap_or(true);
         }
-        let homes = match &self.addresses {
-            Some(addresses) => Homes::list(archive)?.of(addresses.replica)?,
-            None => ListedHomes::default(),
-        };
         let from = if is_new { 0 } else { self.verified };
         let first = from.saturating_mul(found.geometry.epoch_segments());
         let epoch_markers = archive.epoch_markers(first)?;
@@ -184,7 +179,6 @@ impl ProbeRequest {
             is_new,
             was_emptied,
             has_old_addresses,
-            homes,
         })
     }
 

@@ -7,11 +7,10 @@
 
 use std::sync::Arc;
 
-use mendlog_archive::BucketId;
+use mendlog_archive::{BucketId, Register};
 use mendlog_ledger::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
 
 use super::passes::Ending;
-use super::peer_stores::PeerStores;
 use super::start_check::is_closed;
 use super::target::Target;
 use super::{Peers, ReplicaContext};
@@ -149,13 +148,7 @@ impl Recorded {
             state: StoreState::InUse,
             is_incomplete: false,
         };
-        // Wait for the end of the rolling restart that adds the store. The replicas that still
-        // lack it would otherwise warn, and hold that restart up.
-        let others =
-            self.with_id(id) - usize::from(self.record_of(nth).is_some_and(|it| it.id == id.0));
-        let mut peers = replica.peers.gossip(cx);
-        let may_add =
-            peers.all(|it| most_with_id(&it.1.archive, id) > others) && target.is_usable();
+        let may_add = self.do_peers_have(cx, replica.peers, nth, id) && target.is_usable();
         let Some(index) = self.indexes[nth] else {
             let added = match namesake.filter(|&it| self.is_replaced(it)) {
                 Some(index) => (
@@ -193,6 +186,16 @@ impl Recorded {
             old
         };
         (new != old).then_some((index, new))
+    }
+
+    /// Whether every peer in reach may have the `nth` bucket. A store is not added before the end of its
+    /// rolling restart, since the replicas that still lack it would warn, and hold that restart up.
+    pub fn do_peers_have(&self, cx: &Context, peers: &Peers, nth: usize, id: BucketId) -> bool {
+        let is_counted = self.record_of(nth).is_some_and(|it| it.id == id.0);
+        let others = self.with_id(id) - usize::from(is_counted);
+        peers
+            .gossip(cx)
+            .all(|it| most_with_id(&it.1.archive, id) > others)
     }
 
     /// Whether the record at `index` is of a dropped store that this replica no longer has.
@@ -285,14 +288,14 @@ impl Recorded {
     }
 }
 
-/// Why `targets` may lack a store that the log records, or that a peer was last heard to have.
+/// Why `targets` may lack a store that the log or the anchors record, or that a peer was last heard to have.
 pub(super) fn lacked(
     cx: &Context,
     peers: &Peers,
     set: Arc<StoreSet>,
     targets: &[Target],
     own: &StoreIds,
-    peer_stores: Option<&PeerStores>,
+    anchors: &Register,
 ) -> Option<LackedStore> {
     if let Some(name) = Recorded::new(set, targets).absent() {
         return Some(LackedStore::Certain(format!(
@@ -300,7 +303,18 @@ pub(super) fn lacked(
              or run `mendlog archive drop '{name}'`"
         )));
     }
-    let mut departed = peer_stores.map_or(Vec::new(), |it| it.with_other_stores(cx, peers, own));
+    let is_own = |url: &String| targets.iter().any(|it| it.archive().bucket().name() == url);
+    let mut stores = anchors.anchors().into_iter().filter(|it| it.is_store);
+    if let Some(url) = stores
+        .find(|it| !it.urls.iter().any(is_own))
+        .and_then(|it| it.urls.into_iter().next())
+    {
+        return Some(LackedStore::Certain(format!(
+            "its anchors name the store {url}, which this replica's --archive leaves out; put it back, \
+             or if it is destroyed, run `mendlog anchor drop '{url}'`"
+        )));
+    }
+    let mut departed = Vec::new();
     for (place, gossip) in peers.last_gossip(cx) {
         let member = cx.roster.holder(place).unwrap_or(place);
         let cure = "start every replica with the same --archive";
@@ -323,10 +337,6 @@ pub(super) fn lacked(
     let heard = peers.last_gossip(cx).map(|it| it.0).chain([cx.me]);
     if !cx.members.is_majority(heard.collect()) {
         let why = "too few replicas have said which stores they have; try again";
-        return Some(LackedStore::Possible(why.into()));
-    }
-    if !departed.is_empty() && peer_stores.is_some_and(|it| it.awaits_ids(cx)) {
-        let why = "a member has yet to reach one of its stores; try again";
         return Some(LackedStore::Possible(why.into()));
     }
     departed.sort();

@@ -2,7 +2,8 @@
 //!
 //! Only a bucket can show that the disks are old copies, or that a restore has replaced the cluster.
 //! So every bucket is compared at a cold start, again and again for as long as the cluster waits. A
-//! running cluster compares any bucket that has not been *checked* since, by its present URL and ID.
+//! process that is running compares a bucket before its first upload there, and again if the bucket loses
+//! objects or an audit finds another log in it.
 //! This module only asks. [`Fencing`](crate::fencing::Fencing) decides what the answers mean.
 
 use mendlog_archive::{BucketId, Outage, OutageCause};
@@ -23,33 +24,17 @@ use crate::job::{Finished, Payload};
 use crate::message::Verdict;
 use crate::{Founding, Lane};
 
-/// A store that the cluster has checked since its cold start.
-#[derive(Clone, Copy)]
-pub(crate) struct CheckedStore {
-    pub name: StoreName,
-    pub id: BucketId,
-    /// The number of the twin object that the comparison left there. The previous release gives none.
-    pub mark: Option<u64>,
-}
-
 /// What this process itself has found out about one of its buckets.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Finding {
     pub name: StoreName,
-    /// The ID that the bucket shows now.
-    pub id: Option<BucketId>,
-    /// `Checked` if no doubt is left, `Contradicts` if the bucket contradicts a running cluster's
-    /// log, and otherwise `Asking`.
+    /// `Agrees` if it may take uploads, `Contradicts` if it must halt a running cluster, and otherwise `Asking`.
     pub verdict: Verdict,
-    /// Whether the cluster's earlier check of this bucket has ceased to count.
-    pub is_reset: bool,
 }
 
 /// The comparisons of one bucket.
 pub(super) struct StartCheck {
     name: StoreName,
-    /// The stores that the cluster has checked at this URL since its cold start.
-    checked: Vec<CheckedStore>,
     /// The ID that the bucket showed at the last poll.
     id: Option<BucketId>,
     /// The log that `verdict` is about.
@@ -67,16 +52,13 @@ pub(super) struct StartCheck {
     twin: Option<u64>,
     /// How many comparisons in a row have failed, and why the last one did.
     failures: (u32, String),
-    /// Whether the bucket has lost what it had, since it last agreed. A backup with the same ID may have
-    /// been swapped with it, so no earlier check counts.
-    is_reset: bool,
+    /// Whether another log in the bucket is only an alarm, as it is in a store in use below level 6.
+    is_tolerated: bool,
     /// Whether it lacked some uploads at the last poll.
     has_hole: bool,
-    /// Whether it lacked the mark of the cluster's check then.
-    lacks_mark: bool,
     is_running: bool,
     due_at: Instant,
-    /// When to ask only about addresses, if this replica still cannot compare the log then.
+    /// When to ask only whose the bucket is, if this replica still cannot compare the log then.
     locate_at: Instant,
     /// A result that has yet to be judged, and when it came.
     finished: Option<(Checked, Instant)>,
@@ -95,7 +77,6 @@ impl StartCheck {
     pub fn new(url: &str) -> Self {
         Self {
             name: StoreName::of(url),
-            checked: Vec::new(),
             id: None,
             subject: None,
             verdict: Verdict::Asking,
@@ -105,9 +86,8 @@ impl StartCheck {
             opened_by: None,
             twin: None,
             failures: (0, String::new()),
-            is_reset: false,
+            is_tolerated: false,
             has_hole: false,
-            lacks_mark: false,
             is_running: false,
             due_at: Instant(0),
             locate_at: Instant(0),
@@ -115,27 +95,19 @@ impl StartCheck {
         }
     }
 
-    /// Takes note of the stores that the cluster has checked since its cold start.
-    pub fn set_checked(&mut self, checked: &[CheckedStore]) {
-        let here = checked.iter().filter(|it| it.name == self.name);
-        self.checked.clear();
-        self.checked.extend(here);
-    }
-
-    /// Whether the bucket may take uploads, and be recorded in the log.
+    /// Whether the bucket may take uploads, as far as its contents go.
     pub fn admits(&self, target: &Target) -> bool {
-        target.id().is_some_and(|id| {
-            self.admitted == Some(id) || self.is_checked(id) && target.has_mark() == Some(true)
-        })
+        target.id().is_some() && self.admitted == target.id()
     }
 
-    /// The mark that the bucket has if it is the one that the cluster checked.
-    pub fn mark(&self) -> Option<u64> {
-        self.checked.iter().find(|it| Some(it.id) == self.id)?.mark
+    /// Whether it has also been found to hold no other log.
+    pub fn has_agreed(&self, target: &Target) -> bool {
+        self.admits(target) && !self.has_other_log()
     }
 
-    fn is_checked(&self, id: BucketId) -> bool {
-        self.checked.iter().any(|it| it.id == id) && !self.is_reset
+    /// Whether the last comparison found entries that the log lacks.
+    pub fn has_other_log(&self) -> bool {
+        self.subject.is_some() && matches!(self.verdict, Verdict::Contradicts(_))
     }
 
     /// The bucket's latest answer about a log.
@@ -149,25 +121,27 @@ impl StartCheck {
 
     /// What the latest comparison shows.
     pub fn finding(&self) -> Finding {
-        let verdict = match (self.verdict, self.twin) {
-            (Verdict::Agrees(id), Some(mark)) if self.doubt.is_none() => {
-                Verdict::Checked { id, mark }
-            }
-            (Verdict::Contradicts(_), _) if self.subject == Some(Subject::RunningLog) => {
-                self.verdict
-            }
-            _ => Verdict::Asking,
+        let is_running = self.subject == Some(Subject::RunningLog);
+        let verdict = match self.admitted {
+            Some(id) => Verdict::Agrees(id),
+            None if is_running && self.has_other_log() && !self.is_tolerated => self.verdict,
+            None => Verdict::Asking,
         };
         Finding {
             name: self.name,
-            id: self.id,
-            is_reset: self.is_reset,
             verdict,
         }
     }
 
     /// What to tell the operator, if the bucket cannot be compared.
     pub fn warning(&self) -> Option<String> {
+        if self.doubt == Some(Doubt::EarlierLog) {
+            return Some(format!(
+                "the store {} has entries of an earlier incarnation that this ledger never gave up, so that cluster \
+                 may be running; stop it, and see \"Two logs in one store\" in docs/archive.md",
+                self.name
+            ));
+        }
         let (count, why) = &self.failures;
         (self.subject.is_some() && *count >= BUCKET_FAILURES_TO_REPORT).then(|| {
             format!(
@@ -192,7 +166,7 @@ impl StartCheck {
             .finished
             .take_if(|it| is_settled(cx, replica, &it.0, it.1))
         {
-            self.judge(cx, replica, checked);
+            self.judge(cx, replica, target, checked);
         }
         let Some((subject, founding)) = self.subject.zip(cx.founding) else {
             return;
@@ -242,24 +216,20 @@ impl StartCheck {
     /// Begins afresh if there is another log to compare, or another store at the URL.
     fn follow(&mut self, cx: &Context, replica: ReplicaContext, target: &Target) {
         let had_hole = std::mem::replace(&mut self.has_hole, target.has_lost_uploads());
-        let lacked_mark = std::mem::replace(&mut self.lacks_mark, target.has_mark() == Some(false));
-        if self.id.is_some() && target.id().is_none()
-            || self.has_hole && !had_hole
-            || self.lacks_mark && !lacked_mark
-        {
-            self.is_reset = true;
+        // A bucket that has lost objects may have been swapped with a backup, which has the same ID.
+        if self.id.is_some() && target.id().is_none() || self.has_hole && !had_hole {
             self.admitted = None;
         }
-        if self.lacks_mark && !lacked_mark {
-            // A comparison must not give another store the mark of the one that was checked.
-            self.twin = None;
-        }
-        let is_unchecked = match target.id() {
-            Some(id) => !self.is_checked(id),
+        let is_in_doubt = self.doubt.is_some()
+            || self.failures.0 > 0
+            || target.is_forked()
+            || self.has_other_log();
+        let needs_comparing = match target.id() {
+            Some(id) => self.admitted != Some(id) || is_in_doubt,
             // A probe gives no ID for a bucket to which it cannot add this incarnation.
             None => target.is_failing() && !target.is_unreadable(),
         };
-        let running = (is_unchecked && replica.is_trusted).then_some(Subject::RunningLog);
+        let running = (needs_comparing && replica.is_trusted).then_some(Subject::RunningLog);
         let wanted = replica.uncleared_start.map(Subject::Start).or(running);
         let is_replaced = std::mem::replace(&mut self.id, target.id()) != self.id;
         if self.subject != wanted || is_replaced && running.is_some() {
@@ -301,6 +271,7 @@ impl StartCheck {
             from,
             own: OwnHashes::from(replica, from),
             epochs: replica.epochs().to_vec(),
+            loss_accepted_epochs: replica.marks().loss_accepted_epochs,
             history: connected.sources.store.clone(),
             buckets: readable.map(|it| it.1.archive().shared_bucket()).collect(),
             accepted_at: stores.disks_accepted_at(),
@@ -326,7 +297,7 @@ impl StartCheck {
         None
     }
 
-    fn judge(&mut self, cx: &Context, replica: ReplicaContext, checked: Checked) {
+    fn judge(&mut self, cx: &Context, replica: ReplicaContext, target: &Target, checked: Checked) {
         if self.subject != Some(checked.subject) {
             return;
         }
@@ -382,18 +353,20 @@ impl StartCheck {
         self.failures = failure
             .map(|why| (self.failures.0.saturating_add(1), why))
             .unwrap_or_default();
+        let is_running = checked.subject == Subject::RunningLog;
+        self.is_tolerated = is_running && target.is_recorded() && cx.levels.in_force() < Level::V6;
         match self.verdict {
-            Verdict::Agrees(id) => (self.admitted, self.is_reset) = (Some(id), false),
-            Verdict::Contradicts(_) => self.admitted = None,
+            Verdict::Agrees(id) => self.admitted = Some(id),
+            Verdict::Contradicts(id) => self.admitted = id.filter(|_| self.is_tolerated),
             _ => {}
         }
-        let is_in_use = checked.subject == Subject::RunningLog
-            && self
-                .id
-                .is_some_and(|it| self.is_checked(it) || self.admitted == Some(it));
+        let is_in_use = is_running && self.admits(target);
+        let is_lasting = self.failures.0 >= BUCKET_FAILURES_TO_REPORT
+            || self.has_other_log()
+            || self.doubt == Some(Doubt::EarlierLog);
         let pause = match self.verdict {
             // Each comparison lists a whole epoch, and this doubt may last for long.
-            _ if is_in_use && self.failures.0 >= BUCKET_FAILURES_TO_REPORT => LOG_RELIST_PERIOD,
+            _ if is_in_use && is_lasting => LOG_RELIST_PERIOD,
             Verdict::Agrees(_) | Verdict::Contradicts(_) => BUCKET_PROBE_PERIOD,
             _ => MAX_BUCKET_RETRY_WAIT,
         };
@@ -409,8 +382,8 @@ pub(super) fn is_closed(replica: ReplicaContext) -> bool {
     (replica.checkpoints.state_machine()).is_some_and(|it| it.stats().closed)
 }
 
-/// Whether a result that came at `since` can be judged. A backup may merely lag behind the bucket,
-/// so it waits for newer gossip.
+/// Whether a result that came at `since` can be judged. A backup or a deposed primary may merely lag
+/// behind the bucket, so it waits for newer gossip.
 fn is_settled(
     cx: &mut Context,
     replica: ReplicaContext,
@@ -423,7 +396,5 @@ fn is_settled(
     else {
         return true;
     };
-    end <= reach(cx, replica.log, replica.peers)
-        || replica.primary == Some(cx.me)
-        || cx.due(since + LOG_AHEAD_SETTLE)
+    end <= reach(cx, replica.log, replica.peers) || cx.due(since + LOG_AHEAD_SETTLE)
 }

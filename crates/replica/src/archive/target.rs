@@ -52,11 +52,11 @@ pub(super) struct Target {
     pub addresses: Option<Addresses>,
     /// Whether the last probe found that this replica has moved, and could not record that.
     has_old_addresses: bool,
-    /// What the last probe listed of this member's homes.
-    pub listed_homes: mendlog_archive::ListedHomes,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
-    /// Whether it has been compared with the log, and so may take uploads and be recorded.
+    /// Whether this process has compared it with the log.
+    pub is_compared: bool,
+    /// Whether the log or the anchors name it too, so that it may take uploads and be recorded.
     pub is_admitted: bool,
     probe: Probing,
     /// This replica's lineage, once it is known. See [`succession`](super::succession).
@@ -225,8 +225,8 @@ impl Target {
             identity,
             addresses: None,
             has_old_addresses: false,
-            listed_homes: Default::default(),
             id: None,
+            is_compared: false,
             is_admitted: false,
             probe: Probing::default(),
             lineage: None,
@@ -300,14 +300,14 @@ impl Target {
         self.lineage.is_some() && self.probed_lineage == self.lineage
     }
 
-    /// Has the audits look for this mark of the cluster's check.
-    pub fn set_mark(&mut self, cx: &Context, mark: Option<u64>) {
-        self.audit.set_mark(cx, mark);
+    /// Whether an audit has found a log in the bucket that is not this cluster's.
+    pub fn is_forked(&self) -> bool {
+        self.audit.outage().is_some()
     }
 
-    /// Whether the bucket has that mark, or needs none. It is `None` until an audit has looked.
-    pub fn has_mark(&self) -> Option<bool> {
-        self.audit.has_mark()
+    /// Whether the log records the store that is now at this URL.
+    pub fn is_recorded(&self) -> bool {
+        self.id.is_some() && self.id == self.wholeness.recorded_id()
     }
 
     /// How far this bucket's log is known to go.
@@ -367,7 +367,7 @@ impl Target {
         BucketStatus {
             name: self.name(),
             id,
-            is_compared: self.is_admitted,
+            is_compared: self.is_compared,
             health: self.reported_health(cx),
             lag: waited.map_or(Duration::ZERO, |waited| {
                 waited + backlog.waited_before_start(end)

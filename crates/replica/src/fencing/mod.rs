@@ -3,46 +3,45 @@
 //! | Question | Answered by | From |
 //! |---|---|---|
 //! | Is this disk of the cluster's ledger? | [`Founder`] | The peers' announcements, and the expected founding |
-//! | Are all our disks old, or has a restore replaced us? | `start` | The archive's stores, at a cold start |
-//! | Does a store that turns up later hold entries that we lack? | `checked` | Which stores have been compared since then |
-//! | Has such a store ended this clearance, or an earlier one? | `revocations` | The cold start that a revocation names |
+//! | Are all our disks old, or has a restore replaced us? | `gate`, from what `start`, `cold_start` and `stores` gather | The anchors and the stores |
+//! | Has a store ended this clearance, or an earlier one? | `revocations` | The cold start that a revocation names |
 //! | Is this peer's log ours? | `divergence`, `parting` | Hashes of the two logs at the same block |
 //! | Was a disk last used in a copy of the cluster? | `environment`, `lineage` | Where it has run, and the cold starts that it has seen |
 //! | Are all the blocks on this disk our log's? | `unknown_log` | What was there when its superblock was lost |
 
-mod checked;
+mod cold_start;
 mod divergence;
 mod environment;
 mod forks;
+mod gate;
 mod lineage;
 mod parting;
 mod revocations;
 mod start;
-mod start_waits;
 mod stores;
 mod unknown_log;
 
-use mendlog_base::{Head, Level, ReplicaId, View};
+use mendlog_base::{Head, ReplicaId, View};
 use mendlog_datadir::superblock::UsedBlocks;
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
 
+pub(crate) use cold_start::StartFacts;
 pub(crate) use divergence::{Check, Divergence, Inclusion, OwnLog};
 pub(crate) use environment::Environments;
 use lineage::Lineages;
+pub(crate) use start::Order;
 use start::Start;
-pub(crate) use start::StartFacts;
 pub(crate) use stores::Recorded;
 use unknown_log::UnknownLogNote;
 
-use crate::archive::{CheckedStore, Finding, NewStores};
+use crate::archive::Finding;
 use crate::cluster::founder::{self, Founder};
-use crate::cluster::gossip::Peers;
 use crate::context::Context;
-use crate::message::Body;
+use crate::message::{Body, Verdict};
 use crate::permits::Permit;
 use crate::superblock_writer::SuperblockWriter;
-use crate::{ArchiveConfig, Decision, Message, StopReason};
+use crate::{ArchiveConfig, Message, StopReason};
 use mendlog_datadir::Membership;
 
 /// Owns the decisions about whether this replica's cluster may serve at all.
@@ -69,7 +68,7 @@ impl Fencing {
         let state = superblock.state();
         Self {
             founder,
-            start: Start::new(state.continued_from, archive.addresses.is_some()),
+            start: Start::new(state.continued_from),
             divergence: Divergence::open(cx, state, !archive.buckets.is_empty()),
             environments,
             lineages: Lineages::open(cx, ledger, superblock.durable().reported().0),
@@ -106,10 +105,6 @@ impl Fencing {
     /// Records what an accepted message says about clearance, environments and lineages.
     pub fn hear(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
         self.lineages.hear(from, message);
-        self.start.set_upgraded(
-            from,
-            message.levels.offered.min(cx.offered) >= Level::EVIDENCE,
-        );
         match &message.body {
             Body::Environment(claim) => self.environments.on_claim(cx, from, message.boot, **claim),
             Body::Testimony(testimony) => self.lineages.on_testimony(from, message.boot, testimony),
@@ -142,27 +137,24 @@ impl Fencing {
     }
 
     /// Clears the view if it can be, and tells the peers. `facts` must be given while there is an
-    /// [uncleared start](Self::uncleared_start).
+    /// [uncleared start](Self::uncleared_start). `successor` is what the anchors say has replaced the cluster.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         is_caught_up: bool,
+        successor: Option<u64>,
         facts: Option<StartFacts>,
-        peers: &Peers,
         findings: impl Iterator<Item = Finding> + Clone,
-    ) {
+    ) -> Option<Order> {
         assert_eq!(facts.is_some(), self.uncleared_start().is_some());
-        if let Some(facts) = &facts {
-            self.start.review(cx, facts);
-        }
-        self.start.review_stores(cx, peers, findings);
-        if facts.is_some() || self.start.has_news(cx) {
-            self.start.announce(cx, is_caught_up, facts);
-        }
+        let order = self
+            .start
+            .poll(cx, is_caught_up, successor, facts, findings);
         assert!(
             !self.is_cleared() || self.halted_at().is_none(),
             "a halted replica is cleared"
         );
+        order
     }
 
     /// Whether the cluster has been cleared to serve since its last cold start, as far as this
@@ -171,39 +163,19 @@ impl Fencing {
         self.start.is_cleared()
     }
 
-    /// Each store that has been checked since the last cold start.
-    pub fn checked_stores(&self) -> &[CheckedStore] {
-        self.start.checked()
+    /// The processes that voted for the latest view.
+    pub fn voters(&self) -> &[BootId] {
+        self.start.voters()
     }
 
-    /// The stores that have agreed with this cold start's log for another member.
-    pub fn stores_agreed_elsewhere(&self) -> Vec<mendlog_archive::BucketId> {
-        self.start.agreed_elsewhere()
+    /// What each other voter last said of its stores, if it has said anything in a cleared view.
+    pub fn peers_stores(&self, cx: &Context) -> Vec<Option<&[(String, Verdict)]>> {
+        self.start.peers_stores(cx)
     }
 
-    /// Whether enough peers in this cold start are at home to vouch for this replica's move.
-    pub fn are_peers_at_home(&self, cx: &Context) -> bool {
-        self.start.are_peers_at_home(cx)
-    }
-
-    /// A store in which a peer has found that another machine stands for this member.
-    pub fn displaced_by(&self) -> Option<mendlog_ledger::StoreName> {
-        self.start.displaced_by()
-    }
-
-    /// What this cold start does about stores that are empty.
-    pub fn new_stores(&self) -> NewStores {
-        self.start.new_stores()
-    }
-
-    /// The stores that the operator has waived for this cold start.
-    pub fn waived_stores(&self) -> &[String] {
-        self.start.waived()
-    }
-
-    /// Whether the latest view has lost its clearance, so that its primary must resign.
+    /// Whether the latest view can never serve, so that its primary must resign.
     pub fn is_revoked(&self) -> bool {
-        self.start.is_revoked()
+        self.start.is_over()
     }
 
     /// Like [`Self::is_cleared`], with the reason.
@@ -224,10 +196,5 @@ impl Fencing {
     /// The length of the longest log that a store has contradicted, for the superblock.
     pub fn halted_at(&self) -> Option<u64> {
         self.start.halted_at()
-    }
-
-    /// Takes the operator's decision. Returns false if this replica is not waiting for it.
-    pub fn end_wait(&mut self, decision: &Decision) -> bool {
-        self.start.end_wait(decision)
     }
 }

@@ -186,7 +186,6 @@ impl MachineClaims {
 
     /// How many of these processes keep the peer name under which their machines last served. A cold
     /// start needs a witness set of them, since a snapshot of a state volume keeps the machine ID.
-    #[allow(dead_code, reason = "the gate is about to use it")]
     pub fn unrenamed(&self, cx: &Context, voters: &[BootId]) -> usize {
         let keeps_name = |&&boot: &&BootId| {
             if boot == cx.boot {

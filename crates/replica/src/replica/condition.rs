@@ -193,10 +193,6 @@ impl Replica {
             archive: self.support.upkeep.archiver().gossip(&self.cx),
             level: self.cx.levels.in_force(),
         };
-        let peers = self.support.cluster.peers();
-        self.support
-            .upkeep
-            .report_peer_stores(&mut self.cx, peers, checkpoints);
         self.support
             .cluster
             .peers_mut()

@@ -275,7 +275,6 @@ impl Replica {
             | Finished::NotesScrubbed(_)
             | Finished::FetchedFromArchive(_)
             | Finished::Archive(_)
-            | Finished::NoteWritten(NoteKind::Homes | NoteKind::Stores | NoteKind::PeerStores, _)
             | Finished::StatementsIndexed(_)
             | Finished::Listed(_) => {
                 let peers = support.cluster.peers();

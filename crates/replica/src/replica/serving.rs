@@ -1,15 +1,14 @@
 //! Gathers the facts from which [`Permits`] are decided, and routes the operator's decisions.
 
 use mendlog_archive::BucketId;
-use mendlog_base::{Head, Level};
-use mendlog_ledger::{StoreName, StoreState};
+use mendlog_base::{Head, MemberId};
 use mendlog_state::StateMachine;
 
 use super::Replica;
 use super::stalemate;
 use super::upkeep::Standing;
-use crate::archive::Subject;
-use crate::fencing::{Recorded, StartFacts};
+use crate::archive::{Serving, Subject};
+use crate::fencing::{Order, Recorded, StartFacts};
 use crate::message::Gossip;
 use crate::permits::{Facts, Permit, Permits};
 use crate::{Blocked, Decision, Role, Wait, WaitKind};
@@ -84,11 +83,8 @@ impl Replica {
 
     /// Passes the operator's decision to the part that waits for it. Returns false if none does.
     pub(super) fn end_wait(&mut self, decision: &Decision) -> bool {
-        if self.support.fencing.end_wait(decision) {
-            return true;
-        }
-        if decision.kind == WaitKind::Move {
-            return decision.subject.is_empty() && self.support.upkeep.accept_move();
+        if decision.kind == WaitKind::Store {
+            return self.drop_anchor(decision);
         }
         let wait = self.wait().or_else(|| self.time_wait());
         let is_awaited = wait.is_some_and(|wait| wait.decision == *decision);
@@ -106,52 +102,126 @@ impl Replica {
         is_awaited || ends_doubt
     }
 
-    /// Lets [`Fencing`](crate::fencing::Fencing) clear the view, or work out what it waits for.
+    /// Takes the operator's word that an anchor is lost, if it gives no answer and the cluster may do without it.
+    fn drop_anchor(&mut self, decision: &Decision) -> bool {
+        let url = &decision.subject;
+        let is_serving = self.support.fencing.is_cleared();
+        let stores = self.state_at_start().map(StateMachine::stores);
+        let archiver = self.support.upkeep.archiver_mut();
+        let facts = archiver.anchor_facts(&self.cx, stores.as_deref(), is_serving);
+        let is_known = facts.register.latest().is_some() || facts.is_store(url);
+        let is_awaited = self
+            .support
+            .permits
+            .wait()
+            .is_some_and(|it| it.decision == *decision);
+        let is_taken = !url.is_empty()
+            && facts.may_drop(url)
+            && (is_awaited || is_known && facts.is_missing(url));
+        if is_taken {
+            archiver.drop_anchor(&self.cx, url, is_serving);
+        }
+        is_taken
+    }
+
+    /// Lets [`Fencing`](crate::fencing::Fencing) rule on the view, and carries out what it orders.
     pub(super) fn poll_fencing(&mut self) {
         self.replication
             .resign_if_revoked(&mut self.cx, &mut self.support);
         self.requests.follow(self.replication.leadership());
-        let facts = self
-            .support
-            .fencing
-            .uncleared_start()
-            .map(|start| StartFacts {
-                is_anchored: self.replication.log().is_anchored()
-                    || self.support.cluster.active().is_some_and(|it| {
-                        self.replication.is_prefix_of(&self.cx, &self.support, it)
-                    }),
-                answers: self.start_to_check().map_or(Vec::new(), |it| {
-                    self.support
-                        .upkeep
-                        .archiver()
-                        .verdicts(self.cx.now, Subject::Start(it))
-                }),
-                recorded: self.recorded_stores(start),
-                whereabouts: self.support.upkeep.archiver().whereabouts(),
-                unsettled: self.support.upkeep.archiver().unsettled(self.cx.now),
-                has_other_wait: self.wait().is_some()
-                    || self.start_to_lead().is_some()
-                        && self
-                            .support
-                            .cluster
-                            .earliest_time(&self.cx, self.replication.log())
-                            .is_none(),
-            });
-        let was_uncleared = facts.is_some();
-        self.support.fencing.poll(
+        let start = self.support.fencing.uncleared_start();
+        let facts = start.map(|it| self.start_facts(it));
+        let archiver = self.support.upkeep.archiver();
+        let order = self.support.fencing.poll(
             &mut self.cx,
             self.replication.node().is_caught_up(),
+            archiver.successor(),
             facts,
-            self.support.cluster.peers(),
-            self.support.upkeep.archiver().findings(),
+            archiver.findings(),
         );
-        self.support
-            .upkeep
-            .set_checked_stores(self.support.fencing.checked_stores());
-        if was_uncleared != self.support.fencing.uncleared_start().is_some() {
-            // The archive has already been polled, and may now write. Or the primary must now resign.
+        match order {
+            Some(Order::Exit(successor)) => return self.supersede(successor),
+            Some(Order::Record(name, register)) => {
+                let mut facts = self.start_facts(start.expect("only a start is recorded"));
+                facts.anchors.register = register;
+                let time = self.support.cluster.clocks().own_wall();
+                let archiver = self.support.upkeep.archiver_mut();
+                archiver.record_start(&mut self.cx, name, facts.anchors, &facts.machines, time);
+            }
+            None => {}
+        }
+        self.review_anchors();
+        let fencing = &self.support.fencing;
+        let must_resign = fencing.is_revoked() && self.replication.leadership().is_some();
+        if must_resign || start.is_some() != fencing.uncleared_start().is_some() {
+            // The archive has already been polled, and may now write.
             self.cx.wake = self.cx.now;
         }
+    }
+
+    /// What this replica knows that bears on the uncleared view that began with the log `start`.
+    fn start_facts(&self, start: Head) -> StartFacts {
+        let Self {
+            cx,
+            support,
+            replication,
+            ..
+        } = self;
+        let archiver = support.upkeep.archiver();
+        let is_prefix = |it| replication.is_prefix_of(cx, support, it);
+        let stores = self.state_at_start().map(StateMachine::stores);
+        let lacks_time = || {
+            support
+                .cluster
+                .earliest_time(cx, replication.log())
+                .is_none()
+        };
+        StartFacts {
+            extends_own_log: replication.log().is_anchored()
+                || support.cluster.active().is_some_and(is_prefix),
+            answers: (self.start_to_check())
+                .map_or(Vec::new(), |it| archiver.verdicts(Subject::Start(it))),
+            recorded: self.recorded_stores(start),
+            anchors: archiver.anchor_facts(cx, stores.as_deref(), false),
+            machines: self.machines(),
+            keeps_names: support
+                .members
+                .machines()
+                .unrenamed(cx, support.fencing.voters())
+                >= cx.quorums.witnesses(),
+            has_other_wait: self.wait().is_some() || self.start_to_lead().is_some() && lacks_time(),
+        }
+    }
+
+    /// The machine of each member, as far as it is known.
+    fn machines(&self) -> Vec<(MemberId, u64)> {
+        let present = self.support.members.machines().present(&self.cx);
+        present
+            .iter()
+            .map(|(member, id)| (member, id.get()))
+            .collect()
+    }
+
+    /// Lets the archiver keep the anchors up to date, while this replica serves and has applied its view's log.
+    fn review_anchors(&mut self) {
+        if !self.support.upkeep.archiver().are_anchors_due(&mut self.cx) {
+            return;
+        }
+        let machines = self.machines();
+        let support = &mut self.support;
+        let is_serving = support.upkeep.archiver().is_up_to_date();
+        let state_machine = support.apply.state_machine().filter(|_| is_serving);
+        let serving = state_machine.map(|it| {
+            let serving = Serving {
+                is_primary: self.replication.leadership().is_some(),
+                peers_stores: support.fencing.peers_stores(&self.cx),
+                machines,
+                time: support.cluster.clocks().own_wall(),
+            };
+            (serving, it.stores())
+        });
+        let archiver = support.upkeep.archiver_mut();
+        archiver.review_anchors(&mut self.cx, support.cluster.peers(), serving);
     }
 
     /// The log to compare the stores with, if any. No store knows anything of a rehearsal's log.
@@ -176,24 +246,17 @@ impl Replica {
 
     fn recorded_stores(&self, start: Head) -> Option<Recorded> {
         let set = self.state_at_start()?.stores();
-        // A dropped store that is still in the settings takes uploads, which may be the only ones.
-        let buckets = &self.support.upkeep.archiver().config().buckets;
-        let is_in_settings = |name| buckets.iter().any(|it| StoreName::of(it.name()) == name);
-        let required = (set.records().iter())
-            .filter(|it| it.state != StoreState::Dropped || is_in_settings(it.name))
-            .filter(|_| self.start_to_check().is_some());
+        let required = set.required().filter(|_| self.start_to_check().is_some());
         // A plan clears the records, and the stores that they named may still hold payments.
         let was_cleared = set.records().is_empty()
             && set.revision() > 0
             && !self.state_at_start()?.stats().closed;
-        let mut stores = Vec::from_iter(required.map(|it| (it.name.to_string(), BucketId(it.id))));
-        if set.records().is_empty() {
-            stores = self.support.upkeep.archiver().left_out_stores(&self.cx);
-        }
         Some(Recorded {
-            stores,
-            is_complete: self.cx.levels.in_force() >= Level::FINALITY && !was_cleared
-                || start.blocks == 0,
+            stores: required
+                .map(|it| (it.name.to_string(), BucketId(it.id)))
+                .collect(),
+            is_closed: self.state_at_start()?.stats().closed,
+            is_complete: !was_cleared || start.blocks == 0,
         })
     }
 
@@ -203,13 +266,6 @@ impl Replica {
             is_cleared: self.support.fencing.is_cleared(),
             start_to_check: self.start_to_check(),
             can_judge_start: self.state_at_start().is_some(),
-            is_halted: (self.start_to_check())
-                .is_some_and(|it| Some(it.blocks) <= self.support.fencing.halted_at()),
-            agreed_elsewhere: self.support.fencing.stores_agreed_elsewhere(),
-            are_peers_at_home: self.support.fencing.are_peers_at_home(&self.cx),
-            displaced_by: self.support.fencing.displaced_by(),
-            new_stores: self.support.fencing.new_stores(),
-            waived: self.support.fencing.waived_stores().to_vec(),
             can_be_spared: self.can_be_spared(),
             wall: self.support.cluster.clocks().own_wall(),
         }

@@ -8,7 +8,6 @@ use mendlog_vsr::TrustLevel;
 use super::Replica;
 use super::life_cycle::Stage;
 use super::stalemate;
-use crate::archive::Unsettled;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
 use crate::request::{IdRoom, WindowRoom, budget_notice, undated_ids_notice, unverifiable_notice};
@@ -67,7 +66,6 @@ impl Replica {
                 return Some(OWN_DISK_FULL.into());
             }
             None if let Some(why) = self.why_unchecked() => return Some(why),
-            None if let Some(why) = self.why_unsettled() => why,
             None if let Some(why) = self.why_machines_object() => why,
             None if let Some(stalemate) =
                 self.replication.stalemate(&self.cx, &self.support.cluster) =>
@@ -180,24 +178,6 @@ impl Replica {
             unverifiable,
         ];
         notices.into_iter().flatten().collect()
-    }
-
-    /// Why this replica does not count toward a cold start, if the cause is where it runs.
-    fn why_unsettled(&self) -> Option<String> {
-        self.support.fencing.uncleared_start()?;
-        let advice = "see \"Moving a stopped cluster\" in docs/operations.md";
-        Some(match self.support.upkeep.archiver().unsettled(self.cx.now)? {
-            Unsettled::Moving => "this replica is recording its move in the archive, which takes about ten seconds".into(),
-            Unsettled::Unconfirmed(_) => return None,
-            Unsettled::Displaced(store) => format!(
-                "the store {store} says that this member lives on another machine, with another disk, so this machine \
-                 has been left behind; {advice}"
-            ),
-            Unsettled::Copied(store) => format!(
-                "the store {store} shows that this ledger is being served at other addresses, so this is a copy of \
-                 the cluster; {advice}"
-            ),
-        })
     }
 
     /// Why no view forms, if the cause is what the machines remember apart from their disks.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Position, ReplicaId, View};
 use mendlog_datadir::superblock::{Critical, State};
 use mendlog_state::Epoch;
-use mendlog_store::{Address, NoteKind};
+use mendlog_store::Address;
 use mendlog_vsr::Node;
 
 use self::statement_indexing::StatementIndexing;
@@ -50,18 +50,6 @@ pub(super) struct Standing {
     pub start_to_check: Option<Head>,
     /// Whether the state machine has applied that log.
     pub can_judge_start: bool,
-    /// Whether a store has contradicted that log.
-    pub is_halted: bool,
-    /// The stores that the operator has waived for it.
-    pub waived: Vec<String>,
-    /// The stores that have agreed with it for another member.
-    pub agreed_elsewhere: Vec<mendlog_archive::BucketId>,
-    /// Whether enough peers are at home to vouch for this replica's move.
-    pub are_peers_at_home: bool,
-    /// A store in which a peer has found another machine in this member's place.
-    pub displaced_by: Option<mendlog_ledger::StoreName>,
-    /// What the start does about stores that are empty.
-    pub new_stores: crate::archive::NewStores,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
     /// The time on this replica's own clock.
@@ -72,7 +60,6 @@ impl Upkeep {
     /// Resumes the scrub, and the search for whatever the superblock records as lost.
     pub fn new(cx: &mut Context, state: &State, mut archiver: Archiver) -> Self {
         archiver.resume_loss(state.lost_in_archive);
-        archiver.read_notes(cx);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(cx, state.scrubbed);
         if let Some(loss) = state.critical.loss {
@@ -143,28 +130,9 @@ impl Upkeep {
         self.scrubber.restart(cx);
     }
 
-    /// Tells the archiver which stores need no comparison with the log.
-    pub fn set_checked_stores(&mut self, checked: &[crate::archive::CheckedStore]) {
-        self.archiver.set_checked(checked);
-    }
-
-    /// Takes the operator's word that this replica has moved. Returns false if it has no move to make.
-    pub fn accept_move(&mut self) -> bool {
-        self.archiver.accept_move()
-    }
-
-    /// Notes which members have had a store that this replica lacks, and tells the peers.
-    pub fn report_peer_stores(
-        &mut self,
-        cx: &mut Context,
-        peers: &Peers,
-        checkpoints: &CheckpointSet,
-    ) {
-        let own = self.archiver.store_ids();
-        let gossiped = self.archiver.gossip(cx).store_ids();
-        if let Some(peer_stores) = self.archiver.peer_stores_mut() {
-            peer_stores.poll(cx, peers, checkpoints, &own, &gossiped);
-        }
+    /// The archive, for whoever tells it what to write to the anchors.
+    pub fn archiver_mut(&mut self) -> &mut Archiver {
+        &mut self.archiver
     }
 
     /// Adjusts the budget to the latest commit latency.
@@ -194,13 +162,8 @@ impl Upkeep {
         peers: &mut Peers,
     ) {
         match body {
-            Body::BucketNews(id, news) => self.archiver.on_news(cx, from, id, news),
-            Body::PeerStores(report) => {
-                let own = self.archiver.store_ids();
-                if let Some(peer_stores) = self.archiver.peer_stores_mut() {
-                    peer_stores.on_report(cx, peers, &own, from, report);
-                }
-            }
+            Body::BucketNews(id, news) => self.archiver.on_news(cx, id, news),
+            Body::PeerStores(_) => {}
             Body::RequestBlocks(request) => self.on_request_blocks(cx, log, peers, from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer
@@ -294,19 +257,7 @@ impl Upkeep {
                         apply.checkpoints().report(cx, repairer, damage)
                     }
                     Some(Discovery::Superseded(by)) => return Some(StopReason::Superseded(by)),
-                    Some(Discovery::Displaced) => return Some(StopReason::Displaced),
                     _ => {}
-                }
-            }
-            Finished::NoteWritten(NoteKind::Homes, result) => {
-                self.archiver.on_homes_written(cx, result)
-            }
-            Finished::NoteWritten(NoteKind::Stores, result) => {
-                self.archiver.on_stores_written(cx, result)
-            }
-            Finished::NoteWritten(NoteKind::PeerStores, result) => {
-                if let Some(peer_stores) = self.archiver.peer_stores_mut() {
-                    peer_stores.on_written(cx, result);
                 }
             }
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
@@ -354,12 +305,6 @@ impl Upkeep {
             applied: apply.applied(),
             uncleared_start: standing.start_to_check,
             can_judge_start: standing.can_judge_start,
-            is_halted: standing.is_halted,
-            agreed_elsewhere: &standing.agreed_elsewhere,
-            are_peers_at_home: standing.are_peers_at_home,
-            displaced_by: standing.displaced_by,
-            new_stores: standing.new_stores,
-            waived: &standing.waived,
             would_prune: self.pruner.would_prune(apply.checkpoints()),
             can_be_spared: standing.can_be_spared,
             wall: standing.wall,

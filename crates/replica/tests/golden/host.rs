@@ -94,7 +94,7 @@ impl Host {
                 keep: Duration::MAX,
                 scratch: None,
                 addresses: None,
-                machine: None,
+                anchor: None,
             },
             key_seed: KeySeed([7; 32]),
             uptime: None,

@@ -16,6 +16,7 @@
 //! give it a [`Setup`] with [`Trace::Everything`](crate::Trace).
 
 mod advice;
+mod anchors;
 mod archive;
 mod assertions;
 mod calls;

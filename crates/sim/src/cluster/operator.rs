@@ -68,16 +68,6 @@ impl Cluster {
         self
     }
 
-    /// Asserts that the cluster waits for a store, and refuses writes and reads. Then waives each such store.
-    #[track_caller]
-    pub fn waive_stores(&mut self) -> &mut Self {
-        self.assert_waits(WaitKind::Store).end_wait(WaitKind::Store);
-        if self.find_wait(WaitKind::Store).is_some() {
-            self.end_wait(WaitKind::Store);
-        }
-        self
-    }
-
     /// From now on, the operator ends every wait of this kind that has a cause, within half a second.
     pub fn always_end_waits(&mut self, kind: WaitKind) -> &mut Self {
         self.operator.kinds.push(kind);
@@ -86,7 +76,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn run_until_waiting(&mut self, kind: WaitKind) -> (u8, Wait) {
+    pub(super) fn run_until_waiting(&mut self, kind: WaitKind) -> (u8, Wait) {
         let what = format!("the cluster has a wait of the kind {kind:?}");
         self.run_until(&what, |cluster| cluster.find_wait(kind).is_some());
         self.find_wait(kind).expect("there is one")
@@ -110,7 +100,8 @@ impl Cluster {
                         Guarantee::Live,
                         "a quorum of clocks has always been right, and yet {wait}"
                     ),
-                    WaitKind::Store if !self.needs_waiver(&wait.decision.subject) => continue,
+                    WaitKind::Store if !self.may_start_cold() => continue,
+                    WaitKind::Store if !self.attend_to_anchors(&wait) => continue,
                     _ => {}
                 }
                 self.world.call(replica, Call::EndWait(wait.decision));
@@ -160,15 +151,13 @@ impl Cluster {
         (replica, self.world.machines[replica.index()].boots())
     }
 
-    /// Whether a store is faulty, and enough processes have yet to serve for a view to start cold.
-    /// The cluster must end any other wait for a store by itself.
-    fn needs_waiver(&self, store: &str) -> bool {
+    /// Whether enough processes have yet to serve for a view to start cold. The cluster must end any
+    /// other wait for a store by itself.
+    fn may_start_cold(&self) -> bool {
         let setup = &self.world.setup;
         let processes = self.running().iter().map(|it| self.process_of(it));
         let new = processes.filter(|it| !self.operator.served.contains(it));
-        let mut buckets = self.world.buckets.iter();
         new.count() >= 2 * setup.quorum() - usize::from(setup.replicas)
-            && buckets.any(|it| it.name == store && it.service().is_faulty())
     }
 
     fn has_unsound_disk(&self) -> bool {

@@ -230,7 +230,9 @@ impl World {
         let mut keys = self.buckets.iter().flat_map(|it| it.keys("-superseded"));
         let mut buckets = self.buckets.iter();
         let is_misled = buckets.any(|it| it.is_diverted_to_key(me, "-superseded"));
-        (keys.next().is_some() || is_misled) && self.restored.is_none_or(is_later)
+        let is_anchored = (self.register())
+            .is_some_and(|it| it.records().any(|it| it.incarnation == incarnation));
+        (keys.next().is_some() || is_misled || is_anchored) && self.restored.is_none_or(is_later)
     }
 
     /// Checks a restore plan against what was really committed, and resets the checkers to the

@@ -12,7 +12,9 @@ use mendlog_replica::{Call, Event, Reply};
 use mendlog_store::{Address, FileName, LedgerId, TableKind};
 
 use crate::check::{Guarantee, ensure};
-use crate::{BucketLie, Cluster, Fault, Rng, Setup, World, micros, millis, seconds};
+use crate::{
+    BucketLie, Cluster, Fault, Rng, Setup, SimulatedBucket, World, micros, millis, seconds,
+};
 
 /// How long a call to a hung bucket takes to time out. It is shorter than the real timeout, to keep
 /// runs short.
@@ -21,13 +23,14 @@ const HANG: Duration = seconds(4);
 /// is a fresh epoch to archive. That is done only if an epoch has at most this many blocks.
 const SHORT_EPOCH_BLOCKS: u32 = 64;
 
-const LIES: [(BucketLie, Fault); 6] = [
+const LIES: [(BucketLie, Fault); 7] = [
     (BucketLie::LostPut, Fault::LostPut),
     (BucketLie::GarbledPut, Fault::GarbledPut),
     (BucketLie::UnacknowledgedPut, Fault::UnacknowledgedPut),
     (BucketLie::GarbledGet, Fault::GarbledGet),
     (BucketLie::FalseNotFound, Fault::FalseNotFound),
     (BucketLie::StaleList, Fault::StaleList),
+    (BucketLie::LatePut, Fault::UnacknowledgedPut),
 ];
 
 /// Injects faults into the buckets. It has its own random number generator, so that bucket faults
@@ -54,10 +57,13 @@ impl BucketFaults {
         }
     }
 
-    /// Draws each bucket's speed, and occasionally fills the first bucket with another ledger's
+    /// Draws a third anchor and each bucket's speed, and occasionally fills the first bucket with another ledger's
     /// objects.
     pub(super) fn prepare(&mut self, world: &mut World) {
-        for bucket in &world.buckets {
+        if world.buckets.len() == 2 && self.rng.one_in(2) {
+            world.add_anchor();
+        }
+        for bucket in world.buckets.iter().chain(&world.anchor) {
             let mut service = bucket.service();
             service.latency = self.rng.span(micros(100), millis(8));
             service.timeout = HANG;
@@ -82,8 +88,9 @@ impl BucketFaults {
         if world.buckets.is_empty() || self.rng.one_in(2) {
             return;
         }
-        let nth = self.rng.below(world.buckets.len());
-        let bucket = world.buckets[nth].clone();
+        let all = Vec::from_iter(world.buckets.iter().chain(&world.anchor).cloned());
+        let nth = self.rng.below(all.len());
+        let bucket = all[nth].clone();
         if !bucket.service().heals_when_needed {
             // `heals_when_needed` is cleared once a replica has needed this bucket to recover
             // pruned history. From then on the bucket must stay healthy, so inject no more faults
@@ -115,10 +122,13 @@ impl BucketFaults {
             }
             // Never destroy objects in the last bucket. Pruned history exists only in the buckets,
             // and Durable needs one copy of each entry, so one bucket must keep all its objects.
+            // Only a plan could do without most of the anchors.
             5 | 6
-                if nth + 1 < world.buckets.len() && bucket.service().foreign_objects.is_none() =>
+                if nth + 1 != world.buckets.len()
+                    && bucket.service().foreign_objects.is_none()
+                    && world.can_spare_anchor(&bucket) =>
             {
-                self.destroy(world, nth)
+                self.destroy(&bucket)
             }
             _ => {
                 bucket.heal();
@@ -128,8 +138,7 @@ impl BucketFaults {
         world.inject(fault, format_args!("bucket {nth}"));
     }
 
-    fn destroy(&mut self, world: &World, nth: usize) -> Fault {
-        let bucket = &world.buckets[nth];
+    fn destroy(&mut self, bucket: &SimulatedBucket) -> Fault {
         let count = self.rng.scale(1..=20) as usize;
         let keys = self.rng.several(count, bucket.keys(""));
         match self.rng.below(4) {
@@ -155,7 +164,7 @@ impl BucketFaults {
 
 /// Ends the buckets' outages and wrong answers, and empties any bucket that holds another ledger.
 pub(super) fn heal_buckets(world: &mut World) {
-    for bucket in &world.buckets {
+    for bucket in world.buckets.iter().chain(&world.anchor) {
         bucket.heal();
         if bucket.service().foreign_objects.take().is_some() {
             bucket.objects.with_objects(|objects| objects.clear());

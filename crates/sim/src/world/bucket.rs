@@ -17,6 +17,9 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Rng, millis, seconds};
 
+/// The prefix of the keys of an anchor's objects.
+pub const ANCHOR_KEYS: &str = "mendlog-anchor/";
+
 /// A way in which one call to a bucket can mislead its caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BucketLie {
@@ -32,6 +35,8 @@ pub enum BucketLie {
     FalseNotFound,
     /// A listing leaves out some keys.
     StaleList,
+    /// A put of an anchor's object times out, and is stored during some later call.
+    LatePut,
 }
 
 /// A bucket that all replicas share.
@@ -83,6 +88,10 @@ pub struct Service {
     pub heals_when_needed: bool,
     /// The replicas that reach another store under this bucket's name, each with that store.
     diverted: BTreeMap<ReplicaId, Arc<MemoryBucket>>,
+    /// The keys of the objects that were garbled as they were put.
+    pub(crate) garbled: BTreeSet<String>,
+    /// The puts that have timed out, and have yet to arrive.
+    late: Vec<(String, Bytes)>,
     pub(super) time_spent: Duration,
     rng: Rng,
 }
@@ -113,6 +122,8 @@ impl SimulatedBucket {
             foreign_objects: None,
             heals_when_needed: false,
             diverted: BTreeMap::new(),
+            garbled: BTreeSet::new(),
+            late: Vec::new(),
             time_spent: Duration::ZERO,
             rng: Rng::new(seed ^ u64::from(number + 1) << 56),
         };
@@ -134,6 +145,16 @@ impl SimulatedBucket {
             bucket: self.clone(),
             replica,
         })
+    }
+
+    /// A connection to the real objects, under this bucket's name, that no fault or delay touches.
+    pub fn faultless_link(&self) -> Arc<dyn Bucket> {
+        let twin = Self {
+            objects: self.objects.clone(),
+            name: self.name.clone(),
+            ..Self::new(0, 0)
+        };
+        Arc::new(twin).link(ReplicaId(0))
     }
 
     /// Makes these replicas reach a new, empty store in place of this one, as they would through a
@@ -164,6 +185,7 @@ impl SimulatedBucket {
     /// removes every object.
     pub fn remove(&self, pattern: &str) -> Vec<(String, Bytes)> {
         self.service().is_harmed = true;
+        self.service().late.clear();
         self.objects.with_objects(|objects| {
             objects
                 .extract_if(.., |key, _| key.contains(pattern))
@@ -287,6 +309,10 @@ impl BucketLink {
             return Err(Outage::new(OutageCause::Unreachable, "the call timed out"));
         }
         service.time_spent += latency;
+        if !service.late.is_empty() && service.rng.one_in(30) {
+            let (key, bytes) = service.late.remove(0);
+            _ = self.bucket.objects.put(&key, bytes, PutMode::Create);
+        }
         match service
             .outage
             .filter(|&cause| is_put || cause != OutageCause::Full)
@@ -329,12 +355,18 @@ impl Bucket for BucketLink {
         if service.lies(BucketLie::LostPut) {
             return Ok(());
         }
+        if key.starts_with(ANCHOR_KEYS) && service.lies(BucketLie::LatePut) {
+            service.late.push((key.to_owned(), bytes));
+            return Err(Outage::new(OutageCause::Unreachable, "the call timed out").into());
+        }
         // Garble only puts that create an object. Garbling an overwrite would destroy a good
         // object, which is a separate kind of fault.
-        if mode == PutMode::Create && service.lies(BucketLie::GarbledPut) {
+        let is_garbled = mode == PutMode::Create && service.lies(BucketLie::GarbledPut);
+        if is_garbled {
             bytes = service.garble(&bytes);
         }
         self.bucket.objects.put(key, bytes, mode)?;
+        service.garbled.extend(is_garbled.then(|| key.to_owned()));
         service.unreadable.remove(key);
         if service.lies(BucketLie::UnacknowledgedPut) {
             return Err(Outage::new(OutageCause::Unreachable, "the connection was reset").into());

@@ -80,7 +80,8 @@ impl World {
             Level::NEWEST => WireVersion::NEWEST,
             _ => WireVersion::OLDEST,
         };
-        message.since() <= spoken
+        // Such a process runs this release's cold start, which needs to know the machines.
+        message.since() <= spoken || message.kind() == "machine"
     }
 
     /// After a replica has been polled, checks the compatibility level that its data requires and

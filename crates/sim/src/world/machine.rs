@@ -371,7 +371,8 @@ impl World {
         }
         self.trace(format_args!("r{me} starts"));
         let buckets = self.buckets.iter().filter(|_| !self.omits_archive);
-        let buckets = buckets.map(|bucket| bucket.link(me)).collect();
+        let buckets = Vec::from_iter(buckets.map(|bucket| bucket.link(me)));
+        let anchor = self.anchor.as_ref().filter(|_| buckets.len() == 2);
         let archive = ArchiveConfig {
             buckets,
             keep: self.setup.keep,
@@ -379,7 +380,7 @@ impl World {
                 room: self.replay_room,
             })),
             addresses: None,
-            machine: None,
+            anchor: anchor.map(|it| it.link(me)),
         };
         let offered = self.machine(me).offered;
         let seed = self.rng.any();

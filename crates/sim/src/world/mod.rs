@@ -31,7 +31,7 @@ use mendlog_replica::{
 use mendlog_store::{Address, ClusterId, FileName, TableKind};
 
 use archive_checker::ArchiveChecker;
-pub use bucket::{BucketLie, Service, SimulatedBucket};
+pub use bucket::{ANCHOR_KEYS, BucketLie, Service, SimulatedBucket};
 use levels::LevelChecker;
 pub use machine::{CrashKind, DiskCondition, Identity, Image, Machine};
 pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
@@ -96,6 +96,8 @@ pub struct World {
     pub network: Network,
     /// The archive's buckets. A replica uses the buckets that are in this list when it starts.
     pub buckets: Vec<Arc<SimulatedBucket>>,
+    /// The anchor that holds no data. A replica uses it if it has two buckets.
+    pub anchor: Option<Arc<SimulatedBucket>>,
     /// Whether replicas that start from now on are given no archive.
     pub omits_archive: bool,
     /// How a replay of an archived epoch fits in the memory of replicas that start from now on.
@@ -160,6 +162,7 @@ impl World {
             omits_archive: false,
             replay_room: Some(ReplayRoom::Beside),
             stalled_job: None,
+            anchor: None,
             buckets: (0..setup.buckets)
                 .map(|number| Arc::new(SimulatedBucket::new(number, setup.seed)))
                 .collect(),
@@ -746,11 +749,11 @@ impl World {
             process.write_order.on_reread();
             machine.limit_destroyed_writes();
         }
-        take_bucket_time(&self.buckets);
+        take_bucket_time(self.buckets.iter().chain(&self.anchor));
         machine.disk.drive().job_writes = Some(Vec::new());
         let earlier_flushes = machine.disk.drive().flushes;
         let done = Box::new(job.run());
-        let bucket_time = take_bucket_time(&self.buckets);
+        let bucket_time = take_bucket_time(self.buckets.iter().chain(&self.anchor));
 
         let mut drive = machine.disk.drive();
         let (calls, blocks) = drive.take_work();
@@ -821,9 +824,8 @@ impl World {
 }
 
 /// The time that calls to the buckets have taken since this was last called.
-fn take_bucket_time(buckets: &[Arc<SimulatedBucket>]) -> Duration {
+fn take_bucket_time<'a>(buckets: impl Iterator<Item = &'a Arc<SimulatedBucket>>) -> Duration {
     buckets
-        .iter()
         .map(|bucket| std::mem::take(&mut bucket.service().time_spent))
         .sum()
 }

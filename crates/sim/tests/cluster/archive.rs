@@ -186,10 +186,7 @@ fn a_failing_bucket_delays_no_payment_of_a_running_cluster_and_then_catches_up()
         assert!(time_payments(&mut cluster) < usual.mul_f64(1.1));
         run_until_health(&mut cluster, cause.label());
         assert!(cluster.archive_status(C).lag > seconds(3));
-        cluster.reboot(ALL);
-        if cause != OutageCause::Full {
-            cluster.waive_stores();
-        }
+        cluster.reboot(ALL).lend_stores_to_the_start();
         let restarted = cluster.world.now();
         assert!(cluster.assert_serves().world.now() < restarted + seconds(2));
         run_until_health(&mut cluster, cause.label());
@@ -296,7 +293,7 @@ fn nothing_is_written_to_another_ledgers_bucket() {
         let mut cluster = Cluster::formatted(Setup::of(6));
         cluster.world.buckets = vec![bucket.clone()];
 
-        cluster.start(ALL).waive_stores().assert_serves();
+        cluster.start(ALL).drop_awaited_anchor().assert_serves();
 
         run_until_health(&mut cluster, "foreign");
         cluster.run_for(seconds(5));
@@ -867,7 +864,7 @@ fn the_operator_can_accept_the_loss_of_archived_entries() {
         |cluster, nth, x| _ = remove_block(cluster, nth, x),
         |cluster, nth, _| _ = cluster.bucket(nth).remove(""),
     ];
-    for lose in losses {
+    for (lose, is_emptied) in losses.into_iter().zip([false, true]) {
         let (mut cluster, x) = pruned();
         lose(&cluster, 0, x);
         lose(&cluster, 1, x);
@@ -897,7 +894,14 @@ fn the_operator_can_accept_the_loss_of_archived_entries() {
             let buckets = cluster.archive_status(A).buckets;
             buckets.iter().all(|it| it.health.label() == "healthy")
         });
-        cluster.reboot(ALL).assert_serves().scrub(C);
+        for url in ["sim://0", "sim://1"] {
+            assert_eq!(cluster.try_drop_anchor(url), is_emptied);
+        }
+        cluster
+            .run_for(seconds(3))
+            .reboot(ALL)
+            .assert_serves()
+            .scrub(C);
         assert_eq!(pay_once(cluster.run_for(seconds(20))), Ok(()));
     }
 }

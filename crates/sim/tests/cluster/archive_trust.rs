@@ -152,16 +152,16 @@ fn private_directories_are_not_reported_as_one_healthy_store() {
 }
 
 #[test]
-fn a_longer_log_that_a_copy_uploaded_is_reported_and_does_not_stop_the_upload() {
+fn a_longer_log_that_a_copy_uploaded_halts_the_cluster_until_a_plan_gives_it_up() {
     let (mut cluster, theirs) = cluster_and_copys_objects(one_bucket(), 20);
 
     add_objects(&cluster, 0, theirs);
 
     cluster.run_for(seconds(5));
-    assert_eq!(ALL.map(|it| health(&cluster, it)), ["forked"; 6]);
-    cluster.reboot([C]).commit_blocks(25).run_for(seconds(5));
+    cluster.assert_waits(WaitKind::OldDisks);
+
     assert!(has_whole_log(&cluster, 0));
-    assert_eq!(cluster.bucket(0).keys("-forked").len(), 1);
+
     cluster
         .reboot(ALL)
         .assert_waits(WaitKind::OldDisks)
@@ -275,7 +275,11 @@ fn a_store_that_refuses_writes_is_still_read() {
     cluster.forbid_last_resorts();
     cluster.bucket(0).service().outage = Some(OutageCause::Full);
 
-    cluster.reboot(ALL).commit_blocks(2).run_for(seconds(8));
+    cluster
+        .reboot(ALL)
+        .lend_stores_to_the_start()
+        .commit_blocks(2)
+        .run_for(seconds(8));
 
     assert_eq!(ALL.map(|it| health(&cluster, it)), ["full"; 6]);
     cluster.assert_holds(paid);
@@ -448,7 +452,7 @@ fn lost_manifests_are_recomputed_from_one_store_while_the_other_is_empty_or_down
         cluster
             .start(ALL)
             .run_for(seconds(15))
-            .waive_stores()
+            .drop_awaited_anchor()
             .assert_serves()
             .assert_holds(paid);
     }
@@ -491,7 +495,7 @@ fn lost_manifests_are_recomputed_past_a_damaged_log_block_that_no_store_can_supp
     let location = cluster.world.truth.location(&block);
     cluster.damage_block(ALL, location, Corruption::FlipBit);
 
-    cluster.run_for(seconds(20)).waive_stores();
+    cluster.run_for(seconds(20)).lend_stores_to_the_start();
     cluster.assert_serves().assert_holds(paid);
     assert!(!cluster.has_event(|it| matches!(it, Event::Recomputing(Position(0)))));
 }
@@ -650,8 +654,9 @@ fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_cho
     // The copy's log is the longer, and has the only epoch markers.
     let (mut cluster, theirs) = cluster_and_copys_objects(setup, 40);
     let paid = cluster.commit(transfer(1, 2, 100));
+
+    let last = cluster.assert_archived().commit(transfer(1, 2, 5));
     add_objects(cluster.assert_archived(), 0, theirs);
-    let last = cluster.run_for(seconds(5)).commit(transfer(1, 2, 5));
     let real = last_committed_hash(&cluster);
     cluster.run_for(seconds(5)).destroy_all_disks();
     let sources = cluster.restore_sources([]);
@@ -936,7 +941,7 @@ fn a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry() {
         .run_for(seconds(5))
         .crash([D, E, F]);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    cluster.start(ALL).waive_stores();
+    cluster.start(ALL).lend_stores_to_the_start();
 
     for _ in 0..6 {
         assert_eq!(pay(cluster.run_for(seconds(3))), Err(Rejection::DataLoss));
@@ -956,7 +961,10 @@ fn disks_that_remember_a_lost_archived_entry_can_be_recovered() {
 
     cluster.crash(ALL).wipe([D, E, F]).recover(ALL);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    cluster.start(ALL).waive_stores().run_for(seconds(3));
+    cluster
+        .start(ALL)
+        .lend_stores_to_the_start()
+        .run_for(seconds(3));
     assert_eq!(pay(&mut cluster), Err(Rejection::DataLoss));
     cluster.bucket(0).heal();
     add_objects(cluster.crash(ALL), 0, objects);
@@ -984,11 +992,13 @@ fn a_loss_that_one_replica_remembers_stops_no_payment_during_an_outage() {
 fn a_wrong_url_on_every_replica_is_mended_by_the_right_one() {
     let (mut cluster, paid) = pruned(1);
     let real = cluster.crash(ALL).bucket(0).remove("");
-    assert_eq!(
-        pay(cluster.start(ALL).waive_stores().run_for(seconds(30))),
-        Err(Rejection::DataLoss)
+    assert_eq!(pay(cluster.start(ALL).run_for(seconds(30))), Err(WAITING));
+    assert!(
+        cluster
+            .status(B)
+            .trouble
+            .contains("check that it is mounted")
     );
-    assert!(cluster.status(B).trouble.contains("check that --archive"));
 
     cluster.crash(ALL).bucket(0).remove("");
     add_objects(&cluster, 0, real);
@@ -1029,12 +1039,17 @@ fn a_cluster_that_may_be_on_old_disks_answers_no_read() {
 #[test]
 fn old_disks_that_have_logged_something_still_refuse_payments_after_a_power_cut() {
     let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
-    add_objects(cluster.crash(ALL), 0, later);
+    // A backup of the store answers for it at the start.
+    cluster.crash(ALL);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
     assert_eq!(
-        pay(cluster.start(ALL).waive_stores().run_for(seconds(2))),
+        pay(cluster
+            .start(ALL)
+            .lend_stores_to_the_start()
+            .run_for(seconds(2))),
         Ok(())
     );
+    add_objects(&cluster, 0, later);
     cluster.bucket(0).heal();
     assert_eq!(pay(cluster.run_for(seconds(10))), Err(WAITING));
 
@@ -1062,10 +1077,12 @@ fn old_disks_are_noticed_even_if_the_store_first_answers_after_several_checkpoin
         ..archived(6, Duration::MAX)
     };
     let (mut cluster, later) = cluster_and_copys_objects(setup, 20);
-    add_objects(cluster.crash(ALL), 0, later);
+    // A backup of the store answers for it at the start.
+    cluster.crash(ALL);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    pass_epochs(cluster.start(ALL).waive_stores(), 2);
+    pass_epochs(cluster.start(ALL).lend_stores_to_the_start(), 2);
 
+    add_objects(&cluster, 0, later);
     cluster.bucket(0).heal();
 
     assert_eq!(pay(cluster.run_for(seconds(10))), Err(WAITING));

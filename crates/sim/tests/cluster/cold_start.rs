@@ -11,7 +11,7 @@ use mendlog_offline::restore::{History, Plan, Sequential, Settings};
 use mendlog_replica::{
     Call, Decision, Lane, Rejection, Reply, StopReason, Unavailability, WaitKind,
 };
-use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
+use mendlog_sim::{ANCHOR_KEYS, Cluster, Messages, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
 use crate::fixtures::*;
@@ -125,14 +125,20 @@ pub fn restart_in_turn(cluster: &mut Cluster) -> &mut Cluster {
 }
 
 #[test]
-fn no_restart_or_timer_ends_the_wait_for_a_store_and_a_waiver_lasts_for_one_start() {
+fn no_restart_timer_or_command_ends_the_wait_for_a_sole_store() {
     for silence in &SILENCES[..3] {
         let mut cluster = stopped();
         silence(&cluster);
         cluster.start(ALL).run_for(seconds(120));
         restart_in_turn(cluster.assert_waits(WaitKind::Store)).assert_waits(WaitKind::Store);
 
-        cluster.end_wait(WaitKind::Store).assert_serves();
+        assert!(!cluster.try_drop_anchor("sim://0"));
+        cluster
+            .assert_waits(WaitKind::Store)
+            .bucket(0)
+            .end_diversions();
+        cluster.bucket(0).heal();
+        cluster.assert_serves();
 
         silence(cluster.crash(ALL));
         cluster.start(ALL).assert_waits(WaitKind::Store);
@@ -175,7 +181,8 @@ fn a_waiting_cluster_answers_no_retry_or_feed_and_logs_signs_and_uploads_nothing
             "unknown"
         );
     }
-    assert_eq!(cluster.end_wait(WaitKind::Store).write(&request), receipt);
+    cluster.bucket(0).end_diversions();
+    assert_eq!(cluster.write(&request), receipt);
     cluster.run_until("the hold expires", |it| it.status(A).open_holds == 0);
 }
 
@@ -197,22 +204,25 @@ fn a_cold_start_waits_for_every_store_and_serves_unaided_when_the_last_answers()
         Ok(Reply::WaitEnded { was_waiting: false })
     );
 
-    // No one replica reaches both stores.
+    // Only one replica reaches both stores, and it is not the primary.
+    let primary = cluster.primary();
+    let backup = cluster.all_but([primary])[3];
     cluster.bucket(1).heal();
-    cluster.bucket(0).service().hangs_for = replicas([A, B, C]);
-    cluster.bucket(1).service().hangs_for = replicas([D, E, F]);
+    cluster.bucket(0).service().hangs_for = replicas(cluster.all_but([backup]));
 
-    cluster.assert_serves();
+    cluster.run_for(seconds(40)).assert_serves();
 }
 
 #[test]
 fn a_recorded_store_is_awaited_even_if_the_settings_leave_it_out() {
     let mut cluster = stopped();
-    cluster.world.buckets.clear();
+    let stores = std::mem::take(&mut cluster.world.buckets);
 
     cluster.start(ALL).assert_waits(WaitKind::Store);
 
-    cluster.end_wait(WaitKind::Store).assert_serves();
+    assert!(!cluster.try_drop_anchor("sim://0"));
+    cluster.world.buckets = stores;
+    cluster.reboot(ALL).assert_serves();
 }
 
 #[test]
@@ -323,10 +333,7 @@ fn replaced_disks_that_were_recovered_serve_nothing_at_a_later_start() {
     cluster.recover(ALL);
     replace(&mut cluster).bucket(0).service().outage = Some(OutageCause::Unreachable);
     cluster.start(ALL).assert_waits(WaitKind::Store);
-    cluster
-        .end_wait(WaitKind::Store)
-        .assert_serves()
-        .assert_converges();
+
     cluster.crash(ALL).bucket(0).heal();
     cluster.bucket(0).service().latency = millis(100);
 
@@ -456,7 +463,7 @@ fn a_copys_log_that_parts_before_the_commit_point_halts_a_cold_start_until_it_is
         .with_objects(|it| it.clone());
     let mut cluster = stopped();
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start([A, B, C, D, E]).end_wait(WaitKind::Store);
+    cluster.start([A, B, C, D, E]).lend_stores_to_the_start();
     cluster.commit(transfer(2, 1, 9));
     cluster.commit_blocks(3).crash(ALL).bucket(0).heal();
     (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
@@ -497,16 +504,18 @@ fn replicas_that_join_old_disks_late_do_not_lift_the_halt() {
     );
 }
 
-/// A cluster that has been running on `started` since a cold start. A copy that was made before
-/// that start has since written to its store.
-pub fn running_beside_a_forked_store(started: &[u8]) -> Cluster {
-    let copy = rolled_back().bucket(0).objects.clone();
+/// A cluster that has been running on `started` since a cold start. Its store has since gone down, so
+/// any view that is taken for a cold start waits.
+fn running_without_its_store(started: &[u8]) -> Cluster {
     let mut cluster = stopped();
     cluster.start(started.to_vec()).commit(transfer(2, 1, 9));
     cluster.commit_blocks(3).run_for(seconds(3));
-    let objects = copy.with_objects(|it| it.clone());
-    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    lose_the_store(&cluster);
     cluster
+}
+
+fn lose_the_store(cluster: &Cluster) {
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
 }
 
 fn start_hearing_each_other_first(cluster: &mut Cluster, pair: [u8; 2]) -> &mut Cluster {
@@ -521,7 +530,6 @@ fn assert_pair_joins_without_a_halt(cluster: &mut Cluster, pair: [u8; 2]) {
     let others = cluster.all_but(pair);
     assert_eq!(pay(cluster, others[0]), Ok(()));
     start_hearing_each_other_first(cluster, pair);
-    // Long enough for every replica to find that the store is forked.
     for _ in 0..15 {
         let paid = pay(cluster.run_for(seconds(10)), others[0]);
         assert_eq!(paid, Ok(()), "a running cluster was halted");
@@ -529,8 +537,8 @@ fn assert_pair_joins_without_a_halt(cluster: &mut Cluster, pair: [u8; 2]) {
 }
 
 #[test]
-fn two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster() {
-    let mut cluster = running_beside_a_forked_store(&ALL);
+fn two_replicas_that_restart_without_their_store_do_not_halt_a_running_cluster() {
+    let mut cluster = running_without_its_store(&ALL);
     let primary = cluster.primary();
     let backups = cluster.all_but([primary]);
     let pair = [backups[3], backups[4]];
@@ -540,14 +548,14 @@ fn two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster
 
 #[test]
 fn two_replicas_that_missed_the_view_do_not_halt_a_running_cluster() {
-    let mut cluster = running_beside_a_forked_store(&[A, B, C, D]);
+    let mut cluster = running_without_its_store(&[A, B, C, D]);
 
     assert_pair_joins_without_a_halt(&mut cluster, [E, F]);
 }
 
 #[test]
 fn a_halt_by_replicas_that_missed_the_view_ends_when_they_restart() {
-    let mut cluster = running_beside_a_forked_store(&[A, B, C, D]);
+    let mut cluster = running_without_its_store(&[A, B, C, D]);
     start_hearing_each_other_first(&mut cluster, [E, F]).run_for(seconds(100));
 
     start_hearing_each_other_first(cluster.crash([E, F]), [E, F]).run_for(seconds(5));
@@ -611,13 +619,11 @@ fn old_disks_stay_halted_if_two_replicas_restart_and_hear_only_each_other() {
 #[test]
 fn two_replicas_that_vote_as_they_start_do_not_take_a_view_change_for_a_cold_start() {
     for wait in [1, 30, 60, 90] {
-        let copy = rolled_back().bucket(0).objects.clone();
         let mut cluster = stopped();
         let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
         let survivor = cluster.all_but([primary])[0];
         cluster.crash([primary]).run_for(seconds(2) + millis(wait));
-        let objects = copy.with_objects(|it| it.clone());
-        (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+        lose_the_store(&cluster);
 
         cluster.start([E, F]).run_for(seconds(100));
 
@@ -625,16 +631,14 @@ fn two_replicas_that_vote_as_they_start_do_not_take_a_view_change_for_a_cold_sta
     }
 }
 
-/// A running cluster beside a forked store, and a replica that has been up throughout. `E` and `F`
+/// A running cluster whose store is down, and a replica that has been up throughout. `E` and `F`
 /// have just started and voted in a view change, with gossip only from each other.
 fn after_a_vote_without_gossip() -> (Cluster, u8) {
-    let copy = rolled_back().bucket(0).objects.clone();
     let mut cluster = stopped();
     let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
     let survivor = cluster.all_but([primary])[0];
     cluster.crash([primary]).run_for(seconds(2));
-    let objects = copy.with_objects(|it| it.clone());
-    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    lose_the_store(&cluster);
     cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
     cluster.start([E, F]).run_for(seconds(1)).heal();
     cluster.run_for(seconds(100));
@@ -650,14 +654,12 @@ fn two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster() {
     assert_eq!(paid, Ok(()), "a running cluster was halted");
 }
 
-/// E and F join a running cluster whose store has another log. Also returns the crashed first primary.
+/// E and F join a running cluster whose store is down. Also returns the crashed first primary.
 fn with_two_voters_that_hear_no_clearance() -> (Cluster, u8) {
-    let copy = rolled_back().bucket(0).objects.clone();
     let mut cluster = stopped();
     let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
     cluster.crash([primary]).run_for(seconds(2));
-    let objects = copy.with_objects(|it| it.clone());
-    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    lose_the_store(&cluster);
     cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
     cluster.lose(Messages::of("clearance"));
     cluster.start([E, F]).run_for(seconds(1)).heal();
@@ -669,7 +671,7 @@ fn with_two_voters_that_hear_no_clearance() -> (Cluster, u8) {
 fn voters_that_hear_of_the_running_cluster_late_end_their_wait() {
     for reboots_primary in [false, true] {
         let (mut cluster, _) = with_two_voters_that_hear_no_clearance();
-        assert_eq!(pay(cluster.run_for(seconds(100)), E), Err(WAITING));
+        assert!(pay(cluster.run_for(seconds(100)), E).is_err());
         if reboots_primary {
             let next = cluster.primary();
             cluster.reboot([next]).run_for(seconds(5));
@@ -678,9 +680,7 @@ fn voters_that_hear_of_the_running_cluster_late_end_their_wait() {
         cluster.heal().run_for(seconds(2));
         if reboots_primary {
             // Only two processes that have served are left.
-            cluster
-                .assert_waits(WaitKind::OldDisks)
-                .end_wait(WaitKind::OldDisks);
+            cluster.lend_stores_to_the_start();
         }
 
         assert_eq!(pay(&mut cluster, E), Ok(()));
@@ -704,9 +704,7 @@ fn a_cluster_whose_serving_voters_all_restart_unheard_has_started_cold() {
         cluster.reboot([replica]).run_for(seconds(5));
     }
 
-    cluster
-        .assert_waits(WaitKind::OldDisks)
-        .end_wait(WaitKind::OldDisks);
+    cluster.lend_stores_to_the_start();
 
     assert_eq!(pay(&mut cluster, E), Ok(()));
 }
@@ -819,7 +817,10 @@ fn a_replica_that_missed_a_cold_start_does_not_revoke_its_clearance() {
     let wrong = rolled_back().bucket(0).objects.clone();
     let mut cluster = stopped();
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).waive_stores().commit(transfer(2, 1, 9));
+    cluster
+        .start(ALL)
+        .lend_stores_to_the_start()
+        .commit(transfer(2, 1, 9));
     cluster.commit_blocks(20).run_for(seconds(2));
     cluster.cut([F], [A, B, C, D, E]);
     // Only F revokes the clearance, since it alone reaches a wrong store.
@@ -863,11 +864,9 @@ fn old_disks_halt_for_the_payments_of_a_cluster_that_was_recovered_without_the_s
         .open(&plan)
         .assert_serves()
         .assert_archived();
-    let objects = later.bucket(0).objects.with_objects(|it| it.clone());
+
     let mut cluster = stopped();
-    cluster.bucket(0).service().is_harmed = true;
-    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
-    cluster.run_for(later.world.now() - cluster.world.now());
+    take_store(&mut cluster, &later);
 
     assert_eq!(time_to_serve(&mut cluster, seconds(4)), None);
 
@@ -875,9 +874,11 @@ fn old_disks_halt_for_the_payments_of_a_cluster_that_was_recovered_without_the_s
     cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
 }
 
-/// Gives a stopped cluster the store and the time of a `later` one.
+/// Gives a stopped cluster the store and the time of a `later` one, but not its anchor's records. So
+/// only the comparison of the logs can stop it.
 pub fn take_store(cluster: &mut Cluster, later: &Cluster) {
-    let objects = later.bucket(0).objects.with_objects(|it| it.clone());
+    let mut objects = later.bucket(0).objects.with_objects(|it| it.clone());
+    objects.retain(|key, _| !key.starts_with(ANCHOR_KEYS));
     cluster.bucket(0).service().is_harmed = true;
     (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
     cluster.run_for(later.world.now() - cluster.world.now());

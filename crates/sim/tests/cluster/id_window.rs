@@ -225,7 +225,10 @@ fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     cut_off_from_archive(&mut cluster, [A, B, C]);
     let recent = cluster.commit(transfer(1, 2, 100)).transfer;
     pay_for(&mut cluster, seconds(10));
-    cluster.reboot([A, B, C]).waive_stores().assert_converges();
+    cluster
+        .reboot([A, B, C])
+        .lend_stores_to_the_start()
+        .assert_converges();
 
     let began = cluster.world.now();
     let with_new_date = named_now(&cluster, forgotten);
@@ -614,13 +617,11 @@ fn a_ledger_restored_with_all_its_history_can_lose_its_archive_later() {
         cluster.commit_all([Operation::Control(control)]);
     }
     cluster.run_for(seconds(1));
-    cluster.stop([A, B, C]).world.omits_archive = true;
-    cluster
-        .start([A, B, C])
-        .assert_waits(mendlog_replica::WaitKind::Store)
-        .waive_stores()
-        .assert_serves()
-        .run_for(seconds(10));
+    cluster.world.omits_archive = true;
+    for replica in [A, B, C] {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    cluster.assert_serves().run_for(seconds(10));
     for replica in [A, B, C] {
         let retry = Call::Write(request.clone());
         let answer = cluster.call_until_answered(replicas([replica]), &retry);

@@ -340,7 +340,7 @@ fn a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are
     cluster
         .run_for(seconds(5))
         .reboot(0..6)
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_converges();
     assert_eq!(flood(&mut cluster), Err(Rejection::IdWindowFull));
     assert!(pay(&mut cluster, 2, 1, 1).is_ok());

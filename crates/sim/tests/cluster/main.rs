@@ -6,6 +6,7 @@
 
 mod account_tables;
 mod adaptive_timeout;
+mod anchors;
 mod approvals;
 mod archive;
 mod archive_trust;

@@ -93,7 +93,10 @@ fn a_late_retry_is_unavailable_while_the_archive_is_and_never_runs_again() {
     );
     assert!(cluster.world.now() - began < millis(50));
 
-    cluster.reboot([A, B, C]).waive_stores().assert_converges();
+    cluster
+        .reboot([A, B, C])
+        .lend_stores_to_the_start()
+        .assert_converges();
     cluster.assert_refused(replicas([A, B, C]), &Call::Write(request.clone()));
     assert_eq!((cluster.status(A).commit, cluster.balance(2)), (end, 100));
     assert_eq!(

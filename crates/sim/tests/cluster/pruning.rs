@@ -194,19 +194,24 @@ fn a_replica_that_cannot_itself_read_the_archive_prunes_nothing() {
 
 #[test]
 fn nothing_is_pruned_until_the_log_calls_it_archived() {
-    // Configure the archive on the backups only. They upload and verify everything, but the primary
-    // never logs an `Archived` entry.
-    let mut cluster = Cluster::led_by(
-        A,
-        Setup {
-            buckets: 0,
-            ..archived(6, Duration::ZERO)
-        },
-    );
-    cluster.add_bucket();
-    for backup in [B, C, D, E, F] {
-        cluster.reboot([backup]).assert_converges();
+    // Only the backups keep the archive in their settings. They upload and verify everything, but the
+    // primary never logs an `Archived` entry.
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
+    cluster.assert_archived().world.omits_archive = true;
+    cluster
+        .reboot([A])
+        .run_until_caught_up(A)
+        .world
+        .omits_archive = false;
+    let primary = cluster.primary();
+    if primary != A {
+        cluster
+            .nominate(A)
+            .reboot([primary])
+            .run_until_leading(A)
+            .heal();
     }
+
     pass_epochs(&mut cluster, 8);
     let status = cluster.status(B).archive.unwrap();
     assert!(status.archived_epochs == 0 && status.buckets.iter().all(|it| it.verified_epochs > 2));
@@ -519,7 +524,7 @@ fn four_start_cold_without_the_archive_although_two_left_long_before_the_others_
     cut_off_from_archive(&mut cluster, ALL).crash([F]);
     pass_epochs(&mut cluster, 1).assert_converges().crash(ALL);
     for _ in 0..2 {
-        pass_epochs(cluster.start([A, B, C, D]).waive_stores(), 1).crash(ALL);
+        pass_epochs(cluster.start([A, B, C, D]).lend_stores_to_the_start(), 1).crash(ALL);
     }
     cut_off_from_archive(&mut cluster, []).start([A, B, C, D]);
     prune(
@@ -531,7 +536,7 @@ fn four_start_cold_without_the_archive_although_two_left_long_before_the_others_
     cut_off_from_archive(&mut cluster, ALL).crash(ALL);
     cluster
         .start([C, D, E, F])
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_served_by([C, D, E, F]);
     cut_off_from_archive(&mut cluster, []).assert_holds(paid);
 }
@@ -571,7 +576,7 @@ fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
         });
         cut_off_from_archive(&mut cluster, [A])
             .start([A])
-            .waive_stores()
+            .lend_stores_to_the_start()
             .assert_serves();
         assert_eq!(cluster.position_of(last.transfer.id), Some(last.position));
         // The replica may now report less as pruned, because the power cut may have brought back
@@ -650,7 +655,7 @@ fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
 
     cut_off_from_archive(&mut cluster, ALL)
         .start(ALL)
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_serves()
         .assert_converges();
     cut_off_from_archive(&mut cluster, [])
@@ -820,7 +825,7 @@ fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
         .crash(ALL)
         .damage_block(ALL, block, Corruption::Zero)
         .start(ALL)
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_serves();
     scrub_despite_bucket_faults(&mut cluster, A);
     assert!(!is_cut_off(&cluster), "only the archive had the block");
@@ -930,7 +935,7 @@ fn tables_that_one_peer_still_has_are_repaired_without_the_archive() {
 
     cluster
         .start(ALL)
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_serves()
         .assert_repairs();
     assert!(!cluster.has_event(|event| matches!(event, Event::AwaitingArchive(_))));
@@ -950,7 +955,7 @@ fn a_wait_for_the_archive_ends_when_a_peer_returns_with_the_table() {
 
     cluster
         .start([F])
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_serves()
         .assert_repairs();
 }
@@ -967,7 +972,7 @@ fn a_newest_snapshot_that_is_lost_everywhere_is_recomputed_without_the_archive()
     cluster.damage_block(ALL, (newest, 0), Corruption::Zero);
     cluster
         .start(ALL)
-        .waive_stores()
+        .lend_stores_to_the_start()
         .assert_serves()
         .assert_repairs();
     assert!(cluster.has_event(|event| matches!(event, Event::Recomputing(_))));

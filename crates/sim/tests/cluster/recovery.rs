@@ -1649,6 +1649,7 @@ fn a_recovery_is_refused_if_its_disks_are_from_a_copy_that_was_itself_recovered(
         copy.run_for(seconds(60)).crash(ALL).wipe([B, C, D, E, F]);
         let plan = copy.recover(ALL);
         copy.start(ALL)
+            .lend_stores_to_the_start()
             .open(&plan)
             .commit_blocks(own_blocks)
             .assert_converges();
@@ -1827,21 +1828,21 @@ fn with_a_copy_that_wrote_to_the_real_stores(is_recovered: bool, own_blocks: usi
     if is_recovered {
         copy.recover(ALL);
     }
-    // A cold start beside the real stores would halt, so the copy reaches them only once it runs.
-    copy.start(ALL).run_for(seconds(3));
+    // At level 6 it would halt beside the real stores, so its uploads are merged into them afterwards.
+    copy.start(ALL)
+        .commit_blocks(own_blocks as _)
+        .run_for(seconds(10));
+    let ledger = copy.status(A).founding.unwrap().ledger;
     for nth in 0..2 {
         let real = cluster.bucket(nth).objects.clone();
-        // So would stores that lacked its uploads.
         for (key, bytes) in copy.bucket(nth).objects.with_objects(|it| it.clone()) {
             real.with_objects(|it| _ = it.entry(key).or_insert(bytes));
         }
-        copy.bucket(nth).service().is_harmed = true;
-        copy.bucket(nth).divert_to(ALL, real);
+        if !is_recovered {
+            let archive = mendlog_archive::Archive::new(real, ledger, 0, copy.world.setup.geometry);
+            archive.put_forked(0).unwrap();
+        }
     }
-    for replica in ALL {
-        copy.reboot([replica]).run_for(seconds(3));
-    }
-    copy.commit_blocks(own_blocks as _).run_for(seconds(10));
     copy.crash(ALL);
     cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
     cluster
@@ -2076,7 +2077,7 @@ fn a_store_is_required_although_the_disks_are_from_just_after_a_recovery() {
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     cluster
         .start(ALL)
-        .waive_stores()
+        .lend_stores_to_the_start()
         .commit_blocks(6)
         .run_for(seconds(1));
     let old = [cluster.disk_image(B)];

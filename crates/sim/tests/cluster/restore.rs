@@ -363,7 +363,9 @@ fn a_restored_primary_takes_no_write_before_it_has_applied_its_log_although_the_
     let request = Call::Write(cluster.request(transfer(1, 2, 1)));
     cluster.start(ALL).stall(ALL, Lane::Resolve);
     cluster.assert_refused(replicas(ALL), &request);
-    cluster.unstall(ALL, Lane::Resolve).waive_stores();
+    cluster
+        .unstall(ALL, Lane::Resolve)
+        .lend_stores_to_the_start();
     assert_took_no_write(cluster.run_for(seconds(3)), &plan);
     cluster.assert_refused(replicas(ALL), &request);
     assert_took_no_write(&mut cluster, &plan);

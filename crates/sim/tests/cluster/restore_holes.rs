@@ -409,8 +409,7 @@ fn old_backups_can_restore_a_ledger_that_was_restored_onto_them() {
 }
 
 #[test]
-#[should_panic(expected = "cannot be compared")]
-fn known_bug_v28_entries_that_a_plan_gave_up_leave_no_warning() {
+fn entries_that_a_plan_gave_up_leave_no_warning() {
     let mut cluster = restored_onto_old_backups();
 
     pass_epochs(&mut cluster, 2)

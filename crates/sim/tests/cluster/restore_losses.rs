@@ -201,14 +201,16 @@ fn a_published_plan_does_not_claim_to_lose_nothing_once_the_old_disks_have_gone_
     let images = |cluster: &Cluster| ALL.map(|it| cluster.disk_image(it));
     let (plan, assessment) = assess(&cluster, Target::End, &images(&cluster));
     assert!(assessment == Told::Nothing && !plan.report().may_lose_entries());
+    let backup = std::sync::Arc::<mendlog_archive::MemoryBucket>::default();
+    backup.with_objects(|it| *it = cluster.bucket(0).objects.with_objects(|it| it.clone()));
     let sources = cluster.restore_sources(&images(&cluster));
     cluster
         .carry_out_restore(&plan, &sources, [], History::Recent)
         .unwrap();
 
-    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    let last = pay(cluster.start(ALL).waive_stores(), 1)[0];
-    cluster.stop(ALL).bucket(0).heal();
+    cluster.bucket(0).divert_to(ALL, backup);
+    let last = pay(cluster.start(ALL), 1)[0];
+    cluster.stop(ALL).bucket(0).end_diversions();
     let sources = cluster.restore_sources(&images(&cluster));
     let stored = Plan::published(&sources, &plan.report().token.to_string());
     assert_is_stale(&stored.unwrap().unwrap(), &sources, last);
@@ -506,7 +508,7 @@ fn a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
     cluster.assert_archived().destroy_all_disks();
     let plan = cluster.restore(&Settings::default(), &[]);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    pay(cluster.start(ALL).waive_stores().open(&plan), 1);
+    pay(cluster.start(ALL).lend_stores_to_the_start().open(&plan), 1);
     cluster.crash(ALL).wipe([A]).bucket(0).heal();
 
     let sources = cluster.restore_sources([]);
@@ -548,7 +550,7 @@ fn a_disk_that_is_filled_after_a_majority_cannot_make_a_cut_off_cluster_lose_a_p
     }
     cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).waive_stores();
+    cluster.start(ALL).lend_stores_to_the_start();
     cluster.open(&plan).assert_converges();
     let paid = pay(cluster.crash([C, D]), 1)[0];
     cluster.crash(ALL).wipe([E, F]).bucket(0).heal();
@@ -1088,7 +1090,10 @@ fn a_disk_with_no_superblock_can_be_salvaged_after_a_recovery_that_never_reached
     let mut cluster = with_bucket();
     cluster.assert_archived().crash(ALL).recover(ALL);
     cluster.bucket(0).service().outage = Some(OutageCause::Full);
-    let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
+    let paid = cluster
+        .start(ALL)
+        .lend_stores_to_the_start()
+        .commit(transfer(1, 2, 100));
     cluster.assert_converges().crash(ALL).bucket(0).heal();
 
     let old = cluster.lose_superblocks([A]).destroy_all_disks();
@@ -1425,7 +1430,7 @@ fn a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other() 
         let [real, mut copy] = parted_between_two_stores(5);
         pay(&mut copy, payments);
         let plan = copy.run_for(seconds(5)).crash(ALL).recover(ALL);
-        copy.start(ALL).waive_stores().open(&plan);
+        copy.start(ALL).lend_stores_to_the_start().open(&plan);
         copy.assert_serves().run_for(seconds(10));
 
         let sources = first_store_of(&copy, &real);
@@ -1445,7 +1450,7 @@ fn a_restore_that_never_saw_a_store_has_not_given_up_the_payments_in_it() {
     let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
     (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
     other.accept_restore(&plan, replicas(ALL), &[]);
-    pay(other.start(ALL).waive_stores().open(&plan), 1);
+    pay(other.start(ALL).lend_stores_to_the_start().open(&plan), 1);
     other.run_for(seconds(10)).destroy_all_disks();
 
     let sources = first_store_of(&other, &real);
@@ -1522,7 +1527,7 @@ fn restored_without_the_second_store() -> [Cluster; 2] {
     let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
     (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
     other.accept_restore(&plan, replicas(ALL), &[]);
-    pay(other.start(ALL).waive_stores().open(&plan), 1);
+    pay(other.start(ALL).lend_stores_to_the_start().open(&plan), 1);
     other.run_for(seconds(10));
     [real, other]
 }

@@ -253,7 +253,7 @@ fn a_restore_from_pruned_disks_keeps_their_balances() {
 
     assert_eq!(installed.unwrap().lost_blocks, []);
     cluster.accept_restore(&plan, cluster.world.setup.everyone(), &disks);
-    cluster.start(ALL).waive_stores().open(&plan);
+    cluster.start(ALL).lend_stores_to_the_start().open(&plan);
     let balance = cluster.balance(2);
     cluster.commit(transfer(1, 2, 7));
     assert!(balance >= 100 && cluster.balance(2) == balance + 7);
@@ -348,7 +348,7 @@ fn pay_without_stores(cluster: &mut Cluster) -> mendlog_base::Position {
     for bucket in &cluster.world.buckets {
         bucket.service().outage = Some(OutageCause::Unreachable);
     }
-    cluster.start(ALL).waive_stores();
+    cluster.start(ALL).lend_stores_to_the_start();
     let paid = cluster.commit(transfer(1, 2, 100)).position;
     cluster.commit(transfer(1, 2, 100));
     cluster.run_for(seconds(1)).crash(ALL);

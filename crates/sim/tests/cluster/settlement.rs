@@ -105,7 +105,7 @@ fn a_pruned_payment_is_returned_once_and_only_a_new_return_waits_for_the_archive
     assert!(cluster.ask(B, Call::Write(first.clone())).is_ok());
     cut_off_from_archive(&mut cluster, [A, B, C]);
     cluster.commit_blocks(600);
-    cluster.reboot([A, B, C]).waive_stores();
+    cluster.reboot([A, B, C]).lend_stores_to_the_start();
     assert_eq!(*cluster.write(&first).outcomes, [Outcome::Accepted]);
     cut_off_from_archive(&mut cluster, []).run_for(seconds(60));
     assert_eq!(
@@ -208,7 +208,7 @@ fn known_bug_w59_a_stored_original_needs_no_archive() {
 
     cut_off_from_archive(&mut cluster, [A, B, C])
         .reboot([A, B, C])
-        .waive_stores();
+        .lend_stores_to_the_start();
 
     cluster.commit(back);
 }

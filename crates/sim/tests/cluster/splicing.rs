@@ -49,7 +49,10 @@ fn blocks_with_no_header_left_are_spliced_from_the_prune_floor_without_the_archi
     for position in kept {
         cluster.put_back([A], Position(position));
     }
-    cluster.start([A]).waive_stores().assert_serves();
+    cluster
+        .start([A])
+        .lend_stores_to_the_start()
+        .assert_serves();
     assert_eq!(cluster.position_of(last.transfer.id), Some(last.position));
     cut_off_from_archive(&mut cluster, []).assert_repairs();
 }

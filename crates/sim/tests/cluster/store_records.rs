@@ -84,16 +84,6 @@ fn a_copy_of_a_dropped_store_at_a_new_url_is_in_use() {
 }
 
 #[test]
-fn a_cold_start_waits_for_a_dropped_store_that_still_takes_uploads() {
-    let mut cluster = with_a_dropped_store();
-    cluster.crash(ALL).bucket(1).divert(ALL);
-
-    cluster
-        .start(ALL)
-        .assert_waits(mendlog_replica::WaitKind::Store);
-}
-
-#[test]
 fn the_last_store_stays_once_an_epoch_is_archived_though_no_voter_has_pruned() {
     let mut cluster = with_stores(1);
     pass_epochs(&mut cluster, 2).assert_archived();
@@ -251,7 +241,11 @@ fn return_a_store_that_was_declared_gone(later_plans: usize) {
         .carry_out_restore(&plan, &sources, ALL, History::Recent)
         .unwrap();
     cluster.accept_restore(&plan, mendlog_sim::replicas(ALL), &[]);
-    cluster.start(ALL).open(&plan).assert_serves();
+    cluster
+        .start(ALL)
+        .run_for(seconds(3))
+        .try_drop_anchor("sim://1");
+    cluster.open(&plan).assert_serves();
     (0..later_plans).for_each(|_| recover_in_place(&mut cluster, &[]));
 
     cluster.world.buckets.push(moved);

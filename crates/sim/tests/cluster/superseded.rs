@@ -85,11 +85,11 @@ fn a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing() {
 }
 
 #[test]
-fn a_store_that_hangs_delays_a_recovered_cluster_until_it_is_waived() {
+fn a_store_that_hangs_delays_a_recovered_cluster_until_it_answers() {
     let mut cluster = with_bucket();
     cluster.crash(ALL).recover(ALL);
     cluster.bucket(0).service().hangs_for = replicas(ALL);
-    cluster.start(ALL).waive_stores();
+    cluster.start(ALL).lend_stores_to_the_start();
     let began = cluster.world.now();
 
     cluster.assert_serves();
@@ -187,7 +187,7 @@ fn a_salvaged_cluster_that_the_archive_has_stopped_can_be_made_the_ledger_with_a
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     let paid = cluster
         .start(ALL)
-        .waive_stores()
+        .drop_awaited_anchor()
         .open(&second)
         .commit(transfer(1, 2, 9));
     cluster.bucket(0).heal();
@@ -249,7 +249,7 @@ fn two_restores_of_one_log_from_different_stores_notice_each_other() {
         cluster.accept_restore(&plan, replicas(ALL), &[]);
         cluster
             .start(ALL)
-            .waive_stores()
+            .drop_awaited_anchor()
             .open(&plan)
             .assert_serves();
         cluster.run_for(seconds(7));
@@ -328,7 +328,7 @@ fn disks_that_missed_a_restore_are_not_revived_by_recovering_them() {
             let plan = cluster.crash(ALL).recover(ALL);
             cluster
                 .start(ALL)
-                .waive_stores()
+                .drop_awaited_anchor()
                 .open(&plan)
                 .assert_serves();
         }
@@ -377,7 +377,7 @@ fn a_recovery_that_gives_up_entries_does_not_hide_that_its_disks_were_replaced()
             cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
             cluster
                 .start(ALL)
-                .waive_stores()
+                .drop_awaited_anchor()
                 .open(&plan)
                 .assert_serves()
                 .assert_converges();
@@ -420,7 +420,7 @@ fn assert_stops_after_recoveries(mut cluster: Cluster, recoveries: u8) {
     for _ in 1..recoveries {
         cluster
             .start(ALL)
-            .waive_stores()
+            .drop_awaited_anchor()
             .open(&plan)
             .assert_serves()
             .assert_converges();

@@ -1,5 +1,5 @@
-//! A running cluster compares every store that it has not checked since its cold start, and halts if
-//! one holds payments that nobody gave up.
+//! A running cluster compares each store before it uploads there, and halts if one holds payments that
+//! nobody gave up.
 
 use mendlog_archive::OutageCause;
 use mendlog_base::Position;
@@ -7,9 +7,7 @@ use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::WaitKind;
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
-use crate::cold_start::{
-    restart_in_turn, rolled_back, running_beside_a_forked_store, stopped, take_store,
-};
+use crate::cold_start::{restart_in_turn, rolled_back, stopped, take_store};
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs};
 use crate::recovery::recover_without_the_archive;
@@ -20,38 +18,6 @@ fn move_store(cluster: &mut Cluster) -> &mut Cluster {
     cluster.add_bucket().world.buckets.remove(0);
     cluster.bucket(0).objects.with_objects(|it| *it = objects);
     cluster
-}
-
-#[test]
-fn a_bare_mount_point_does_not_answer_for_the_waived_store_however_long_it_stands_in() {
-    for epochs in [0, 3] {
-        let mut cluster = rolled_back();
-        let objects = cluster.bucket(0).remove("");
-        cluster
-            .start(ALL)
-            .end_wait(WaitKind::Store)
-            .commit(transfer(2, 1, 9));
-        pass_epochs(&mut cluster, epochs).run_for(seconds(15));
-
-        (cluster.bucket(0).objects).with_objects(|it| *it = objects.into_iter().collect());
-
-        cluster.assert_waits(WaitKind::OldDisks);
-    }
-}
-
-#[test]
-fn a_waived_store_halts_the_cluster_when_it_returns_at_a_new_url() {
-    let mut cluster = rolled_back();
-    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).end_wait(WaitKind::Store).assert_serves();
-    move_store(&mut cluster).bucket(0).service().outage = Some(OutageCause::Unreachable);
-
-    restart_in_turn(&mut cluster)
-        .assert_serves()
-        .bucket(0)
-        .heal();
-
-    cluster.assert_waits(WaitKind::OldDisks);
 }
 
 #[test]
@@ -117,13 +83,22 @@ fn payments_that_reach_a_store_after_a_restore_has_opened_halt_the_next_cold_sta
 }
 
 #[test]
-fn a_rolling_restart_does_not_forget_that_a_store_was_checked_before_it_forked() {
-    let mut cluster = running_beside_a_forked_store(&ALL);
+fn another_log_that_arrives_in_a_store_in_use_halts_the_cluster_until_a_plan_chooses() {
+    let copy = rolled_back().bucket(0).remove("/log/");
+    let mut cluster = stopped();
+    let paid = cluster.start(ALL).commit(transfer(2, 1, 9));
+    cluster.commit_blocks(3).run_for(seconds(3));
 
-    restart_in_turn(&mut cluster).run_for(seconds(20));
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(copy));
 
-    assert_eq!(cluster.find_wait(WaitKind::OldDisks), None);
-    cluster.assert_serves();
+    cluster
+        .run_for(seconds(65))
+        .assert_waits(WaitKind::OldDisks);
+    restart_in_turn(&mut cluster).assert_waits(WaitKind::OldDisks);
+    cluster
+        .end_wait(WaitKind::OldDisks)
+        .assert_holds(paid)
+        .assert_serves();
 }
 
 /// A stopped cluster that has never had a store.
@@ -141,10 +116,10 @@ fn a_store_that_a_recovery_never_heard_of_halts_the_cluster_that_is_given_it() {
         .start(ALL)
         .assert_serves()
         .assert_archived();
-    for is_waived in [false, true] {
+    for is_dropped in [false, true] {
         let mut cluster = stopped_without_a_store();
         let plan = recover_without_the_archive(&mut cluster);
-        if is_waived {
+        if is_dropped {
             take_store(cluster.add_bucket(), &later);
             cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
             cluster
@@ -185,57 +160,33 @@ fn old_disks_halt_for_an_incarnation_that_is_known_only_by_its_blocks() {
 }
 
 #[test]
-fn a_waived_store_halts_a_recovered_cluster_for_payments_that_it_had_not_listed_for_the_plan() {
-    let unlisted = rolled_back()
-        .bucket(0)
-        .objects
-        .with_objects(|it| it.clone());
+fn an_earlier_incarnations_late_payments_are_an_alarm_and_halt_the_next_cold_start() {
+    let unlisted = rolled_back().bucket(0).remove("/log/");
     let mut cluster = stopped();
     let sources = cluster.recovery_sources(ALL).unwrap();
     let plan = cluster.recover_from(&sources, None);
-    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+
     cluster
         .start(ALL)
-        .end_wait(WaitKind::Store)
         .open(&plan)
-        .assert_serves();
+        .assert_serves()
+        .assert_archived();
 
     (cluster.bucket(0).objects).with_objects(|it| it.extend(unlisted));
-    cluster.bucket(0).heal();
 
-    cluster.assert_waits(WaitKind::OldDisks);
-}
-
-#[test]
-fn a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later() {
-    let [mut later, mut cluster] = [(); 2].map(|()| {
-        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
-        cluster.assert_archived().crash(ALL).start(ALL);
-        cluster
-    });
-    let objects = later
+    let warnings = restart_in_turn(&mut cluster)
+        .run_for(seconds(5))
         .assert_serves()
-        .assert_archived()
-        .bucket(0)
-        .remove("/log/");
-    cluster.commit(transfer(2, 1, 9));
-    cluster
-        .commit_blocks(3)
-        .assert_archived()
-        .bucket(0)
-        .objects
-        .with_objects(|it| it.extend(objects));
+        .status(A)
+        .warnings;
+    assert!(
+        warnings.concat().contains("an earlier incarnation"),
+        "{warnings:?}"
+    );
 
-    pass_epochs(cluster.run_for(seconds(150)), 3).run_for(seconds(10));
-
-    cluster
-        .crash(ALL)
-        .start(ALL)
-        .assert_waits(WaitKind::OldDisks);
+    cluster.reboot(ALL).assert_waits(WaitKind::OldDisks);
 }
 
-/// The last test's cluster archives no epoch once it has seen the fork, so its start lists far enough
-/// back even without the record.
 #[test]
 fn a_record_of_a_fork_makes_a_cold_start_look_behind_the_archived_epochs() {
     let [mut later, mut cluster] = [(); 2].map(|()| {

@@ -1,7 +1,6 @@
 //! Probes a bucket, and judges from that and from the peers' gossip whose it is and how healthy.
 
 use mendlog_archive::{BucketId, Identity, Outage, OutageCause};
-use mendlog_ledger::StoreName;
 
 use super::{Outcome, Probing, Streak, Target, Twin};
 use crate::archive::epoch_markers::EpochMarkers;
@@ -9,7 +8,7 @@ use crate::archive::log_audit::LogAudit;
 use crate::archive::log_upload::LogUpload;
 use crate::archive::probe::{IfUnused, ProbeFailure, ProbeRequest, Probed};
 use crate::archive::turns::BucketPeers;
-use crate::archive::{Discovery, NewStores, ReplicaContext, draw, pruned_epochs};
+use crate::archive::{Discovery, ReplicaContext, draw, pruned_epochs};
 use crate::config::{
     BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, EPOCH_MARKER_OMISSIONS_TO_RESET,
     MAX_BUCKET_RETRY_WAIT, UNSHARED_BUCKET_DELAY,
@@ -162,8 +161,6 @@ impl Target {
             .founding
             .is_some_and(|it| it.incarnation != 0 && self.lineage == Some(it.incarnation));
         let announces_start = is_restored && may_write && !self.has_announced_start;
-        let is_needed_to_start = replica.new_stores == NewStores::Writable
-            && !(replica.waived).contains(&StoreName::of(&self.name()).to_string());
         let has_reason = self.probe.has_news
             || announces_start
             || has_new_lineage
@@ -180,7 +177,7 @@ impl Target {
         // believe the bucket's "not found" without one.
         let if_unused = if peers.uploaders() * 2 >= cx.members.voters().len() {
             IfUnused::Refuse
-        } else if replica.is_trusted || is_needed_to_start {
+        } else if replica.is_trusted {
             IfUnused::Claim
         } else {
             IfUnused::Wait
@@ -256,10 +253,8 @@ impl Target {
                 is_new,
                 was_emptied,
                 has_old_addresses,
-                homes,
             } => {
                 self.has_old_addresses = has_old_addresses;
-                self.listed_homes = homes;
                 if is_new {
                     if was_emptied && self.id.is_some() {
                         cx.event(Event::BucketEmptied(self.name()));

@@ -43,6 +43,11 @@ pub(super) struct Wholeness {
 }
 
 impl Wholeness {
+    /// The ID that the log records for the bucket.
+    pub fn recorded_id(&self) -> Option<BucketId> {
+        self.record.map(|it| BucketId(it.id))
+    }
+
     /// Drops all that is known of the bucket's contents, except that they are in doubt.
     pub fn forget(&mut self) {
         self.needs_sweep |= std::mem::take(&mut self.inventory).is_sweeping();
@@ -68,7 +73,7 @@ impl Target {
     /// The bucket's ID, if the log records it or a majority has used it. Any other bucket may be a
     /// bare mount point, whose contents say nothing about the cluster's store.
     pub(super) fn confirmed_id(&self) -> Option<BucketId> {
-        let recorded = self.wholeness.record.map(|it| BucketId(it.id));
+        let recorded = self.wholeness.recorded_id();
         self.id
             .filter(|&id| [recorded, self.shared_id].contains(&Some(id)))
     }

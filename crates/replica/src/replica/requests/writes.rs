@@ -157,6 +157,7 @@ impl Requests {
                 cx,
                 &PrimaryState {
                     state_machine,
+                    anchors: support.upkeep.archiver().readiness(),
                     start,
                     head: replication.log().head(),
                     commit,

@@ -2,13 +2,14 @@
 //!
 //! Each of these gets a batch of its own, and goes before the queued requests.
 
-use mendlog_base::{Head, Instant, Timestamp, View};
+use mendlog_base::{Head, Instant, Level, Timestamp, View};
 use mendlog_ledger::{
     Control, CursorLimits, IdWindow, Operation, Request, RequestId, Restored, StoreState,
 };
 use mendlog_state::StateMachine;
 
 use super::PrimaryState;
+use crate::archive::Readiness;
 use crate::context::Context;
 use crate::request::Origin;
 use crate::{Founding, Rejection};
@@ -86,6 +87,21 @@ impl Controls {
         self.raise.take()
     }
 
+    /// Removes that request to judge it, unless the anchors are about to be ready for it.
+    pub fn take_due_raise(
+        &mut self,
+        cx: &Context,
+        primary: &PrimaryState,
+    ) -> Option<(Origin, Request)> {
+        self.raise.take_if(|(_, request)| {
+            !request.raises_level().is_some_and(|level| {
+                needs_anchors(primary, level)
+                    && primary.anchors == Readiness::Soon
+                    && primary.peers.not_offering(cx, level).is_empty()
+            })
+        })
+    }
+
     /// Decides whether to refuse a request to raise the level, and remembers a refusal. A request
     /// for a level above the current one is refused unless every replica offers that level (rule 18).
     pub fn judge_raise(
@@ -104,13 +120,21 @@ impl Controls {
             return Some(rejection);
         }
         let lacking = primary.peers.not_offering(cx, level);
-        if lacking.is_empty() {
+        let rejection = if !lacking.is_empty() {
+            Rejection::LevelNotOffered(lacking)
+        } else if needs_anchors(primary, level) && primary.anchors != Readiness::Ready {
+            Rejection::NotAnchored
+        } else {
             return None;
-        }
-        let rejection = Rejection::LevelNotOffered(lacking);
+        };
         refused.push((cx.now, request.id(), rejection));
         Some(rejection)
     }
+}
+
+/// Whether a raise to `level` would leave every later cold start to the anchors.
+fn needs_anchors(primary: &PrimaryState, level: Level) -> bool {
+    primary.state_machine.stats().level < Level::V6 && level >= Level::V6
 }
 
 /// The `Restored` entry that follows a recovery which may have given up entries. Such an

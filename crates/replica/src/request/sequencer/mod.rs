@@ -67,6 +67,8 @@ pub(crate) struct Sequencer {
 /// The state of the primary that sealing a batch depends on.
 pub(crate) struct PrimaryState<'a> {
     pub state_machine: &'a StateMachine,
+    /// Whether the anchors could vouch for a cold start at level 6.
+    pub anchors: crate::archive::Readiness,
     pub start: Head,
     pub head: Head,
     pub commit: Head,
@@ -370,7 +372,7 @@ impl Sequencer {
         if !self.controls.has_raise() || self.batcher.unapplied().any(is_raise) {
             return None;
         }
-        let (origin, request) = self.controls.take_raise()?;
+        let (origin, request) = self.controls.take_due_raise(cx, primary)?;
         if let Some(rejection) = self.controls.judge_raise(cx, primary, &request) {
             self.answerer
                 .dismiss(cx, [(origin, request)], Some(rejection));

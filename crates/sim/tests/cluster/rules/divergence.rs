@@ -546,7 +546,7 @@ fn rule_17_a_pruned_copy_is_found_out_by_the_first_block_of_its_view() {
     set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
     let with_copy = cluster.mount_foreign([E], &staging);
     forget(with_copy, [E], &[NoteKind::Hashes]).start([A, B, C, D, E]);
-    cluster.waive_stores();
+    cluster.lend_stores_to_the_start();
     assert_stops(cluster.assert_served_by([A, B, C, D]), E);
     assert_not_overwritten(&cluster, E, &staging);
     cluster.stop([E]).assert_holds(x);

@@ -1,0 +1,614 @@
+//! A cold start needs a majority of the anchors, and a running cluster keeps their set up to date.
+
+use mendlog_archive::{OutageCause, PLAN_BITS, Record};
+use mendlog_base::{Level, ReplicaId};
+use mendlog_ledger::{Control, Operation};
+use mendlog_replica::{Call, Rejection, StopReason, WaitKind};
+use mendlog_sim::{
+    ANCHOR_KEYS, BucketLie, Cluster, Setup, SimulatedBucket, millis, replicas, seconds, transfer,
+};
+
+use crate::cold_start::restart_in_turn;
+use crate::fixtures::*;
+use crate::recovery::recover_without_the_archive;
+
+const THREE: [&str; 3] = ["sim://0", "sim://1", "sim://9"];
+
+/// A running cluster with this many anchors. Every call gives the same one.
+fn with_anchors(count: usize, level: Level) -> Cluster {
+    let mut cluster = Cluster::formatted(Setup {
+        buckets: count.min(2) as u8,
+        has_machine_ids: true,
+        spares: 3,
+        ..Setup::of(6)
+    });
+    if count == 3 {
+        cluster.world.add_anchor();
+    }
+    let accounts = (1..=4).map(|id| Operation::Account(mendlog_sim::account(id)));
+    cluster.install(ALL, level).start(ALL).commit_all(accounts);
+    cluster.assert_archived().run_for(seconds(1));
+    assert_eq!(cluster.world.anchors(), THREE[..count]);
+    cluster
+}
+
+fn three() -> Cluster {
+    with_anchors(3, Level::NEWEST)
+}
+
+fn anchor(cluster: &Cluster, nth: usize) -> std::sync::Arc<SimulatedBucket> {
+    let mut all = cluster.world.buckets.iter().chain(&cluster.world.anchor);
+    all.nth(nth).unwrap().clone()
+}
+
+fn record(cluster: &Cluster) -> Record {
+    cluster.world.register().unwrap().latest().unwrap().clone()
+}
+
+fn warnings(cluster: &Cluster) -> String {
+    cluster.status(B).warnings.concat()
+}
+
+/// Ways in which an anchor gives no answer.
+const FAULTS: [fn(&SimulatedBucket); 6] = [
+    |it| it.service().outage = Some(OutageCause::Unreachable),
+    |it| it.service().outage = Some(OutageCause::Full),
+    |it| it.service().hangs_for = replicas(ALL),
+    |it| _ = it.remove(""),
+    |it| _ = it.corrupt(&it.keys(ANCHOR_KEYS).pop().unwrap()),
+    |it| _ = it.make_unreadable(&it.keys(ANCHOR_KEYS).pop().unwrap()),
+];
+
+/// Writes a later generation's record to these anchors, as a plan does.
+fn fence(cluster: &Cluster, anchors: [usize; 2]) {
+    let mut register = cluster.world.register().unwrap();
+    (0..3)
+        .filter(|it| !anchors.contains(it))
+        .for_each(|it| register.exclude(THREE[it]));
+    let fence = Record {
+        incarnation: 1 << PLAN_BITS,
+        anchors: register.anchors(),
+        ..Record::default()
+    };
+    register.write(fence, 1).unwrap();
+}
+
+#[test]
+fn with_three_anchors_a_start_with_a_site_and_any_one_anchor_down_needs_no_operator() {
+    for nth in 0..3 {
+        for fault in FAULTS {
+            let mut cluster = three();
+            let paid = cluster.forbid_last_resorts().commit(transfer(1, 2, 9));
+            fault(&anchor(cluster.crash(ALL), nth));
+
+            cluster
+                .start([A, B, C, D])
+                .assert_serves()
+                .assert_holds(paid);
+        }
+    }
+}
+
+#[test]
+fn with_two_of_three_anchors_down_a_start_waits_and_dropping_both_does_not_end_that() {
+    for fault in FAULTS {
+        let mut cluster = three();
+        cluster.crash(ALL);
+        [1, 2].iter().for_each(|&nth| fault(&anchor(&cluster, nth)));
+        cluster
+            .start(ALL)
+            .run_for(seconds(30))
+            .assert_waits(WaitKind::Store);
+
+        THREE[1..]
+            .iter()
+            .for_each(|url| _ = cluster.try_drop_anchor(url));
+
+        cluster.run_for(seconds(30)).assert_waits(WaitKind::Store);
+    }
+}
+
+#[test]
+fn a_fenced_cluster_serves_nothing_whichever_anchor_has_missed_the_fence_and_whichever_fails() {
+    for (fenced, failing) in [([0, 1], 0), ([0, 2], 0), ([1, 2], 2), ([0, 2], 1)] {
+        for fault in FAULTS {
+            let mut cluster = three();
+            fence(cluster.crash(ALL), fenced);
+            fault(&anchor(&cluster, failing));
+            let before = cluster.world.truth.commit_position();
+
+            cluster.start(ALL).submit(A, transfer(1, 2, 1));
+
+            let stopped = cluster.run_for(seconds(15)).status(A).stopped;
+            assert_eq!(stopped, Some(StopReason::Superseded(1 << PLAN_BITS)));
+            assert_eq!(cluster.world.truth.commit_position(), before);
+        }
+    }
+}
+
+#[test]
+fn a_fence_that_arrives_after_the_start_has_read_the_anchors_still_stops_it() {
+    let mut cluster = three();
+    cluster.crash(ALL).bucket(0).service().latency = millis(100);
+    // The anchors have been read by now, and the slow store is still being compared.
+    cluster.start(ALL).run_for(millis(1200));
+    assert!(
+        cluster
+            .leader()
+            .is_none_or(|it| cluster.status(it).blocked.is_some())
+    );
+    let before = cluster.world.truth.commit_position();
+    fence(&cluster, [0, 1]);
+    THREE.iter().enumerate().for_each(|(nth, _)| {
+        anchor(&cluster, nth).service().lies = vec![(BucketLie::StaleList, 1.0)]
+    });
+
+    for _ in 0..100 {
+        if cluster.world.machines[0].is_up() {
+            cluster.submit(A, transfer(1, 2, 1));
+        }
+        cluster.run_for(millis(100));
+    }
+
+    assert_eq!(cluster.world.truth.commit_position(), before);
+}
+
+#[test]
+fn each_cold_start_is_recorded_before_it_serves_and_no_view_change_is() {
+    let mut cluster = three();
+    let first = record(&cluster).start;
+    restart_in_turn(&mut cluster).assert_serves();
+    assert_eq!(record(&cluster).start, first);
+
+    cluster.reboot(ALL).assert_serves();
+
+    assert!(first.is_some() && record(&cluster).start != first);
+}
+
+#[test]
+fn an_emptied_anchor_does_not_help_a_fenced_cluster_that_was_still_running() {
+    let mut cluster = three();
+    cluster.bucket(1).service().hangs_for = replicas(ALL);
+    fence(&cluster, [0, 1]);
+    cluster.bucket(0).remove("");
+
+    cluster
+        .run_for(seconds(30))
+        .reboot(ALL)
+        .run_for(seconds(15));
+
+    cluster.assert_waits(WaitKind::Store);
+}
+
+#[test]
+fn a_running_cluster_gives_a_lost_anchor_of_three_a_new_id() {
+    for nth in 0..3 {
+        for fault in &FAULTS[3..] {
+            let mut cluster = three();
+            let before = record(&cluster).anchors;
+            fault(&anchor(&cluster, nth));
+
+            cluster.run_for(seconds(20)).assert_serves();
+
+            assert_eq!(cluster.world.anchors(), THREE);
+            assert!(!record(&cluster).anchors.contains(&before[nth]));
+            FAULTS[0](&anchor(&cluster, (nth + 1) % 3));
+            cluster.reboot(ALL).assert_serves();
+        }
+    }
+}
+
+#[test]
+fn a_lost_anchor_of_one_or_two_is_replaced_at_the_operators_word_while_serving() {
+    for count in [1, 2] {
+        let mut cluster = with_anchors(count, Level::NEWEST);
+        assert!(!cluster.try_drop_anchor("sim://0") && !cluster.try_drop_anchor("sim://7"));
+        cluster.bucket(0).remove("");
+        cluster.run_for(seconds(30)).assert_serves();
+        assert!(
+            warnings(&cluster).contains("`mendlog anchor drop 'sim://0'`"),
+            "{}",
+            warnings(&cluster)
+        );
+
+        assert!(cluster.try_drop_anchor("sim://0"));
+
+        assert_eq!(warnings(cluster.run_for(seconds(10))), "");
+        assert_eq!(cluster.world.anchors(), THREE[..count]);
+        cluster.reboot(ALL).assert_serves();
+    }
+}
+
+#[test]
+fn one_of_two_anchors_can_be_dropped_during_a_start_and_rejoins_when_it_answers() {
+    for fault in FAULTS {
+        let mut cluster = with_anchors(2, Level::NEWEST);
+        fault(&cluster.crash(ALL).bucket(1));
+
+        cluster.start(ALL).drop_awaited_anchor().assert_serves();
+        cluster.reboot(ALL).assert_serves();
+
+        cluster.bucket(1).heal();
+        cluster.run_for(seconds(30)).assert_archived();
+        assert_eq!(cluster.world.anchors(), THREE[..2]);
+    }
+}
+
+/// Old disks, and two stores of which only the second has the later payment.
+fn with_old_disks(count: usize) -> Cluster {
+    let [mut cluster, mut later] = [(); 2].map(|()| with_anchors(count, Level::NEWEST));
+    let objects = later
+        .assert_serves()
+        .assert_archived()
+        .bucket(1)
+        .remove("/log/");
+    cluster
+        .crash(ALL)
+        .bucket(1)
+        .objects
+        .with_objects(|it| it.extend(objects));
+    cluster
+}
+
+#[test]
+fn a_slow_store_is_heard_although_the_other_two_anchors_are_a_majority() {
+    let mut cluster = with_old_disks(3);
+    cluster.bucket(1).service().latency = millis(200);
+    let before = cluster.world.truth.commit_position();
+
+    for _ in 0..100 {
+        cluster
+            .start(ALL)
+            .run_for(millis(100))
+            .submit(A, transfer(1, 2, 1));
+    }
+
+    cluster.assert_waits(WaitKind::OldDisks);
+    assert_eq!(cluster.world.truth.commit_position(), before);
+}
+
+#[test]
+fn a_store_that_a_start_did_without_halts_the_cluster_if_it_returns_with_more() {
+    for count in [2, 3] {
+        let mut cluster = with_old_disks(count);
+        FAULTS[0](&cluster.bucket(1));
+        cluster.start(ALL);
+        if count == 2 {
+            cluster.drop_awaited_anchor();
+        }
+        cluster.commit(transfer(2, 1, 9));
+
+        cluster.bucket(1).heal();
+
+        cluster.assert_waits(WaitKind::OldDisks);
+    }
+}
+
+#[test]
+fn a_copy_of_a_store_at_another_url_answers_for_no_anchor() {
+    let mut cluster = with_anchors(1, Level::NEWEST);
+    let objects = cluster
+        .crash(ALL)
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
+    cluster.add_bucket().world.buckets.remove(0);
+    cluster.bucket(0).objects.with_objects(|it| *it = objects);
+
+    cluster
+        .start(ALL)
+        .run_for(seconds(30))
+        .assert_waits(WaitKind::Store);
+}
+
+#[test]
+fn a_rolling_restart_gives_a_store_another_url() {
+    for count in [1, 2] {
+        let mut cluster = with_anchors(count, Level::NEWEST);
+        let mut renamed = SimulatedBucket::new(5, 0);
+        renamed.objects = cluster.bucket(0).objects.clone();
+        cluster.world.buckets[0] = renamed.into();
+
+        restart_in_turn(&mut cluster).run_for(seconds(10));
+
+        assert_eq!(record(&cluster).anchors[0].urls, ["sim://5"]);
+        cluster.reboot(ALL).assert_serves().assert_archived();
+    }
+}
+
+#[test]
+fn a_new_store_takes_no_uploads_until_the_anchors_name_it() {
+    let mut cluster = with_anchors(1, Level::NEWEST);
+    FAULTS[0](&cluster.bucket(0));
+
+    restart_in_turn(cluster.add_bucket())
+        .assert_serves()
+        .run_for(seconds(20));
+
+    assert_eq!(cluster.bucket(1).keys("/log/"), [""; 0]);
+    assert!(
+        warnings(&cluster).contains("sim://1 takes no uploads"),
+        "{}",
+        warnings(&cluster)
+    );
+    cluster.bucket(0).heal();
+    assert_eq!(cluster.assert_archived().world.anchors(), THREE[..2]);
+}
+
+#[test]
+fn a_dropped_store_stops_being_an_anchor() {
+    let mut cluster = with_anchors(2, Level::NEWEST);
+    let name = mendlog_ledger::StoreName::of("sim://1");
+    cluster.commit_all([Operation::Control(Control::DropStore {
+        name,
+        cancel: false,
+    })]);
+    assert_eq!(cluster.run_for(seconds(5)).world.anchors(), THREE[..1]);
+
+    cluster.crash(ALL).world.buckets.pop();
+
+    cluster.start(ALL).assert_serves();
+}
+
+#[test]
+fn a_start_finishes_a_growth_of_the_set_that_a_power_cut_has_interrupted() {
+    for puts in 1..=12 {
+        let mut cluster = with_anchors(1, Level::NEWEST);
+        cluster.add_bucket().world.add_anchor();
+        let objects = |cluster: &Cluster| {
+            (0..3)
+                .map(|it| anchor(cluster, it).keys(ANCHOR_KEYS))
+                .collect::<Vec<_>>()
+        };
+        let before = objects(&cluster);
+        cluster
+            .reboot(ALL)
+            .assert_serves()
+            .run_until("the set grows", |it| it.world.anchors() == THREE);
+        cluster.crash(ALL);
+        // A job is one step in the simulator, so take back what it would not have written yet.
+        let mut written = Vec::new();
+        for (nth, before) in before.iter().enumerate() {
+            let is_new =
+                |it: &&(_, String, _)| it.1.starts_with(ANCHOR_KEYS) && !before.contains(&it.1);
+            let mut keys = Vec::from_iter(
+                anchor(&cluster, nth)
+                    .service()
+                    .puts
+                    .iter()
+                    .filter(is_new)
+                    .map(|it| it.1.clone()),
+            );
+            keys.dedup();
+            written.extend(
+                keys.into_iter()
+                    .rev()
+                    .take(3)
+                    .enumerate()
+                    .map(|(age, key)| (age, nth, key)),
+            );
+        }
+        written.sort_by_key(|it| (it.0, if puts % 2 == 0 { it.1 } else { 3 - it.1 }));
+        for (_, nth, key) in written.iter().take(puts * 3 / 4) {
+            anchor(&cluster, *nth).remove(key);
+        }
+
+        cluster.start(ALL).assert_serves().run_for(seconds(5));
+
+        assert_eq!(cluster.world.anchors(), THREE, "{puts}");
+    }
+}
+
+#[test]
+fn late_and_unacknowledged_writes_only_delay_a_start() {
+    for lie in [
+        BucketLie::LatePut,
+        BucketLie::UnacknowledgedPut,
+        BucketLie::LostPut,
+        BucketLie::StaleList,
+        BucketLie::FalseNotFound,
+    ] {
+        let mut cluster = three();
+        (0..3).for_each(|nth| anchor(&cluster, nth).service().lies = vec![(lie, 0.3)]);
+        for _ in 0..3 {
+            cluster.reboot(ALL).assert_serves();
+        }
+    }
+}
+
+#[test]
+fn a_cluster_that_was_recovered_without_the_anchors_fences_them_at_its_first_start() {
+    let mut cluster = three();
+    let plan = recover_without_the_archive(cluster.crash(ALL));
+
+    cluster.start(ALL).open(&plan).assert_serves();
+
+    assert_eq!(record(&cluster).incarnation, plan.founding.incarnation);
+}
+
+/// Moves every member's files to another machine, with no trace in them of where they were.
+fn take_other_machines(cluster: &mut Cluster, by: i8) -> &mut Cluster {
+    for member in ALL {
+        let identity = &mut cluster.world.machine(ReplicaId(member)).identity;
+        identity.number = identity.number.wrapping_add_signed((by * 10).into());
+    }
+    cluster
+}
+
+#[test]
+fn of_two_sites_that_start_from_one_plan_only_the_first_serves() {
+    let [mut first, mut second] = [(); 2].map(|()| three());
+    let [plan, _] = [&mut first, &mut second].map(|it| it.crash(ALL).recover(ALL));
+    let has_started = |it: &Cluster| {
+        record(it).incarnation == plan.founding.incarnation && record(it).start.is_some()
+    };
+    first
+        .start([A, B, C, D, E])
+        .run_until("it has started", has_started);
+    for nth in 0..3 {
+        let objects = anchor(&first, nth).remove(ANCHOR_KEYS);
+        anchor(&second, nth)
+            .objects
+            .with_objects(|it| it.extend(objects));
+    }
+
+    take_other_machines(&mut second, 1)
+        .start(ALL)
+        .run_for(seconds(30));
+
+    second.assert_waits(WaitKind::Move);
+}
+
+#[test]
+fn at_level_5_a_copy_with_the_real_stores_neither_serves_nor_displaces_the_cluster() {
+    let mut cluster = with_anchors(3, Level::EVIDENCE);
+
+    take_other_machines(cluster.crash(ALL), 1)
+        .start(ALL)
+        .assert_waits(WaitKind::Move);
+
+    take_other_machines(cluster.crash(ALL), -1)
+        .start(ALL)
+        .assert_serves();
+}
+
+#[test]
+fn a_cold_start_needs_three_voters_that_have_kept_their_peer_names() {
+    for renamed in [3, 4] {
+        let mut cluster = three();
+        cluster.crash(ALL);
+        (0..renamed).for_each(|it| cluster.world.machine(ReplicaId(it)).identity.name += 1);
+
+        cluster.start(ALL);
+
+        match renamed {
+            3 => cluster.assert_serves(),
+            _ => cluster.assert_waits(WaitKind::Move),
+        };
+    }
+}
+
+/// Bug W64.
+#[test]
+fn a_machine_that_joined_while_the_stores_were_down_counts_in_a_cold_start() {
+    let mut cluster = three();
+    (0..3).for_each(|nth| FAULTS[0](&anchor(&cluster, nth)));
+    let primary = cluster.add_standbys([6, 7, 8]).primary();
+    let leavers = Vec::from_iter(ALL.into_iter().filter(|&it| it != primary).take(3));
+    leavers
+        .iter()
+        .zip(6..)
+        .for_each(|(&old, new)| _ = cluster.replace([(old, new)]));
+    cluster
+        .assert_serves()
+        .run_for(seconds(1))
+        .crash([A, B, C, D, E, F, 6, 7, 8]);
+    (0..3).for_each(|nth| anchor(&cluster, nth).heal());
+
+    cluster
+        .start([primary, 6, 7, 8])
+        .assert_serves()
+        .run_for(seconds(3));
+
+    assert!(
+        record(&cluster)
+            .machines
+            .iter()
+            .all(|it| !leavers.contains(&it.0.0))
+    );
+}
+
+fn raise_request(cluster: &mut Cluster) -> Call {
+    Call::Write(cluster.request_all([Operation::Control(Control::RaiseLevel(Level::V6))]))
+}
+
+fn raise(cluster: &mut Cluster) -> Result<(), Rejection> {
+    let request = raise_request(cluster);
+    let primary = cluster.primary();
+    cluster.ask(primary, request).map(drop)
+}
+
+/// A ledger at level 5 whose release wrote no anchors, after a rolling upgrade during which the stores were down.
+fn upgraded_without_anchors() -> Cluster {
+    let mut cluster = with_anchors(2, Level::EVIDENCE);
+    for nth in 0..2 {
+        FAULTS[0](&cluster.bucket(nth));
+        cluster.bucket(nth).remove(ANCHOR_KEYS);
+    }
+    restart_in_turn(cluster.install(ALL, Level::NEWEST)).run_for(seconds(5));
+    cluster
+}
+
+#[test]
+fn a_ledger_of_level_5_is_neither_raised_nor_started_cold_before_it_has_anchors() {
+    let mut cluster = upgraded_without_anchors();
+    assert_eq!(raise(&mut cluster), Err(Rejection::NotAnchored));
+
+    cluster
+        .crash(ALL)
+        .world
+        .buckets
+        .iter()
+        .for_each(|it| it.heal());
+
+    let trouble = cluster
+        .start(ALL)
+        .assert_waits(WaitKind::Store)
+        .status(A)
+        .trouble;
+    assert!(trouble.contains("on the previous release"), "{trouble}");
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_the_raise_leaves_a_cluster_that_starts() {
+    for micros in (0..12).map(|it| it * it * 60) {
+        let mut cluster = upgraded_without_anchors();
+        cluster.world.buckets.iter().for_each(|it| it.heal());
+        cluster
+            .run_until("it has anchors", |it| it.world.anchors().len() == 2)
+            .run_for(seconds(2));
+        let paid = cluster.commit(transfer(1, 2, 9));
+        let primary = cluster.primary();
+        let request = raise_request(&mut cluster);
+        cluster.call(primary, request);
+
+        cluster.run_for(mendlog_sim::micros(micros)).reboot(ALL);
+
+        cluster.assert_holds(paid).run_for(seconds(3));
+        assert_eq!(raise(&mut cluster), Ok(()));
+        cluster.reboot(ALL).assert_serves();
+    }
+}
+
+#[test]
+fn at_level_5_a_move_that_the_previous_release_has_recorded_voids_the_anchors() {
+    let mut cluster = with_anchors(1, Level::EVIDENCE);
+    cluster.reboot(ALL).assert_serves().crash(ALL);
+    let origin = cluster.bucket(0).keys("incarnations/").remove(0);
+
+    cluster
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.insert(origin + "-home-0-2", Default::default()));
+
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+}
+
+#[test]
+fn at_level_5_another_log_is_only_an_alarm_and_keeps_the_level_from_being_raised() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_anchors(1, Level::EVIDENCE));
+    let theirs = copy
+        .commit_blocks(3)
+        .assert_archived()
+        .bucket(0)
+        .remove("/log/");
+    cluster.commit(transfer(2, 1, 9));
+    cluster
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.extend(theirs));
+
+    restart_in_turn(cluster.install(ALL, Level::NEWEST)).run_for(seconds(10));
+
+    assert_eq!(raise(cluster.assert_serves()), Err(Rejection::NotAnchored));
+}

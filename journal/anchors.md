@@ -1,0 +1,52 @@
+# Anchors, and one function that decides who may serve
+
+**The problem.** Fourteen open bugs lost payments or made a second ledger. They had one cause: a copy of a replica's files was allowed to serve, so each rule had to guess whose evidence it held.
+The cold start had grown homes, enquiries, checked stores, marks, waivers and notes of peers' stores, and three fixes in a row each caused the next bug (W280, W302, W310).
+A design review proposed machine IDs, seals and anchors, and checked them in a model in which a start and a write were single steps. This page is about the anchors and the gate.
+
+## The register
+
+| Option | Why not, or why |
+|---|---|
+| One conditional append to each of a majority, as the model had it | It is enough to order a start and a fence. It is not enough to say which record is newest when a write has reached only a minority. A change of the set that reached one anchor could later outrank a change that had succeeded, and lead a start to a set that had missed a fence. A second site's failed start could likewise outrank the first site's list of machines. Both were found on paper while writing the reader |
+| Order by a counter in the record | A writer that keeps failing on one anchor keeps raising its counter on another |
+| **A promise and then the record: Paxos, with each bucket as an acceptor** | Chosen. It costs two objects for each write, and three or four for a change of the set |
+| A directory of objects for each anchor ID | Two founders would draw different IDs, and never collide. With one sequence for each bucket, the first put decides |
+
+The review asked a writer to wait until listings show its record last. Here it reads the record back by name, and requires only that no later one is listed. Numbers have no gaps, so a stale listing makes the create fail.
+A store whose listings lag is still held up by the comparison of its log.
+
+A seeded test runs 3,000 histories of 30 writers, with stale readings, cut writes, late puts and changes of the set. Each record that succeeds must descend from the last that did.
+
+## The set is not in the log
+
+The plan for level 6 had the log record the set. It already records the stores, and that is all that a start needs from it: whether there are anchors at all, and that its majority includes a store that the ledger still uses.
+A second copy of the set would have had to agree with the first at every crash.
+
+## Level 5
+
+The review had the first records written just before the raise, and any earlier cold start refused. But a rolling upgrade can pause for days, and a ledger can stay at level 5 to keep its way back.
+So the primary founds the anchors as soon as it serves, and a cold start at level 5 may use them under stricter terms: every store answers, and a majority of the machines are listed in the record.
+What the older release can do meanwhile, after a rollback, is move the cluster or restore it. A restore leaves `superseded`, which is still read. A move leaves a numbered home, so the record keeps their count.
+This was reasoned and simulated, and not put in the model.
+
+An older primary counts any peer that names its view as one that has not moved. So a replica that is not cleared names its view in a field which that release ignores. A new message would not have crossed a link of wire version 13.
+
+## What stayed
+
+- **Revocations.** Another log in a store must now halt a running cluster, and the old way of ending a clearance does that, for older peers too.
+- **The comparison of a store with the log,** including earlier incarnations. The review would have used the audit alone, which would have reopened the bugs about stores that a plan never read.
+  Each process now compares for itself, so nothing about a store is passed between replicas.
+
+## Wrong guesses
+
+- That a sole anchor could be dropped during a start. That is the waiver again, under another name.
+- That a running cluster could refill an emptied anchor of two unasked. It is safe if either `--gone` or the declaration of a lost anchor is true, but the model's rule was kept, and the status asks.
+- That the status could name `mendlog recover` for a sole store that is merely down. The simulator's check against last resorts refused that.
+
+## Costs
+
+- One replica must reach a majority of the anchors. Before, each store had only to answer some replica.
+- A full or read-only store holds up a cold start, unless there are three anchors.
+- With three anchors and a silent store, a cold start takes five seconds longer.
+- A cluster of one, or any stopped cluster, cannot change a store's URL without a plan.
