@@ -42,6 +42,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [one-planner.md](one-planner.md) | Rebuilding `recover` and `restore` as one planner |
 | [loss-checker.md](loss-checker.md) | Listing all that a plan gives up, without reading a year's archive |
 | [census.md](census.md) | Listing the clusters and stores that a plan did not read |
+| [plan-fence.md](plan-fence.md) | Seals, and the order in which a plan asks, fences and reads again |
 | [plan-nonce.md](plan-nonce.md) | Giving each plan an incarnation of its own, on which six machines agree |
 | [export.md](export.md) | Exporting a cycle as of one position; funding; headroom |
 | [positive-evidence.md](positive-evidence.md) | What shows that an old cluster has stopped, or is accounted for |

@@ -21,3 +21,6 @@ The plan sees the same in two as well: the old machines have burnt, or are cut o
 **Fixed later.** `waive-store` and `accept-move` are gone. A cold start needs most of its [anchors](../anchors.md), and a plan fences them. What remains is a false `--gone` for a cluster that is running, which is in the fault model, with the two histories above.
 
 **Test.** `no_command_lets_a_replaced_cluster_start_without_its_only_store`
+
+**`--gone`.** [Seals](../plan-fence.md) replace the operator's word on every machine that can be reached. Neither the runbook nor the refusal prints a ready list for a ledger that can be sealed.
+A false `--gone` for a majority that is running stays in the fault model. See `a_plan_asks_for_seals_and_offers_no_ready_word_for_machines_that_can_be_sealed`.

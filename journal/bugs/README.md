@@ -425,7 +425,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K12](K12.md) | Retired machines form a second cluster | fixed |
 | [K13](K13.md) | Four disks of another ledger serve it | fixed |
 | [K14](K14.md) | A wrong waiver or `--gone` leaves two ledgers | fixed |
-| [K15](K15.md) | A plan cannot know of a cluster that left no trace in its sources | open |
+| [K15](K15.md) | A plan cannot know of a cluster that left no trace in its sources | fixed |
 | [K16](K16.md) | Two sites fill one plan, and both pay | fixed |
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
 | [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
@@ -776,6 +776,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | fixed |
 | [W268](W268.md) | A restore in the simulator makes no plan | fixed |
 | [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | fixed |
+| [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | fixed |
+| [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | open |
+| [W268](W268.md) | A restore in the simulator makes no plan | open |
+| [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |
 | [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | fixed |

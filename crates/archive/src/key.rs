@@ -12,7 +12,6 @@
 //! incarnations/L-notice-N                      the key of the ledger's Nth roll call
 //! incarnations/L-I-at-HASH                     where one of its replicas listens
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
-//! L-I/filled-R                                 the restore has made a directory for replica R
 //! L-I/gave-up-N                                where the log gives up entries after its `Open`
 //! L-I/lost/PART-N                              log blocks whose loss the operator has accepted
 //! L-I/twin-N                                   shows whether two URLs lead to one bucket, or listings lag
@@ -85,11 +84,6 @@ impl Prefix {
     /// The key of the copy of the origin. Only an incarnation that has a parent has one.
     pub fn origin_copy(self) -> String {
         format!("{}/origin", self.name())
-    }
-
-    /// The key of the object that says that a restore has filled a directory for this replica.
-    pub fn filled(self, replica: u8) -> String {
-        format!("{}/filled-{replica}", self.name())
     }
 
     /// The key of an object that is written to one bucket, and looked for in the other.

@@ -1,6 +1,6 @@
 //! The objects through which a restore and a running cluster learn of each other.
 //!
-//! The first three lie under `incarnations/`, which every replica lists in each probe.
+//! They lie under `incarnations/`, which every replica lists in each probe.
 //!
 //! - A restore writes a *roll call* before it replaces a cluster. Any running replica of the ledger
 //!   answers it. This shows that a cluster is running even if it is idle, and needs no clock.
@@ -9,8 +9,7 @@
 //!   can no longer write to the bucket.
 //! - A restored cluster writes a *started* object as soon as it has formed a view. From then on
 //!   its plan must not be carried out on any more disks.
-//! - A restore writes a *filled* object for each directory that it makes. Until there are enough
-//!   for a view, the cluster cannot have started, even if it could not have said so.
+//! - A confirmed plan stores its *nonce*, its report, and the last start that its token covers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Position};
@@ -25,6 +24,7 @@ const CALL: &str = "-call-";
 const ANSWERED: &str = "-answered";
 const STARTED: &str = "-started";
 const REPORT: &str = "-report";
+const FOLLOWS: &str = "-follows";
 const AT: &str = "-at-";
 
 /// Where a replica listens. Each address is a `HOST:PORT`.
@@ -204,14 +204,15 @@ impl Archive {
         self.exists(&self.started_key())
     }
 
-    /// Records that the restore to this incarnation is about to finish a directory for `replica`.
-    pub fn record_filled(&self, replica: u8) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.prefix().filled(replica), &0u64).map(drop)
+    /// Stores the incarnation and the cold start that the anchors last recorded before this
+    /// incarnation's plan was made.
+    pub fn put_last_start(&self, start: Option<(u64, Option<u64>)>) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &(self.prefix().origin() + FOLLOWS), &start).map(drop)
     }
 
-    /// Whether [`record_filled`](Self::record_filled) has been called for `replica`.
-    pub fn is_filled(&self, replica: u8) -> Result<bool, Outage> {
-        self.exists(&self.prefix().filled(replica))
+    /// Reads what [`put_last_start`](Self::put_last_start) stored.
+    pub fn last_start(&self) -> Result<Option<(u64, Option<u64>)>, MetadataError> {
+        metadata::read(self.bucket(), &(self.prefix().origin() + FOLLOWS))
     }
 
     /// Notes that the log has `GaveUp` entries from `position` on, although the ledger was open by then.

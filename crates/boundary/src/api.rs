@@ -719,6 +719,9 @@ pub enum StopReason {
         "each member of this cluster is one machine, and this replica has no founding file to show which it is on"
     )]
     NoMachine,
+    /// The operator has sealed this machine for this founding, or for a later one.
+    #[error("this machine has been sealed, and never runs founding {0} again")]
+    Sealed(Founding),
     /// A majority of the replicas belong to another founding (another ledger, or another
     /// incarnation of this one) than this disk does.
     #[error(
@@ -800,6 +803,10 @@ impl StopReason {
                  volume, and check --founding-file and the data disk. If that machine is gone, give this one the \
                  next member's number and an empty directory, and run `mendlog member replace`; see docs/members.md. \
                  To move a stopped cluster, or to rehearse on a copy, see docs/disaster-recovery.md"
+            }
+            Self::Sealed(_) => {
+                "finish the recovery or restore, as docs/disaster-recovery.md describes. If the rest of the cluster \
+                 is to go on instead, replace this member, as docs/members.md describes"
             }
             Self::Removed => {
                 "its machine and its disk are no longer needed, and its number cannot be used again"

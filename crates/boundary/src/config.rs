@@ -82,6 +82,8 @@ pub struct Machine {
     pub id: MachineId,
     /// The founding in which it last served, if its peers then knew it by another name.
     pub renamed_since: Option<crate::Founding>,
+    /// The latest founding for which it has been sealed. It runs no earlier one of that ledger either.
+    pub sealed: Option<crate::Founding>,
 }
 
 /// What a host keeps of a replica's [`Watermark`](crate::Watermark).

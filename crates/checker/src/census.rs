@@ -31,7 +31,9 @@ pub struct Facts {
     pub rosters: Vec<Roster>,
     /// The plans in the stores and on the disks, whether or not they were finished.
     pub plans: Vec<EarlierPlan>,
-    /// The stores that the operator has named, whether or not they were read.
+    /// The incarnations that the anchors' records name.
+    pub anchored: Vec<u64>,
+    /// The stores that the operator or the anchors have named, whether or not they were read.
     pub stores: Vec<String>,
 }
 
@@ -146,6 +148,7 @@ impl Census {
         let on_disks = facts.disks.iter().flat_map(|it| &it.incarnations);
         names.incarnations.extend(on_disks);
         (names.incarnations).extend(facts.plans.iter().map(|it| it.incarnation));
+        names.incarnations.extend(&facts.anchored);
         names.add_stores(&facts.stores);
         names.rosters.extend(&facts.rosters);
 

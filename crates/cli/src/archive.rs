@@ -273,8 +273,7 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
             .help("nothing was changed; to go on with this plan, give the same disks and surveys as when it was made")
             .help("if the old cluster has run since, or the disk is lost, make a new plan: leave out --confirm, and give `restore` empty directories"),
         RestoreError::NotStopped(..) => failure
-            .help("nothing was changed; if they are running anywhere, there would be two ledgers")
-            .help("a directory may be a copy, or a retired member's, so directories count only if half the seats' holders have served from them on this machine since it booted, and have not moved"),
+            .help("nothing was changed; if they are running anywhere, there would be two ledgers"),
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
         RestoreError::Overtaken(incarnation) => failure.help(format!(
@@ -283,10 +282,20 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
         RestoreError::HasRun | RestoreError::MayHaveRun => failure
             .help("to add a replica to it, start that on an empty directory, and it rebuilds from its peers")
             .help("to restore again, give only empty directories, and no --confirm"),
-        RestoreError::FilledBefore(_) | RestoreError::LeftUnfinished(_) => failure
-            .help("if no replica of the restored cluster has ever been started, add --never-started")
-            .help("if one has, start this replica on an empty directory, and it rebuilds from its peers")
-            .help("if no view then forms, stop the replicas and run `mendlog recover`"),
+        RestoreError::TooFewAnchors(_) => failure
+            .help("give a store with --archive and the third anchor with --anchor, at those URLs, and check that they work")
+            .help("only if one is destroyed or has lost its records, name it with --gone URL; if it still exists, a cluster may be running on it")
+            .exit(Exit::NoAnswer),
+        RestoreError::StartedSince => failure
+            .help("nothing was changed; find out what is running, and stop it")
+            .help("to make a new plan, leave out --confirm, and give `restore` empty directories"),
+        RestoreError::Outrun => failure.help("if no cluster is starting and nobody else is confirming a plan, run this again"),
+        RestoreError::AfterFence(cause) => failure
+            .help("the old cluster has been replaced, and cannot start again; no disk was changed")
+            .help(match *cause {
+                RestoreError::Unavailable(_) => "once the store works, run this again",
+                _ => "an old replica may still be running, so stop it, and then make a new plan: leave out --confirm",
+            }),
         RestoreError::StalePlan(_) | RestoreError::UnlistedCluster(_) => failure
             .help("nothing was changed; the old cluster has probably run since, so stop it")
             .help("to make a new plan, leave out --confirm, and give `restore` empty directories"),

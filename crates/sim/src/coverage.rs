@@ -225,6 +225,14 @@ pub enum Mark {
     ForeignDiskStopped,
     /// A replica stopped because it was not on its member's machine.
     OtherMachineStopped,
+    /// A machine was sealed.
+    Sealed,
+    /// A plan whose confirmation had been cut short was resumed.
+    FenceResumed,
+    /// A plan was refused because another came into force during its confirmation.
+    PlanLostToRival,
+    /// A plan was refused because the cluster had started since it was read.
+    PlanRefusedForStart,
     /// A majority of the disks were formatted by mistake, and those replicas did not start a second
     /// ledger.
     SecondFoundingRefused,

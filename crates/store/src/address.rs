@@ -129,6 +129,8 @@ pub enum FileName {
     /// The mark that a restore has replaced this disk's cluster, named by the incarnation that the
     /// restore began. Its contents do not matter, and it is never removed.
     Superseded(u64),
+    /// The mark that this disk's machine will never run this incarnation again. Its contents do not matter.
+    Sealed(u64),
     /// The mark that names this directory's [ID](crate::superblock::DirectoryId). Its contents do
     /// not matter.
     Directory(u64),
@@ -228,6 +230,7 @@ impl fmt::Display for FileName {
             Self::LogFile(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
             Self::Superseded(by) => write!(f, "superseded-{by:x}"),
+            Self::Sealed(incarnation) => write!(f, "sealed-{incarnation:x}"),
             Self::Directory(id) => write!(f, "directory-{id:016x}"),
             Self::SetAside { id, number } => write!(f, "aside-{id:016x}-log-{number:08}"),
             Self::Statements { first, end } => write!(f, "statements-{first:08}-{end:08}"),
@@ -261,6 +264,7 @@ impl FromStr for FileName {
                 Some(Self::Recovery(u64::from_str_radix(incarnation, 16).ok()?))
             }
             ["superseded", by] => Some(Self::Superseded(u64::from_str_radix(by, 16).ok()?)),
+            ["sealed", own] => Some(Self::Sealed(u64::from_str_radix(own, 16).ok()?)),
             ["directory", id] => Some(Self::Directory(u64::from_str_radix(id, 16).ok()?)),
             ["aside", id, "log", number] => Some(Self::SetAside {
                 id: u64::from_str_radix(id, 16).ok()?,

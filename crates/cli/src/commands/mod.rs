@@ -37,6 +37,7 @@ mod recover;
 mod restore;
 mod return_payment;
 mod scrub;
+mod seal;
 mod simulate;
 mod start;
 mod statement;
@@ -84,6 +85,7 @@ pub enum Command {
     Scrub(scrub::Args),
     Verify(verify::Args),
     Inspect(inspect::Args),
+    Seal(seal::Args),
     Recover(recover::Args),
     Archive(archive::Args),
     Restore(restore::Args),
@@ -133,6 +135,7 @@ impl Command {
             Self::Scrub(args) => block_on(scrub::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Inspect(args) => inspect::run(args),
+            Self::Seal(args) => seal::run(args),
             Self::Recover(args) => recover::run(args),
             Self::Archive(args) => block_on(archive::run(args)),
             Self::Restore(args) => restore::run(args),

@@ -25,6 +25,7 @@ use crate::archive::Progress;
 use crate::data::{self, Member};
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
+use crate::own_machine::OwnMachine;
 
 /// Get a cluster that cannot form a view going again, from its stopped disks
 ///
@@ -32,7 +33,7 @@ use crate::output::Format;
 /// confirm that. It is a last resort: first try to bring back the missing replicas with their own
 /// disks. docs/disaster-recovery.md has the steps.
 ///
-/// Stop every replica. If the disks are on several machines, --save a survey on each, read the plan
+/// Stop every replica, and `mendlog seal` each machine that you can reach. If the disks are on several machines, --save a survey on each, read the plan
 /// for all the surveys, and then apply it on each machine. Give every disk that still exists, since
 /// one that is left out cannot rejoin, and an empty directory for each that does not. It takes a
 /// majority of the replicas to apply a plan.
@@ -45,8 +46,7 @@ Examples:
   With a machine for each replica:
     mendlog recover --config /etc/mendlog/replica.toml --replicas 6 --save 3.survey      # on each
     mendlog recover --survey *.survey                                                    # anywhere
-    mendlog recover --config /etc/mendlog/replica.toml --survey *.survey --confirm TOKEN \\
-        --gone 0,1,2,3,4,5                                                               # on each")]
+    mendlog recover --config /etc/mendlog/replica.toml --survey *.survey --confirm TOKEN  # on each")]
 pub struct Args {
     /// The data directories on this machine. A confirmed plan is applied to these
     #[arg(long, value_name = "DIR", env = "MENDLOG_DATA", num_args = 1.., required_unless_present = "survey")]
@@ -97,6 +97,9 @@ pub fn run(args: Args) -> Result {
         .map(|path| load(path))
         .collect::<Result<Vec<_>>>()?;
     let directories = survey_directories(&args, &surveys)?;
+    let owners = directories.iter();
+    let owners = owners.map(|it| (it.path.as_path(), it.assignment.replica));
+    let machine = args.planning.machine.open(&Vec::from_iter(owners))?;
     if let Some(path) = &args.save {
         return save(&directories[0], path, args.planning.format);
     }
@@ -127,7 +130,7 @@ pub fn run(args: Args) -> Result {
     };
     let prepare = |plan: &mut Plan| prepare(planning, plan, &sources, &directories);
     if planning.carry_on(&mut plan, consent, prepare)? {
-        apply(planning, &plan, sources, directories)?;
+        apply(planning, &plan, sources, directories, machine)?;
     }
     Ok(())
 }
@@ -355,6 +358,7 @@ fn prepare(
     let member = |it: &Directory| restore::Member {
         disk: it.survey.disk(),
         assignment: it.assignment.clone(),
+        machine: None,
     };
     plan.expect_unchanged(&Vec::from_iter(directories.iter().map(member)))
         .map_err(explain)?;
@@ -382,8 +386,11 @@ fn apply(
     plan: &Plan,
     mut sources: Sources,
     directories: Vec<Directory>,
+    machine: Option<OwnMachine>,
 ) -> Result {
     let explain = |error| planning.explain(error);
+    let installer = machine.as_ref().map(|it| it.installer(plan.founding));
+    let installer = installer.transpose()?;
     let salvaged = Sources {
         surveys: Vec::new(),
         ..sources.without_unused_stores().map_err(explain)?
@@ -403,7 +410,11 @@ fn apply(
         let disk = FileDisk::open(&path).map_err(|error| unusable(&path, error))?;
         let disk = Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY));
         sources.disks.push(disk.clone());
-        members.push(restore::Member { disk, assignment });
+        members.push(restore::Member {
+            disk,
+            assignment,
+            machine: installer,
+        });
         paths.push(path);
     }
     plan.claim_members(&members).map_err(explain)?;
@@ -430,12 +441,15 @@ fn apply(
         let json = json!({"replica": replica.0, "data": path.to_string_lossy(), "applied": state});
         planning.format.print_one(&json, || line)?;
     }
+    if let Some(machine) = &machine {
+        machine.record_installation(plan.founding)?;
+    }
     eprintln!("\nWhen the plan has been applied to all of its disks, start their replicas.");
     if plan.report().leaves_closed {
         eprintln!("The ledger is closed to payments. Check it, and then run `mendlog open`.");
     }
     // Unlock the directories, so that their replicas can start meanwhile.
-    drop((sources, members));
+    drop((sources, members, machine));
     planning.secure_history(plan, &salvaged)
 }
 

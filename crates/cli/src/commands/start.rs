@@ -25,6 +25,7 @@ use crate::denials_file;
 use crate::error::{Error, Exit, Result};
 use crate::founding_file::FoundingFile;
 use crate::logging::Logging;
+use crate::own_machine;
 use crate::signals;
 use crate::state_directory::StateDirectory;
 use crate::tuning::TuningFlags;
@@ -149,6 +150,7 @@ pub async fn run(args: Args) -> Result {
     if let Some((state, name_file)) = state.as_ref().zip(name_file.as_ref()) {
         options.config.machine = Some(Machine {
             id: state.machine_id(),
+            sealed: own_machine::latest_seal(state, options.config.expected_founding)?,
             renamed_since: name_file.renamed_since(options.config.expected_founding),
         });
     }
@@ -246,7 +248,7 @@ async fn serve(
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", member.data.display()));
             // The service manager does not restart a process that exits with this code.
-            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine) { Exit::Usage } else { error.code() };
+            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine | StopReason::Sealed(_)) { Exit::Usage } else { error.code() };
             return Err(error.help(reason.advice()).exit(exit));
         }
     }

@@ -59,6 +59,7 @@ mod restore_stores;
 mod roles;
 mod s3;
 mod scheme;
+mod seals;
 mod second_ledgers;
 mod settings;
 mod simulate;

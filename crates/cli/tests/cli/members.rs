@@ -427,7 +427,14 @@ async fn a_recovery_keeps_the_members_and_gives_no_seat_to_a_retired_disk() {
         .run(&format!("recover --data 1 2 3 4 5 {}", archive(&cluster)))
         .assert_fails(1, "member 4 has no seat");
 
-    let recover = "recover --data 0 1 2 3 6 7 --replica 0,1,2,3,6,7 --gone 0,1,2,3,4,5";
+    for member in [1, 2, 3, 6] {
+        let file = format!("--founding-file certs/replica-{member}.founding");
+        crate::seals::seal_with(
+            &cluster,
+            &format!("--data {member} --replica {member} {file}"),
+        );
+    }
+    let recover = "recover --data 0 1 2 3 6 7 --replica 0,1,2,3,6,7";
     assert_eq!(plan(&cluster, recover)["witnesses"], json!([1, 2, 3, 4]));
     confirm(&cluster, recover).assert_ok();
     cluster.start([0, 1, 2, 3, 6, 7]);

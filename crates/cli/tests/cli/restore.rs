@@ -52,8 +52,13 @@ pub fn confirmed(cluster: &Cluster, restore: &str) -> String {
 pub fn declaring_gone(cluster: &Cluster, command: &str) -> Ran {
     let mut command = command.to_owned();
     let mut ran = cluster.run(&command).assert_fails(1, "nothing shows that");
-    while let Some((_, names)) = ran.stderr.split_once("and then add --gone ") {
-        let flag = format!(" --gone {} ", names.trim());
+    while let Some((_, rest)) = ran.stderr.split_once("nothing shows that replicas ") {
+        let (replicas, rest) = rest.split_once(" of incarnation ").unwrap();
+        let incarnation = rest.split(' ').next().unwrap();
+        let numbers = replicas.split(|it: char| !it.is_ascii_digit());
+        let numbers = numbers.filter(|it| !it.is_empty());
+        let names = Vec::from_iter(numbers.map(|it| format!("{it}@{incarnation}")));
+        let flag = format!(" --gone {} ", names.join(","));
         assert!(!command.contains(&flag), "{ran:?}");
         command += &flag;
         ran = cluster.run(&command);
@@ -171,7 +176,7 @@ async fn a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty() 
     confirm_restore(&cluster, "").assert_fails(1, "unless what listens at");
 
     restart_empty(&mut cluster).await;
-    confirm_restore(&cluster, OPERATOR).assert_fails(1, "add --gone 0");
+    confirm_restore(&cluster, OPERATOR).assert_fails(1, "have stopped");
     confirm_restore(&cluster, &format!("{OPERATOR} --gone 0")).assert_ok();
 }
 

@@ -164,7 +164,7 @@ async fn a_restore_onto_a_backup_that_is_epochs_behind_needs_the_original_no_mor
 
     fs::remove_dir_all(original).unwrap();
     // Another machine has only the backup.
-    let second = first.replace("--salvage old-0 --data first", "--never-started --data 0");
+    let second = first.replace("--salvage old-0 --data first", "--data 0");
     cluster.run(&second).assert_ok();
     let verify = format!("archive verify --archive {backup}");
     cluster.run(&verify).assert_ok();

@@ -66,18 +66,6 @@ async fn no_command_lets_a_replaced_cluster_start_without_its_only_store() {
     assert!(!pays(&old), "both ledgers pay");
 }
 
-#[tokio::test]
-#[should_panic(expected = "both ledgers pay")]
-async fn known_bug_k15_a_plan_knows_of_a_recovery_from_a_copy_of_its_sources() {
-    let original = stopped(Cluster::formatted(1)).await;
-    let mut first = recovered_copy(&original);
-    assert!(pays(first.start([0])));
-
-    let mut second = recovered_copy(&original);
-
-    assert!(!pays(second.start([0])), "both ledgers pay");
-}
-
 /// Stopped replicas, of which three acknowledged a payment. Replicas 0 and 1 now have older disks.
 async fn five_with_two_old_disks() -> Cluster {
     let mut cluster = stopped(Cluster::formatted(5)).await;

@@ -161,10 +161,8 @@ async fn a_plan_hears_of_the_watermark_of_a_later_incarnation() {
     cluster
         .run(&format!("recover --data 0 --gone 0 --confirm {token}"))
         .assert_ok();
-    cluster
-        .start([0])
-        .run("pay --from 1 --to 2 --amount 9")
-        .assert_ok();
+    cluster.start([0]).run("open").assert_ok();
+    cluster.run("pay --from 1 --to 2 --amount 9").assert_ok();
 
     copy_directory(&old, &cluster.stop([0]).data(0));
 

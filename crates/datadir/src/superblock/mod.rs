@@ -50,7 +50,7 @@ pub use pruned::floor_on_disk;
 pub use recovery::{Recovered, Startup, recover, resolve};
 pub use remnant::Remnants;
 pub use side_record::SideRecord;
-pub use superseded::{expect_not_superseded, mark_superseded};
+pub use superseded::{expect_not_superseded, mark_superseded, write_mark};
 
 /// The contents of a superblock: whose disk this is, and its state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

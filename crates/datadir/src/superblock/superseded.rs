@@ -14,7 +14,11 @@ use super::OpenError;
 
 /// Makes the mark durable. `by` is the incarnation that has replaced the cluster.
 pub fn mark_superseded(disk: &dyn Disk, by: u64) -> io::Result<()> {
-    let file = FileName::Superseded(by);
+    write_mark(disk, FileName::Superseded(by))
+}
+
+/// Durably creates a file whose name says everything.
+pub fn write_mark(disk: &dyn Disk, file: FileName) -> io::Result<()> {
     // A full disk may create the file and refuse its block. The name is enough.
     let written = disk.write(file, 0, &[Bytes::from(vec![0; BLOCK_SIZE])]);
     disk.flush(file)?;

@@ -1,16 +1,16 @@
 //! Keeps a restore that never took effect from outranking the log of the cluster that it left running.
 //!
-//! A restore uploads its own entries before it tells the old cluster to stop. If it ends in between,
-//! those entries look like a later incarnation's log. The checker still lists them.
+//! A restore of 0.5.0 wrote no fence, and uploaded its own entries before it told the old cluster to stop.
+//! If it ended in between, those entries look like a later incarnation's log. The checker still lists them.
 
 use mendlog_archive::MetadataError;
-use mendlog_base::{Head, ReplicaId};
+use mendlog_base::Head;
 use mendlog_datadir::Founding;
 use mendlog_state::is_cut_from;
 
-use super::RestoreError;
 use super::pool::{Claim, Pool};
 use super::walk::Walk;
+use super::{RestoreError, register};
 
 /// The pool's claims, without those that leave another one's log only for an abandoned plan's entries.
 pub(super) fn standing_claims(pool: &Pool, walk: Walk) -> Result<Vec<Claim>, RestoreError> {
@@ -66,12 +66,12 @@ fn is_abandoned(
 
 /// Whether a source shows that an incarnation was published, has replaced another, or has a disk.
 fn may_have_taken_effect(pool: &Pool, founding: Founding) -> Result<bool, RestoreError> {
+    let is_fenced =
+        (pool.register.latest()).is_some_and(|it| it.incarnation == founding.incarnation);
+    if is_fenced || register::has_started(&pool.register, founding.incarnation) {
+        return Ok(true);
+    }
     for (owner, archive) in pool.archives() {
-        for replica in (0..ReplicaId::LIMIT).filter(|_| owner == founding) {
-            if archive.is_filled(replica)? {
-                return Ok(true);
-            }
-        }
         let shows_it = match owner == founding {
             true => archive.origin().map(|_| true),
             false => (archive.superseded_by()).map(|it| it == Some(founding.incarnation)),

@@ -65,8 +65,14 @@ pub(super) fn find(
             Caution::UnusedRestore(plan.founding.incarnation),
         );
     }
-    let saved = pool.replicas(|it| it.is_saved() && it.evidence.is_used());
-    add(!saved.is_empty(), Caution::SavedSurveys(saved));
+    let saved =
+        pool.replicas(|it| it.is_saved() && it.evidence.is_used() && !it.evidence.is_sealed);
+    // Beside enough sealed witnesses, the other replicas can have committed nothing since.
+    let is_outweighed = pool.has_bound_disk() && !chosen.witnesses.is_empty();
+    add(
+        !saved.is_empty() && !is_outweighed,
+        Caution::SavedSurveys(saved),
+    );
     let has_end = |it: &Survey| it.evidence.last().blocks >= kept.blocks;
     let has_note = |it: &Survey| it.evidence.environments[it.evidence.place().index()].is_some();
     let holders = pool.replicas(has_end);

@@ -4,7 +4,7 @@
 //! An old cluster that is running goes on acknowledging payments until it next reaches a store, and
 //! the new ledger would lack them. Silence never shows that a replica has stopped, whether at an
 //! address or in a store. Nor does a locked directory, which the replica may have left for a copy.
-//! Only the operator can say so.
+//! Only a [seal](super::seal) or the operator can say so.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +13,6 @@ use mendlog_archive::{Addresses, Archive, MetadataError, Roster};
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_checker::{Loss, LossKind};
 use mendlog_datadir::superblock::mark_superseded;
-use mendlog_ledger::StoreName;
 use mendlog_store::{Disk, FileName};
 use mendlog_vsr::Quorums;
 
@@ -37,19 +36,13 @@ fn survey(disk: &Arc<dyn Disk>) -> Result<Option<Survey>, SurveyError> {
 impl Plan {
     /// Fails unless each of the ledger's stores was read, or is declared gone.
     pub fn expect_stores_declared(&self, sources: &Sources) -> Result<(), RestoreError> {
-        let is_declared = |name: &str| {
-            sources
-                .gone
-                .iter()
-                .any(|it| StoreName::of(it) == StoreName::of(name))
-        };
         // A stored plan may be resumed with other stores than it read.
         let census = &self.report().census;
         let given = sources.without_unused_stores()?.buckets;
         let is_left_out = |name: &&String| given.iter().all(|it| it.name() != *name);
         let left_out = census.stores.iter().filter(is_left_out);
         let mut unread = census.unread_stores.iter().chain(left_out);
-        match unread.find(|it| !is_declared(it)) {
+        match unread.find(|it| !sources.is_gone(it)) {
             Some(name) => Err(RestoreError::UnreadStore(name.clone())),
             None => Ok(()),
         }
@@ -158,7 +151,10 @@ impl Plan {
 
     /// Like [`expect_current`](Self::expect_current), but another machine may have confirmed the same
     /// plan meanwhile. What that one has written is then this plan's own.
-    pub fn expect_current_or_begun(&mut self, sources: &Sources) -> Result<(), RestoreError> {
+    pub(super) fn expect_current_or_begun(
+        &mut self,
+        sources: &Sources,
+    ) -> Result<(), RestoreError> {
         let checked = self.expect_current(sources);
         if checked.is_ok() || self.is_numbered() {
             return checked;
@@ -178,7 +174,6 @@ impl Plan {
                 let now = &it.survey.evidence;
                 (&it.name, now.metadata.log_view(), now.last())
                     == (&old.name, old.log_view, old.last)
-                    && !(old.is_witness && it.left_for.is_some())
             })
         };
         let disks = self.report().disks.iter();

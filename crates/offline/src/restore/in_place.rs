@@ -22,7 +22,7 @@ use mendlog_vsr::{HardState, Quorums};
 
 use super::choice::Chosen;
 use super::history::{Held, copy_lacking};
-use super::install::write_missing;
+use super::install::{Installer, write_missing};
 use super::marker::{Marker, write_padded};
 use super::metadata::Metadata;
 use super::pool::{Pool, disk_name};
@@ -41,6 +41,8 @@ pub struct Member {
     pub disk: Arc<dyn Disk>,
     /// Whose it is.
     pub assignment: Assignment,
+    /// The machine that its replica will run on, if the recovery runs there.
+    pub machine: Option<Installer>,
 }
 
 /// What [`Plan::apply`] did to a disk.
@@ -165,7 +167,10 @@ impl Plan {
             superblock::flush(&*member.disk)?;
         }
         self.expect_unchanged(members)?;
-        for Member { disk, assignment } in members {
+        for Member {
+            disk, assignment, ..
+        } in members
+        {
             match Marker::read(&**disk, self.marker_file())? {
                 // An earlier run may have been killed before it flushed the marker.
                 Some(_) => disk.flush(self.marker_file())?,
@@ -177,7 +182,9 @@ impl Plan {
 
     /// Surveys a disk again, and fails if anything but this plan has changed it.
     fn examine(&self, member: &Member) -> Result<(Step, Evidence), RestoreError> {
-        let Member { disk, assignment } = member;
+        let Member {
+            disk, assignment, ..
+        } = member;
         let replica = assignment.replica;
         let step = self.step(replica).ok_or(RestoreError::NotInPlan(replica))?;
         if self.disks_needed() > 0 {
@@ -202,7 +209,7 @@ impl Plan {
         let is_pending = Marker::pending_step(&*member.disk, &now.current.state)?.is_some();
         let mut sources = sources.without_unused_stores()?;
         // This disk may be a snapshot of one that has since acknowledged entries in the new cluster.
-        let is_late = self.has_run(&sources)?;
+        let is_late = self.has_run(&sources)? || self.may_be_second_disk(member.machine);
         if is_member && (is_late || !is_pending) {
             return Ok(Applied::Already);
         }
@@ -370,6 +377,7 @@ impl Plan {
             me,
             state,
         };
+        superblock.state.critical.machines = self.binding(me, member.machine);
         let fresh_id = Hash::of(&borsh::to_vec(&(
             self.founding,
             me,

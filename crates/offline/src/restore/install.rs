@@ -6,14 +6,14 @@
 //! started on a disk without a superblock counts as empty. Nothing is ever written to a disk that
 //! has other files and no marker for this plan.
 //!
-//! A disk that is filled after the new cluster has run would be an old disk. That cluster may have
-//! been unable to tell the archive, so the restore itself records there each disk that it finishes.
-//! Once those are enough for a view, a further disk counts as empty until it has caught up.
+//! A disk that is filled after the new cluster has run would be an old disk. That cluster cannot start
+//! without a record in the anchors, so a restore refuses such a disk. One that was being filled when the
+//! cluster started counts as empty until it has caught up.
 
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{MachineId, Machines, ReplicaId};
 use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
 use mendlog_datadir::{Membership, RecordedLevels};
 use mendlog_state::Manifest;
@@ -30,8 +30,6 @@ use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 
 /// The marker's flag once the restore is finished.
 const FINISHED: &[u8] = b"mendlog restore\n";
-/// The marker's flag from just before the archive is told of the disk, until it is finished.
-const FINISHING: &[u8] = b"finishing\n";
 
 /// A disk to restore to.
 #[derive(Clone)]
@@ -43,8 +41,17 @@ pub struct Destination {
     pub replica: ReplicaId,
     /// A fresh random number, which becomes the ID of the data directory.
     pub seed: u64,
-    /// The operator's word that no replica of the new cluster has ever been started.
-    pub is_never_started: bool,
+    /// The machine that the replica will run on, if the restore runs there.
+    pub machine: Option<Installer>,
+}
+
+/// The machine on which a plan writes its own member's disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Installer {
+    /// Its identity. The disk is bound to it, so that a copy of the disk runs nowhere else.
+    pub id: MachineId,
+    /// Whether its state directory shows that it has had a disk of the plan's incarnation before.
+    pub has_had_a_disk: bool,
 }
 
 /// What [`Plan::install`] did.
@@ -114,7 +121,6 @@ impl Plan {
             if is_unrecorded && (is_any_finished || self.has_closed_any(sources)?) {
                 return Err(RestoreError::MayHaveRun);
             }
-            self.find_late(sources, &unclaimed)?;
         }
         self.expect_further_stores_covered(sources)?;
         for &Destination {
@@ -193,13 +199,24 @@ impl Plan {
                 false => pruned_epochs(&source, &manifest)?,
             };
             installed.unindexed_epochs = (first_whole > archived).then_some(first_whole);
+            let needed = Needed::of(&source, &manifest, first_epoch)?;
+            let recent = Needed::of(&source, &manifest, first_whole)?;
+            let copied = copy_checkpoint(&source, host, &stores, needed, &recent.tables)?;
+            installed.lost_blocks = copied.lost_blocks;
+            // A replica recomputes a lost index by replaying all its log, and would stop at a hole.
+            let first_hole = installed.lost_blocks.first().filter(|_| self.has_archive);
+            let stuck_at =
+                (copied.unindexed_end).filter(|end| first_hole.is_some_and(|it| it < end));
+            let mut first_epoch = first_epoch;
+            if let Some(end) = stuck_at {
+                let before = manifest.epochs.partition_point(|it| it.end.blocks < end);
+                first_epoch = first_whole.min(before + 1);
+                installed.unindexed_epochs = Some(first_epoch);
+            }
             floor = manifest.epochs[..first_epoch]
                 .last()
                 .map_or(floor, |epoch| epoch.floor_after());
-            let needed = Needed::of(&source, &manifest, first_epoch)?;
-            let recent = Needed::of(&source, &manifest, first_whole)?;
-            installed.lost_blocks =
-                copy_checkpoint(&source, host, &stores, needed, &recent.tables)?;
+            installed.lost_blocks.retain(|&it| it >= floor.blocks);
         }
         map_in_waves(host, Stage::CopyingLog, &self.runs(0), Run::blocks, |run| {
             Ok(write_missing(&stores, &run.read(&source)?)?)
@@ -207,16 +224,17 @@ impl Plan {
         let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
         write_missing(&stores, &new_blocks)?;
 
-        installed.late = self.find_late(sources, &unfinished)?;
+        // With no archive, finished disks may have been moved to their machines and started.
         let majority = Quorums::of(self.cluster.replicas).majority();
-        if !self.has_archive && installed.already.len() >= majority {
-            installed.late = unfinished.iter().map(|it| it.replica).collect();
-        }
+        let may_have_run = match self.has_archive {
+            true => self.has_run(sources)?,
+            false => installed.already.len() >= majority,
+        };
         for destination in unfinished {
-            let is_late = installed.late.contains(&destination.replica);
-            if !is_late {
-                self.record_filled(sources, destination)?;
-            }
+            let is_late = may_have_run || self.may_be_second_disk(destination.machine);
+            installed
+                .late
+                .extend(is_late.then_some(destination.replica));
             self.write_superblock(destination, floor, is_late)?;
             write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, FINISHED)?;
         }
@@ -241,80 +259,27 @@ impl Plan {
         Ok(Superblock::decode(&reading).is_ok_and(|it| it.0.state.critical.floor.blocks > 0))
     }
 
-    /// Those of these unfinished disks that must count as empty, because enough other disks have
-    /// been filled for the new cluster to have run. Fails if one of those was for the same replica.
-    ///
-    /// Restores that ran at once may each have been recorded, and then cut short. If each counted as
-    /// empty because of the others, no view could form. So the lowest-numbered majority of the
-    /// recorded disks never do, and this fails instead.
-    fn find_late(
-        &self,
-        sources: &Sources,
-        unfinished: &[&Destination],
-    ) -> Result<Vec<ReplicaId>, RestoreError> {
-        let mut doubtful = unfinished.to_vec();
-        doubtful.retain(|it| !it.is_never_started && !self.is_rehearsal);
-        if doubtful.is_empty() {
-            return Ok(Vec::new());
-        }
-        let archives = self.archives(sources, self.founding.incarnation);
-        let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
-        for replica in (0..self.cluster.replicas).map(ReplicaId) {
-            let is_here =
-                |it: &&Destination| it.replica == replica && self.has_flag(&*it.disk, FINISHING);
-            let mut is_filled = false;
-            for archive in &archives {
-                is_filled = is_filled || archive.is_filled(replica.0)?;
-            }
-            if is_filled && unfinished.iter().any(is_here) {
-                here.push(replica);
-            } else if is_filled {
-                elsewhere.push(replica);
-            }
-        }
-        let majority = Quorums::of(self.cluster.replicas).majority();
-        let Some(&last_needed) = elsewhere.get(majority - 1) else {
-            return Ok(Vec::new());
-        };
-        if let Some(&replica) = here.iter().find(|&&it| it < last_needed) {
-            return Err(RestoreError::LeftUnfinished(replica));
-        }
-        let late: Vec<_> = doubtful.iter().map(|it| it.replica).collect();
-        match late.iter().find(|it| elsewhere.contains(it)) {
-            Some(&replica) => Err(RestoreError::FilledBefore(replica)),
-            None => Ok(late),
-        }
+    /// Whether a machine may have acknowledged entries on an earlier disk of this plan, unknown to the
+    /// anchors. A cluster whose log records no store can start without them.
+    pub(super) fn may_be_second_disk(&self, machine: Option<Installer>) -> bool {
+        machine.is_some_and(|it| it.has_had_a_disk) && self.recorded_stores().is_empty()
     }
 
-    /// Tells the archive that a disk is about to be finished. The disk is flagged first, so that an
-    /// interrupted run knows the record for its own.
-    fn record_filled(
+    /// The table that binds a member's disk to the machine on which the plan writes it.
+    pub(super) fn binding(
         &self,
-        sources: &Sources,
-        destination: &Destination,
-    ) -> Result<(), RestoreError> {
-        if self.has_archive && !self.is_rehearsal {
-            write_padded(
-                &*destination.disk,
-                self.marker_file(),
-                FLAG_BLOCK,
-                FINISHING,
-            )?;
-            for archive in self.archives(sources, self.founding.incarnation) {
-                archive.record_filled(destination.replica.0)?;
-            }
-        }
-        Ok(())
+        member: ReplicaId,
+        machine: Option<Installer>,
+    ) -> Option<Machines> {
+        let mut table = Machines::none(self.founding.incarnation);
+        table.insert(member, machine?.id);
+        Some(table)
     }
 
     /// Whether this restore has finished filling a disk.
     pub fn is_finished_on(&self, disk: &dyn Disk) -> bool {
-        self.has_flag(disk, FINISHED)
-    }
-
-    fn has_flag(&self, disk: &dyn Disk, flag: &[u8]) -> bool {
         let block = disk.read(self.marker_file(), FLAG_BLOCK, 1);
-        block.is_ok_and(|it| it.starts_with(flag))
+        block.is_ok_and(|it| it.starts_with(FINISHED))
     }
 
     /// Whether the cluster that this plan makes has run on any of these disks.
@@ -396,13 +361,14 @@ impl Plan {
             ref disk,
             replica: me,
             seed,
-            ..
+            machine,
         } = destination;
-        let superblock = Superblock {
+        let mut superblock = Superblock {
             cluster: self.cluster.clone(),
             me,
             state: self.first_state(floor, is_late),
         };
+        superblock.state.critical.machines = self.binding(me, machine);
         let reading = read_own_superblock(&**disk, Some((&self.cluster, me)))?;
         let mut writer = Writer::resume(&reading, DirectoryId(seed));
         superblock.write(&**disk, &mut writer, Change::Critical)?;
@@ -410,8 +376,15 @@ impl Plan {
     }
 }
 
-/// Copies a checkpoint's tables and history to each of `stores`, and returns the indexes of the log
-/// blocks that could not be found. Any table but the `essential` ones, which are sorted, may be lost too:
+/// What no source had of a checkpoint's history.
+struct Copied {
+    /// The indexes of the log blocks that are lost, in order.
+    lost_blocks: Vec<u64>,
+    /// The end of the last segment whose index is lost.
+    unindexed_end: Option<u64>,
+}
+
+/// Copies a checkpoint's tables and history to each of `stores`. Any table but the `essential` ones, which are sorted, may be lost too:
 /// it indexes old history, and the replicas compute it again from the log.
 fn copy_checkpoint(
     source: &Source,
@@ -419,7 +392,7 @@ fn copy_checkpoint(
     stores: &[Store],
     needed: Needed,
     essential: &[Table],
-) -> Result<Vec<u64>, RestoreError> {
+) -> Result<Copied, RestoreError> {
     let mut extents = Extent::of_tables(source, needed.tables);
     extents.extend(Extent::of_log(source, &needed.segments));
     // Returns the extent's lost log blocks, or `None` if their hashes are lost.
@@ -457,13 +430,17 @@ fn copy_checkpoint(
         }
     }
     unindexed.dedup();
+    let unindexed_end = unindexed.iter().map(|it| it.1.blocks).max();
     for (first, end) in unindexed {
         let unlinked = follow_back(source, first, end, |it| Ok(write_missing(stores, it)?))?;
         lost.extend(first..first + unlinked);
     }
     lost.sort_unstable();
     lost.dedup();
-    Ok(lost)
+    Ok(Copied {
+        lost_blocks: lost,
+        unindexed_end,
+    })
 }
 
 /// Makes the blocks durable on each disk. Those that it already has are written again, safely against

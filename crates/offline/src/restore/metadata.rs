@@ -106,6 +106,13 @@ impl Metadata {
         self.state.critical.membership.founding()
     }
 
+    /// The machines that the superblock lists for its own incarnation. A saved survey has none.
+    pub fn machines(&self) -> Option<mendlog_base::Machines> {
+        let own = self.founding()?.incarnation;
+        let table = self.state.critical.machines;
+        table.filter(|it| it.incarnation() == own && !it.is_empty())
+    }
+
     /// The highest commit point that this disk shows. A checkpoint counts, since only committed
     /// entries are ever checkpointed.
     pub fn commit(&self) -> Head {

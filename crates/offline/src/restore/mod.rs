@@ -10,7 +10,7 @@
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
 //! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening`, `migration` |
-//! | Make sure of one ledger | `fence`, `publish` |
+//! | Make sure of one ledger | `seal`, `fence`, `register`, `confirm`, `publish` |
 //! | Write the disks | `marker`, and then `install` or `in_place` |
 //!
 //! Every step can be repeated. All calls block. A [`Host`] supplies threads and shows progress, and
@@ -20,6 +20,7 @@ mod abandoned;
 mod cautions;
 mod chain;
 mod choice;
+mod confirm;
 mod contents;
 mod entry;
 mod extent;
@@ -39,9 +40,11 @@ mod pool;
 mod publish;
 mod read_metadata;
 mod refusals;
+mod register;
 mod replay;
 mod replayer;
 mod report;
+mod seal;
 mod seating;
 mod source;
 mod sparse;
@@ -56,7 +59,7 @@ mod watched_disk;
 
 use std::io;
 
-use mendlog_archive::{MetadataError, Outage};
+use mendlog_archive::{MetadataError, Outage, RegisterError};
 use mendlog_base::{Hash, Level, Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_checker::CheckError;
 use mendlog_datadir::OpenError;
@@ -67,12 +70,13 @@ use parking_lot::Mutex;
 pub use chain::Target;
 pub use fence::{OldReplica, RollCall};
 pub use in_place::{Applied, Member};
-pub use install::{Destination, Installed};
+pub use install::{Destination, Installed, Installer};
 pub use mendlog_checker::{Census, Loss, LossKind, NamedCluster, Token, Unknown};
 pub use metadata::{Assignment, SuperblockStatus};
 pub use plan::{Plan, SalvageReport, Settings};
 pub use replay::{Replay, Replayed, recompute_epoch};
 pub use report::{Caution, DiskReport, Report};
+pub use seal::{SealError, incarnation_to_seal, mark_sealed};
 pub use source::Sources;
 pub use survey::Survey;
 pub use verify::{ArchiveCheck, Checked, MissingBlocks};
@@ -261,19 +265,18 @@ pub enum RestoreError {
          whether their cluster has run"
     )]
     MayHaveRun,
-    /// Another directory was filled for this replica, and the restored cluster could have run on it.
-    #[error(
-        "another directory has been restored for replica {0}, and the restored cluster may have \
-         run on it"
-    )]
-    FilledBefore(ReplicaId),
-    /// A directory was recorded and not finished. The restored cluster may need it to form its first
-    /// view, or may have run without it.
-    #[error(
-        "the directory for replica {0} was left unfinished, and the restored cluster may have run \
-         without it"
-    )]
-    LeftUnfinished(ReplicaId),
+    /// Too few anchors have answered. The value has a URL of each one that has not.
+    #[error("too few of the ledger's anchors have answered; these have not: {}", .0.join(", "))]
+    TooFewAnchors(Vec<String>),
+    /// The anchors' last start is not the one that the token covers.
+    #[error("a cluster has been started, or another plan confirmed, since this plan was made")]
+    StartedSince,
+    /// Another writer changed the anchors while the fence was being written.
+    #[error("something else is writing to the ledger's anchors")]
+    Outrun,
+    /// The fence has been written, and then this check has failed.
+    #[error("{0}")]
+    AfterFence(Box<RestoreError>),
     /// The sources now hold this, which the plan neither keeps nor lists.
     #[error("the sources have changed since this plan was made, and it does not list {0}")]
     StalePlan(Box<Loss>),
@@ -312,6 +315,21 @@ impl From<CheckError> for RestoreError {
         match error {
             CheckError::Store { outage, .. } => Self::Unavailable(outage),
             CheckError::Disk { .. } => Self::Io(io::Error::other(error)),
+        }
+    }
+}
+
+impl From<RegisterError> for RestoreError {
+    fn from(error: RegisterError) -> Self {
+        match error {
+            RegisterError::Outrun => Self::Outrun,
+            RegisterError::NoMajority(urls) => Self::TooFewAnchors(urls),
+            RegisterError::Fenced(later) => Self::Overtaken(later),
+            RegisterError::Refused(url, outage) => {
+                let detail = format!("{url} has not taken the plan's record: {}", outage.detail);
+                Self::Unavailable(Outage::new(outage.cause, detail))
+            }
+            RegisterError::Unavailable(outage) => Self::Unavailable(outage),
         }
     }
 }

@@ -91,6 +91,10 @@ pub struct Plan {
     /// What `new_batches` was made from, until the incarnation has been drawn.
     #[borsh(skip)]
     pub(super) opening: Option<Opening>,
+    /// The anchors' [last start](super::register::last_start) when the plan was made. It is stored
+    /// beside the plan, and is not read back into this field.
+    #[borsh(skip)]
+    pub(super) follows: Option<(u64, Option<u64>)>,
 }
 
 /// What a plan appends to the kept log, apart from the number of its incarnation.

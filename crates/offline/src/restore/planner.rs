@@ -16,7 +16,7 @@ use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
     Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
-    abandoned, cautions, entry, in_place, migration, refusals, undone,
+    abandoned, cautions, entry, in_place, migration, refusals, register, undone,
 };
 
 impl Plan {
@@ -105,6 +105,7 @@ impl Plan {
             new_batches: partial.into_iter().collect(),
             report: None,
             opening: None,
+            follows: register::last_start(&pool.register),
         };
         let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
         migration::disclose(&mut report, kept_level);
@@ -148,7 +149,7 @@ impl Plan {
         let is_witness = |replica: &ReplicaId| {
             settings.from.is_none() && census.clusters.iter().all(|it| it.read.contains(*replica))
         };
-        let witnesses: ReplicaSet = chosen.witnesses.iter().filter(is_witness).collect();
+        let witnesses = pool.able_witnesses(chosen.witnesses.iter().filter(is_witness).collect());
 
         let claimed = chosen.claims.iter().map(|it| it.head);
         // A store that holds two logs claims only the longer, but both were committed.
@@ -251,7 +252,7 @@ impl Plan {
         // See `draw_incarnation`.
         let surveys = pool.disks.iter().filter(|_| !self.has_archive);
         let salts = Vec::from_iter(surveys.filter_map(|it| it.survey.salt));
-        let covered = (new, old, &report, &records, refused_at, salts);
+        let covered = (new, old, &report, &records, refused_at, salts, self.follows);
         report.token = list.token(&borsh::to_vec(&covered)?);
 
         let mut controls = Vec::new();
@@ -324,8 +325,8 @@ fn is_like_a_cold_start(report: &Report) -> bool {
     !report.may_lose_entries()
 }
 
-/// Lists the disk for which a member has left this one, and says whose a later incarnation's watermark is.
-fn name_later_disks(disk: &PooledDisk, losses: &mut Vec<Loss>) {
+/// Says whose a later incarnation's watermark is.
+fn name_later_disks(disk: &PooledDisk, losses: &mut [Loss]) {
     let name = &disk.name;
     let seen = disk.later_watermark().map(|it| it.head.hash);
     for loss in losses
@@ -333,11 +334,6 @@ fn name_later_disks(disk: &PooledDisk, losses: &mut Vec<Loss>) {
         .filter(|it| it.source == *name && Some(it.id) == seen)
     {
         loss.source = format!("a later cluster's disk on the machine of {name}");
-    }
-    if let Some(address) = &disk.left_for {
-        losses.push(Loss::gone(&format!(
-            "the disk on which {name} last ran, at {address}"
-        )));
     }
 }
 

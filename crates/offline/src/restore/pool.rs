@@ -2,17 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_archive::{Archive, Identity, MetadataError};
+use mendlog_archive::{Archive, Identity, MetadataError, Register};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_checker::{EarlierPlan, Facts, SourceDisk, UsedDisk};
 use mendlog_datadir::superblock::checkpoints_on_disk;
 use mendlog_datadir::{Cluster, Founding};
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, FileName, LedgerId, LogBlock, RepairOverlay, Store};
+use mendlog_vsr::Quorums;
 
 use super::contents::Contents;
 use super::source::{ATTEMPTS, Source, Sources};
-use super::{Assignment, Plan, RestoreError, Survey, SurveyError};
+use super::{Assignment, Plan, RestoreError, Survey, SurveyError, register};
 
 /// All the sources of one ledger.
 pub(super) struct Pool {
@@ -28,6 +29,8 @@ pub(super) struct Pool {
     pub foundings: Vec<Founding>,
     /// The plans that the stores hold, newest first.
     pub plans: Vec<Plan>,
+    /// What the anchors have answered. Without a store, none is asked.
+    pub register: Register,
 }
 
 /// One disk of a [`Pool`].
@@ -35,8 +38,6 @@ pub(super) struct PooledDisk {
     pub survey: Survey,
     /// See [`Survey::watermark`].
     pub watermark: Option<mendlog_datadir::Shortfall>,
-    /// Where a store says that its member has run on another disk.
-    pub left_for: Option<String>,
     /// What the report calls it.
     pub name: String,
     /// Its seat, unless it has none, or neither its superblock nor the operator has said whose it is.
@@ -135,6 +136,10 @@ impl Pool {
         foundings.sort_by_key(|it| std::cmp::Reverse(it.incarnation));
         foundings.dedup();
         Ok(Self {
+            register: match has_stores {
+                true => register::read(given, ledger)?,
+                false => Register::new(ledger, Vec::new()),
+            },
             source: Source::new(&sources, ledger, cluster.geometry, &incarnations)?,
             sources,
             ledger,
@@ -178,6 +183,26 @@ impl Pool {
         passing.filter_map(|it| it.replica).collect()
     }
 
+    /// Those of these disks that may be witnesses, if their superblocks allow it.
+    ///
+    /// A member that is one machine may have left a directory for another, and gone on there. So only a
+    /// seal shows that a disk is its member's last, and a bare majority of those leaves no room for an old one.
+    pub fn able_witnesses(&self, disks: ReplicaSet) -> ReplicaSet {
+        if !self.has_bound_disk() {
+            return disks.minus(self.replicas(Survey::is_saved));
+        }
+        let sealed = disks.minus(self.replicas(|it| !it.evidence.is_sealed));
+        match sealed.len() >= Quorums::of(self.cluster.replicas).cold_start() {
+            true => sealed,
+            false => ReplicaSet::NONE,
+        }
+    }
+
+    /// Whether some disk shows that the ledger's members are known by their machines.
+    pub fn has_bound_disk(&self) -> bool {
+        self.disks.iter().any(|it| it.survey.evidence.is_bound)
+    }
+
     /// The most blocks that any disk knows to be committed.
     pub fn furthest_commit(&self) -> u64 {
         let commits = self
@@ -199,6 +224,7 @@ impl Pool {
     /// taken for a member of the new cluster.
     pub fn next_generation(&self) -> Result<u64, RestoreError> {
         let mut named = self.foundings.clone();
+        named.extend(register::incarnations(&self.register).map(|it| self.founding(it)));
         for disk in &self.disks {
             for file in disk.survey.disk.list()? {
                 if let FileName::Superseded(by) = file {
@@ -258,6 +284,7 @@ impl Pool {
             list: plan.report.map(|it| (it.losses, it.census)),
         };
         let stores = given.buckets.iter().map(|it| it.name().to_owned());
+        let unread = register::unread_stores(&self.register);
         Ok(Facts {
             incarnation,
             uncut,
@@ -269,7 +296,8 @@ impl Pool {
                 .filter_map(|it| it.survey.evidence.metadata.roster)
                 .collect(),
             plans: self.all_plans()?.into_iter().map(earlier).collect(),
-            stores: stores.chain(given.gone.clone()).collect(),
+            anchored: register::incarnations(&self.register).collect(),
+            stores: stores.chain(given.gone.clone()).chain(unread).collect(),
         })
     }
 
@@ -430,7 +458,6 @@ fn survey_all(
         name: disk_name(survey.replica(), survey.cluster()),
         replica: Some(survey.replica()),
         watermark: None,
-        left_for: None,
         survey,
     };
     let salvage = |nth: usize, assignment| match Survey::take_for_salvage(
@@ -476,7 +503,6 @@ fn survey_all(
             survey: salvage(nth, assignment.as_ref())?,
             name: format!("salvaged disk {}", nth + 1),
             replica: None,
-            left_for: None,
             watermark: None,
         });
     }

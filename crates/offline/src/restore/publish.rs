@@ -14,7 +14,7 @@ use super::chain::Run;
 use super::contents::Contents;
 use super::history::Held;
 use super::source::Sources;
-use super::{Host, Plan, RestoreError, Stage, history, map_in_waves};
+use super::{Host, Plan, RestoreError, Stage, history, map_in_waves, register};
 
 impl Plan {
     /// Finds the stored plan that `confirmation` [names](Self::is_named_by), if there is one.
@@ -82,9 +82,15 @@ impl Plan {
         Ok(is_told && self.is_in_place())
     }
 
-    /// Whether the archive shows that the restored cluster has formed a view, or has logged any
+    /// Whether the anchors or the stores show that the restored cluster has formed a view, or has logged any
     /// block after the `Restored` entry.
     pub fn has_run(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        if self.has_archive && !self.is_rehearsal {
+            let register = register::read(sources, self.founding.ledger)?;
+            if register::has_started(&register, self.founding.incarnation) {
+                return Ok(true);
+            }
+        }
         let end = self.head().blocks;
         for archive in self.archives(sources, self.founding.incarnation) {
             if archive.has_started()? || archive.last_listed(end..end + 1)? > end {
@@ -92,6 +98,20 @@ impl Plan {
             }
         }
         Ok(false)
+    }
+
+    /// Writes the plan to every store, with the start that its token covers.
+    pub(super) fn store(&self, sources: &Sources) -> Result<(), RestoreError> {
+        let sources = &sources.without_unused_stores()?;
+        self.check_rivals(sources)?;
+        let follows = self.planned_after(sources)?;
+        for archive in self.archives(sources, self.founding.incarnation) {
+            self.identity(&archive).claim(archive.bucket())?;
+            archive.put_last_start(follows)?;
+            archive.put_report(self.report())?;
+            archive.put_plan(self)?;
+        }
+        Ok(())
     }
 
     /// Makes the new incarnation the ledger's newest in every bucket, and tells the earlier

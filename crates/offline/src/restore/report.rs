@@ -24,7 +24,7 @@ pub struct Report {
     /// The furthest point of the chosen log that some source knows to be committed.
     pub committed: Head,
     /// The disks whose superblocks show that their replicas acknowledged nothing beyond the chosen
-    /// log. A saved survey is never one.
+    /// log. If members are known by their machines, only sealed disks are. Otherwise no saved survey is.
     pub witnesses: ReplicaSet,
     /// Whether the new ledger takes no payments until the operator opens it.
     pub leaves_closed: bool,

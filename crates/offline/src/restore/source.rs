@@ -11,7 +11,7 @@ use mendlog_archive::{
     part_blocks,
 };
 use mendlog_base::{Hash, Head};
-
+use mendlog_ledger::StoreName;
 use mendlog_state::{Checkpoint, Epoch, Manifest};
 use mendlog_store::{
     Address, Block, BlockRef, BlockSource, ChainSplicer, Damage, Disk, Flaw, Geometry, LedgerId,
@@ -49,17 +49,25 @@ const KEYS_TO_FIT: usize = 10_000;
 pub struct Sources {
     /// The archive's buckets.
     pub buckets: Vec<Arc<dyn Bucket>>,
+    /// The third anchor, which holds no data, if the operator has given it.
+    pub anchor: Option<Arc<dyn Bucket>>,
     /// The disks of stopped replicas of the old cluster. They are never written to.
     pub disks: Vec<Arc<dyn Disk>>,
     /// The disks that a recovery in place takes over, which are sources too.
     pub surveys: Vec<Survey>,
-    /// The names of the stores that the operator has declared gone.
+    /// The names of the stores and anchors that the operator has declared gone.
     pub gone: Vec<String>,
     /// The names of the buckets that are read only because a disk names them.
     pub unnamed: Vec<String>,
 }
 
 impl Sources {
+    /// Whether the operator has declared the store or anchor with this name gone.
+    pub fn is_gone(&self, name: &str) -> bool {
+        let mut gone = self.gone.iter();
+        gone.any(|it| StoreName::of(it) == StoreName::of(name))
+    }
+
     /// Leaves out any bucket that holds nothing. A [`Reader`] treats an empty bucket as
     /// unavailable, in case it is an unmounted directory, and reports a block as missing only if
     /// every bucket is available. So with an empty bucket included, no block could ever be reported

@@ -56,6 +56,10 @@ pub(super) struct Evidence {
     pub environments: KnownEnvironments,
     /// The disk's note of the cold starts that it knows.
     pub lineage: Lineage,
+    /// Whether the disk shows that its cluster knows its members by their machines.
+    pub is_bound: bool,
+    /// Whether its member's machine has been [sealed](super::seal) for the incarnation of `metadata`.
+    pub is_sealed: bool,
 }
 
 /// An intact log block, without its entries.
@@ -126,7 +130,10 @@ impl Survey {
             level,
         );
         let store = current.store(&view, &cluster)?;
+        let is_sealed = incarnation.is_some_and(|it| files.contains(&FileName::Sealed(it)));
         let mut evidence = Evidence {
+            is_bound: is_sealed || current.machines().is_some(),
+            is_sealed,
             cluster,
             replica,
             current,

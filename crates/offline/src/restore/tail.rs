@@ -90,16 +90,15 @@ impl Tail {
             view: View(0),
             head: committed,
         });
-        // A saved survey may be older than its disk. So are all disks if a store is ahead of them.
+        // If a store is ahead of every disk, they are all old.
         let is_current = tails
             .disks
             .iter()
             .any(|it| it.last().blocks >= committed.blocks);
         let drops_nameless = tails.tree.nameless > Some(best.rank());
-        let is_witness = |it: &Survey| {
-            !it.is_saved() && is_current && !drops_nameless && tails.is_covered(&it.evidence, best)
-        };
-        let mut witnesses = pool.replicas(is_witness);
+        let is_witness =
+            |it: &Survey| is_current && !drops_nameless && tails.is_covered(&it.evidence, best);
+        let mut witnesses = pool.able_witnesses(pool.replicas(is_witness));
 
         let choice = tails.cold_start(pool);
         let has_enough = witnesses.len() >= tails.quorums.witnesses();

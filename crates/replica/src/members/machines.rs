@@ -32,6 +32,8 @@ pub(crate) struct MachineClaims {
     logged: Option<Machines>,
     /// The founding in which this machine last served, if that was under another peer name.
     renamed_since: Option<Founding>,
+    /// See [`Machine::sealed`](crate::Machine::sealed).
+    sealed: Option<Founding>,
     told: Option<(BootId, Option<Founding>, MachineClaim)>,
     tell_at: Instant,
 }
@@ -79,9 +81,10 @@ fn objection(cx: &Context, table: &Machines) -> Option<StopReason> {
 
 impl MachineClaims {
     /// See [`Machine::renamed_since`](crate::Machine::renamed_since).
-    pub fn new(renamed_since: Option<Founding>) -> Self {
+    pub fn new(renamed_since: Option<Founding>, sealed: Option<Founding>) -> Self {
         Self {
             renamed_since,
+            sealed,
             ..Self::default()
         }
     }
@@ -264,8 +267,14 @@ impl MachineClaims {
         cx.is_voter().then_some(table)
     }
 
-    /// Why this process must stop, if it is not on its member's machine.
+    /// Why this process must stop, if it is not on its member's machine or that has been sealed.
     pub fn reason_to_stop(&self, cx: &Context) -> Option<StopReason> {
+        if let Some((sealed, own)) = self.sealed.zip(cx.founding)
+            && sealed.ledger == own.ledger
+            && sealed.generation() >= own.generation()
+        {
+            return Some(StopReason::Sealed(own));
+        }
         if !self.is_in_use(cx) && cx.machines.is_empty() {
             return None;
         }

@@ -248,7 +248,7 @@ impl Replica {
                     known,
                     stored.roster,
                     addresses,
-                    MachineClaims::new(renamed_since),
+                    MachineClaims::new(renamed_since, machine.and_then(|it| it.sealed)),
                 ),
                 fencing,
                 permits: Permits::NONE,

@@ -193,9 +193,10 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
         disk: disk.clone(),
         replica: ReplicaId(0),
         seed: 1,
-        is_never_started: false,
+        machine: None,
     }];
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    plan.fence(&sources, 1).unwrap();
     plan.claim(&sources, &destinations).unwrap();
     plan.publish(&sources, &Sequential).unwrap();
     plan.install(&sources, &destinations, History::All, &Sequential)

@@ -164,6 +164,7 @@ fn assert_migrates_with_its_members(
             replica,
             label: 1,
         },
+        machine: None,
     };
     let all = Vec::from_iter((0..=SEATS).map(ReplicaId).zip(disks).map(member));
     let seated = Vec::from_iter(
@@ -182,6 +183,7 @@ fn assert_migrates_with_its_members(
         ..Settings::default()
     };
     let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    plan.fence(&sources, 1).unwrap();
     plan.claim_members(&seated).unwrap();
     plan.publish(&sources, &Sequential).unwrap();
     for member in &seated {

@@ -68,10 +68,13 @@ impl Machine {
 
     fn carry_out(self: &Arc<Self>, plan: &Plan, tool: Tool) -> Result<(), RestoreError> {
         let sources = self.sources(tool);
+        // Each attempt has a number of its own, as a random one would be.
+        plan.fence(&sources, self.writes_left.load(Ordering::Relaxed) as u64)?;
         if tool == Tool::Recover {
             let members = [Member {
                 disk: self.clone(),
                 assignment: assignment(),
+                machine: None,
             }];
             plan.claim_members(&members)?;
             plan.publish(&sources, &Sequential)?;
@@ -81,7 +84,7 @@ impl Machine {
                 disk: self.clone(),
                 replica: ReplicaId(0),
                 seed: 1,
-                is_never_started: false,
+                machine: None,
             }];
             plan.claim(&sources, &destinations)?;
             plan.publish(&sources, &Sequential)?;
@@ -285,6 +288,7 @@ fn recover_without_stores(sources: &Sources, disk: &Arc<MemoryDisk>, cluster: Cl
             cluster,
             ..assignment()
         },
+        machine: None,
     }];
     let settings = Settings {
         is_in_place: true,

@@ -99,6 +99,7 @@ impl OpenFile {
             FileName::Table(_)
             | FileName::Recovery(_)
             | FileName::Superseded(_)
+            | FileName::Sealed(_)
             | FileName::Statements { .. }
             | FileName::SetAside { .. } => Pattern::Table,
         };

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_base::{Hash, Position, Timestamp};
 use mendlog_ledger::{ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
-use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_replica::{Call, Rejection, Reply, Unavailability, opening};
 use mendlog_state::{Answer, Found, Query};
 
 use super::dispatch::Dispatcher;
@@ -105,21 +105,13 @@ impl Ledger {
         // A plan that migrates a ledger from below level 4 logs the raise first.
         let next = Query::Log {
             after: restored_at,
-            limit: 2,
+            limit: opening::PLAN_ENTRIES as _,
         };
         let Found::Log { entries, .. } = read(&self.dispatcher, caller_context, next).await?.found
         else {
             return Err(encode::mismatch());
         };
-        let mut results = entries.iter().filter_map(|it| it.result);
-        Ok(match results.find(|it| it.0.raises_level().is_none()) {
-            Some((Operation::Control(Control::GaveUp(it)), _))
-                if it.loss == GaveUp::RESTRICTIONS =>
-            {
-                Some(it)
-            }
-            _ => None,
-        })
+        Ok(opening::undone_restrictions(&entries))
     }
 
     /// Reads the references of open holds from the log. While the archive is out of reach, those of

@@ -24,6 +24,7 @@ mod faults;
 mod feed_subscribers;
 mod members;
 mod operator;
+mod plans;
 mod recovery;
 mod restore;
 mod scenarios;
@@ -78,7 +79,8 @@ impl Cluster {
         cluster
     }
 
-    fn open_accounts(&mut self) -> &mut Self {
+    /// Starts every replica, and opens accounts 1 to 4.
+    pub fn open_accounts(&mut self) -> &mut Self {
         self.start(0..self.world.setup.replicas)
             .commit_all((1..=4).map(|id| Operation::Account(account(id))));
         self.assert_converges()

@@ -190,6 +190,8 @@ pub(super) struct Operator {
     pub to_open: Option<u64>,
     /// How many plans the operator has confirmed.
     pub confirmations: u64,
+    /// Whether plans are carried out with no fence.
+    pub skips_fence: bool,
     kinds: Vec<WaitKind>,
     due: std::time::Duration,
     /// When some disk was last seen that could cause a doubt about the log.

@@ -97,10 +97,12 @@ impl Cluster {
         let member = [Member {
             disk: self.world.machines[id.index()].disk.clone(),
             assignment: self.assignment(replica),
+            machine: self.installer(id, plan.founding),
         }];
-        self.world.check_archive();
         let applied = plan
-            .claim_members(&member)
+            .expect_unchanged(&member)
+            .and_then(|()| self.fence(plan, sources))
+            .and_then(|()| plan.claim_members(&member))
             .and_then(|()| plan.publish(sources, &Sequential))
             .and_then(|()| plan.apply(sources, &member[0]));
         self.world.ignore_operators_calls();

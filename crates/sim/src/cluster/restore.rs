@@ -43,19 +43,10 @@ impl Cluster {
                 .iter()
                 .map(|bucket| bucket.link(OPERATOR))
                 .collect(),
+            anchor: self.world.anchor.as_ref().map(|it| it.link(OPERATOR)),
             disks: salvaged.into_iter().map(read_only).collect(),
             ..Sources::default()
         }
-    }
-
-    /// Makes a plan final, as `--confirm` does before it writes to any disk.
-    pub fn confirm(&mut self, plan: &mut Plan, sources: &Sources) -> Result<(), RestoreError> {
-        self.operator.confirmations += 1;
-        let nonce = self.world.setup.seed ^ self.operator.confirmations;
-        self.world.check_archive();
-        let drawn = plan.draw_incarnation(sources, nonce);
-        self.world.ignore_operators_calls();
-        drawn
     }
 
     /// Publishes a restore plan to the buckets, and installs the restored state on these stopped
@@ -75,13 +66,14 @@ impl Cluster {
                 disk: machine.disk.clone(),
                 replica,
                 seed,
-                is_never_started: self.world.recovered != Some(plan.founding),
+                machine: self.installer(replica, plan.founding),
             }
         };
         let destinations: Vec<_> = replicas(whom).iter().map(destination).collect();
-        self.world.check_archive();
         let result = plan
-            .claim(sources, &destinations)
+            .has_run_on(&destinations)
+            .and_then(|_| self.fence(plan, sources))
+            .and_then(|()| plan.claim(sources, &destinations))
             .and_then(|()| plan.publish(sources, &Sequential))
             .and_then(|()| plan.install(sources, &destinations, history, &Sequential));
         self.world.ignore_operators_calls();

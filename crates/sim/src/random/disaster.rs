@@ -88,6 +88,9 @@ fn run_disaster(seed: u64, replicas: u8, trace: Trace, rolls_all_back: bool) -> 
     if seed % 4 == 1 {
         coverage.add(&super::simulate_slips(seed, replicas, trace));
     }
+    if seed % 4 == 2 {
+        coverage.add(&super::simulate_plans(seed, replicas, trace));
+    }
     if seed % 4 == 3 {
         super::simulate_sites(seed, replicas, trace);
     }
@@ -227,6 +230,15 @@ impl Nemesis {
         for &member in &members {
             if let Err(SurveyError::Open(_)) = cluster.survey(member) {
                 cluster.wipe([member]);
+            }
+        }
+        // Derive this from the seed, so that a seed's other choices stay as they were.
+        let seed = cluster.world.setup.seed;
+        if cluster.world.setup.has_machine_ids && !seed.is_multiple_of(5) {
+            let passed_over = seed / 5 % 10;
+            for &member in members.iter().filter(|&&it| u64::from(it) != passed_over) {
+                // A disk that cannot be sealed needs the operator's word.
+                cluster.try_seal(member).ok();
             }
         }
         let has_one_machine = self.rng.one_in(2);

@@ -292,7 +292,7 @@ impl Scene {
             disk: Arc::new(MemoryDisk::default()),
             replica,
             seed: 1,
-            is_never_started: true,
+            machine: None,
         };
         let disks = Vec::from_iter(self.cluster.world.setup.everyone().iter().map(destination));
         let installed = self.gather(&settings, 0, &[], rng).and_then(|it| {

@@ -52,7 +52,11 @@ impl World {
         identity.running_as = identity.name;
         let renamed = identity.served_as.filter(|it| it.1 != identity.name);
         let renamed_since = renamed.map(|it| it.0);
-        Some(mendlog_replica::Machine { id, renamed_since })
+        Some(mendlog_replica::Machine {
+            id,
+            renamed_since,
+            sealed: identity.sealed,
+        })
     }
 
     /// Records the name under which a machine serves, as the host does.
@@ -72,6 +76,10 @@ impl World {
             Guarantee::Wary,
             "member {me} counts on another machine than its own"
         );
+        let sealed = self.machine(me).identity.sealed;
+        if let Event::Stopped(StopReason::Sealed(founding)) = event {
+            return sealed.is_some_and(|it| it.generation() >= founding.generation());
+        }
         let has_stopped = matches!(event, Event::Stopped(StopReason::OtherMachine { .. }));
         if is_copy && has_stopped {
             self.coverage.reach(Mark::OtherMachineStopped);

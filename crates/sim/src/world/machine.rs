@@ -70,6 +70,8 @@ pub struct Identity {
     pub number: u64,
     /// Stands for the peer name that the replica has from its next start.
     pub name: u64,
+    /// The latest founding for which the machine has been sealed.
+    pub sealed: Option<mendlog_replica::Founding>,
     /// The number of the member's own machine, while it runs on another.
     pub(super) home: Option<u64>,
     /// The name with which its process was started.
@@ -79,6 +81,11 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// The founding that the machine last served.
+    pub fn served(&self) -> Option<mendlog_replica::Founding> {
+        self.served_as.map(|it| it.0)
+    }
+
     /// Whether the member's files have been copied to a machine that must not count.
     pub fn is_copy(&self) -> bool {
         self.home.is_some()

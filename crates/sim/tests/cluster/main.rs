@@ -40,6 +40,7 @@ mod offline_tools;
 mod old_reads;
 mod operator_steps;
 mod placement;
+mod plans;
 mod pruning;
 mod readiness;
 mod receipts;

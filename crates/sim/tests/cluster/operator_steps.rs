@@ -408,7 +408,7 @@ impl Operator {
             disk: Arc::new(MemoryDisk::default()),
             replica: ReplicaId(0),
             seed: 1,
-            is_never_started: false,
+            machine: None,
         };
         plan.claim(&self.sources(salvaged), &[destination]).is_ok()
     }

@@ -444,7 +444,6 @@ fn recent_history_is_restored_although_an_early_epoch_has_lost_an_index_and_some
 }
 
 #[test]
-#[should_panic(expected = "no replica in reach has an intact copy of block")]
-fn known_bug_w250_all_history_is_restored_although_an_early_epoch_has_lost_an_index_and_some_log() {
+fn all_history_is_restored_although_an_early_epoch_has_lost_an_index_and_some_log() {
     restore_without_an_early_index(History::All);
 }

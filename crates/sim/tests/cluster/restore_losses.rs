@@ -174,7 +174,7 @@ fn a_plan_that_was_begun_and_not_published_goes_stale_if_the_old_cluster_runs() 
         disk: Arc::new(MemoryDisk::default()),
         replica: ReplicaId(0),
         seed: 1,
-        is_never_started: false,
+        machine: None,
     };
     plan.claim(&sources, std::slice::from_ref(&destination))
         .unwrap();
@@ -513,28 +513,24 @@ fn a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
 
     let sources = cluster.restore_sources([]);
     let again = cluster.carry_out_restore(&plan, &sources, [A], History::Recent);
-    assert!(matches!(again, Err(RestoreError::FilledBefore(_))));
+    assert!(matches!(again, Err(RestoreError::HasRun)));
     assert_eq!(cluster.files(A), []);
 }
 
-/// Restores one stopped replica's disk, with no word on whether the new cluster has been started.
-fn fill(cluster: &Cluster, plan: &Plan, replica: u8) -> Result<Installed, RestoreError> {
-    fill_with_word(cluster, plan, replica, false)
-}
-
-fn fill_with_word(
-    cluster: &Cluster,
-    plan: &Plan,
-    replica: u8,
-    is_never_started: bool,
-) -> Result<Installed, RestoreError> {
-    let sources = cluster.restore_sources([]);
-    let destinations = [Destination {
+fn destination(cluster: &Cluster, replica: u8) -> Destination {
+    Destination {
         disk: cluster.world.machines[usize::from(replica)].disk.clone(),
         replica: ReplicaId(replica),
         seed: replica.into(),
-        is_never_started,
-    }];
+        machine: None,
+    }
+}
+
+/// Restores one stopped replica's disk.
+fn fill(cluster: &Cluster, plan: &Plan, replica: u8) -> Result<Installed, RestoreError> {
+    let sources = cluster.restore_sources([]);
+    let destinations = [destination(cluster, replica)];
+    plan.fence(&sources, replica.into())?;
     plan.claim(&sources, &destinations)?;
     plan.publish(&sources, &Sequential)?;
     plan.install(&sources, &destinations, History::Recent, &Sequential)
@@ -548,6 +544,11 @@ fn a_disk_that_is_filled_after_a_majority_cannot_make_a_cut_off_cluster_lose_a_p
     for replica in [A, B, C, D] {
         assert_eq!(fill(&cluster, &plan, replica).unwrap().late, []);
     }
+    // Two more directories are being filled while their replicas run on others.
+    let sources = cluster.restore_sources([]);
+    (plan.claim(&sources, &[E, F].map(|it| destination(&cluster, it)))).unwrap();
+    let begun = [E, F].map(|it| (it, cluster.disk_image(it)));
+    cluster.wipe([E, F]);
     cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     cluster.start(ALL).lend_stores_to_the_start();
@@ -555,9 +556,15 @@ fn a_disk_that_is_filled_after_a_majority_cannot_make_a_cut_off_cluster_lose_a_p
     let paid = pay(cluster.crash([C, D]), 1)[0];
     cluster.crash(ALL).wipe([E, F]).bucket(0).heal();
 
-    for replica in [E, F] {
-        fill(&cluster, &plan, replica).unwrap();
+    for (replica, image) in &begun {
+        assert!(matches!(
+            fill(&cluster, &plan, *replica),
+            Err(RestoreError::HasRun)
+        ));
+        let disk = [destination(cluster.roll_back(*replica, image), *replica)];
+        (plan.install(&sources, &disk, History::Recent, &Sequential)).unwrap();
     }
+    cluster.may_be_empty([E, F]);
     cluster.start([C, D, E, F]).assert_refuses_writes();
     cluster.start([A, B]).assert_serves().assert_holds(paid);
 }
@@ -576,83 +583,26 @@ fn a_cluster_of_any_size_starts_on_disks_filled_one_by_one_with_a_crash_at_each_
         for replica in 0..size {
             let id = ReplicaId(replica);
             for operations in 0.. {
-                cluster
-                    .wipe([replica])
-                    .bucket(0)
-                    .remove(&format!("/filled-{replica}"));
+                cluster.wipe([replica]);
                 cluster.world.drive(id).crash_after_ops = Some(operations);
                 let is_finished = fill(&cluster, &plan, replica).is_ok();
                 cluster.world.end(id, CrashKind::PowerCut);
                 let again = fill(&cluster, &plan, replica).unwrap();
-                assert!(again.late.is_empty() || replica > size / 2);
+                assert_eq!(again.late, []);
                 if is_finished {
                     break;
                 }
             }
         }
-        cluster.accept_restore(&plan, replicas(0..=size / 2), &[]);
+        cluster.accept_restore(&plan, replicas(0..size), &[]);
         cluster.start(0..size);
-        // The late disks count as empty, which leaves these sizes a bare majority.
-        if [3, 5].contains(&size) {
-            cluster.accept_log();
-        }
         cluster.open(&plan).assert_holds(paid);
         cluster.assert_converges();
     }
 }
 
-/// Cuts a machine's power just after its restore has recorded the directory in the archive.
-fn record_and_crash(cluster: &mut Cluster, plan: &Plan, replica: u8) {
-    let id = ReplicaId(replica);
-    let key = format!("/filled-{replica}");
-    let mut operations = 0..;
-    while cluster.bucket(0).keys(&key).is_empty() {
-        cluster.wipe([replica]).world.drive(id).crash_after_ops = operations.next();
-        assert!(fill(cluster, plan, replica).is_err());
-        cluster.world.end(id, CrashKind::PowerCut);
-    }
-}
-
 #[test]
-fn restores_that_ran_at_once_and_were_cut_short_still_make_a_cluster() {
-    for interrupted in [&ALL[..], &[A, B, C], &[D, E, F], &[A, D, F]] {
-        let mut cluster = with_bucket();
-        let paid = pay(&mut cluster, 1)[0];
-        cluster.assert_archived().destroy_all_disks();
-        let (plan, _) = assess(&cluster, Target::End, &[]);
-        // Each machine looks at the records before any other has written its own.
-        let objects = cluster.bucket(0).objects.clone();
-        let mut records = Vec::new();
-        for replica in ALL {
-            if interrupted.contains(&replica) {
-                record_and_crash(&mut cluster, &plan, replica);
-            } else {
-                fill(&cluster, &plan, replica).unwrap();
-            }
-            let key = cluster.bucket(0).keys("/filled-").remove(0);
-            records.extend(objects.with_objects(|it| it.remove_entry(&key)));
-        }
-        objects.with_objects(|it| it.extend(records));
-
-        let mut counted = ALL.to_vec();
-        for &replica in interrupted {
-            let again = match fill(&cluster, &plan, replica) {
-                Err(RestoreError::LeftUnfinished(_)) => {
-                    fill_with_word(&cluster, &plan, replica, true)
-                }
-                again => again,
-            };
-            if !again.unwrap().late.is_empty() {
-                counted.retain(|&it| it != replica);
-            }
-        }
-        cluster.accept_restore(&plan, replicas(counted), &[]);
-        cluster.start(ALL).open(&plan).assert_holds(paid);
-    }
-}
-
-#[test]
-fn a_restore_whose_first_directories_are_not_all_there_can_be_recovered_with_a_proof() {
+fn a_restored_cluster_starts_although_its_first_directory_is_lost() {
     let mut cluster = with_bucket();
     let paid = pay(&mut cluster, 1)[0];
     cluster.assert_archived().destroy_all_disks();
@@ -660,13 +610,11 @@ fn a_restore_whose_first_directories_are_not_all_there_can_be_recovered_with_a_p
     for replica in ALL {
         fill(&cluster, &plan, replica).unwrap();
     }
-    cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
-    let left = [B, C, D, E, F];
-    cluster.start(left).assert_refuses_writes().stop(left);
+    cluster.accept_restore(&plan, replicas(ALL), &[]);
 
-    let plan = cluster.wipe([A]).recover(left);
-    assert!(plan.report().old_disks_tolerated().is_some());
-    cluster.start(left).open(&plan).assert_holds(paid);
+    cluster.wipe([A]).start([B, C, D, E, F]);
+
+    cluster.open(&plan).assert_holds(paid);
 }
 
 #[test]
@@ -1430,7 +1378,7 @@ fn a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other() 
         let [real, mut copy] = parted_between_two_stores(5);
         pay(&mut copy, payments);
         let plan = copy.run_for(seconds(5)).crash(ALL).recover(ALL);
-        copy.start(ALL).lend_stores_to_the_start().open(&plan);
+        copy.start(ALL).open(&plan);
         copy.assert_serves().run_for(seconds(10));
 
         let sources = first_store_of(&copy, &real);
@@ -1450,7 +1398,7 @@ fn a_restore_that_never_saw_a_store_has_not_given_up_the_payments_in_it() {
     let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
     (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
     other.accept_restore(&plan, replicas(ALL), &[]);
-    pay(other.start(ALL).lend_stores_to_the_start().open(&plan), 1);
+    pay(other.start(ALL).open(&plan), 1);
     other.run_for(seconds(10)).destroy_all_disks();
 
     let sources = first_store_of(&other, &real);
@@ -1527,7 +1475,7 @@ fn restored_without_the_second_store() -> [Cluster; 2] {
     let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
     (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
     other.accept_restore(&plan, replicas(ALL), &[]);
-    pay(other.start(ALL).lend_stores_to_the_start().open(&plan), 1);
+    pay(other.start(ALL).open(&plan), 1);
     other.run_for(seconds(10));
     [real, other]
 }

@@ -519,6 +519,7 @@ fn a_recovery_that_was_cut_short_is_not_resumed_without_the_disks_that_it_read()
 fn a_restore_that_stopped_before_it_marked_the_old_cluster_accounts_for_nothing() {
     for unwritten in [&["-superseded"][..], &["-superseded", "-plan", "-report"]] {
         let mut cluster = with_buckets(2);
+        cluster.without_fences();
         cluster.stop(ALL);
         let unfinished = restore_from_the_first_store(&mut cluster, &[]);
         let origin = format!("{:016x}", unfinished.founding.incarnation);
@@ -543,6 +544,7 @@ fn a_restore_that_stopped_before_it_marked_the_old_cluster_accounts_for_nothing(
 #[test]
 fn a_replaced_cluster_is_listed_again_if_one_of_its_disks_has_gone_on() {
     let mut cluster = with_buckets(1);
+    cluster.without_fences();
     let sources = cluster.stop(ALL).restore_sources([]);
     let restored = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
     pay_without_stores(&mut cluster);

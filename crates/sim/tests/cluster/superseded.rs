@@ -247,11 +247,7 @@ fn two_restores_of_one_log_from_different_stores_notice_each_other() {
         let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
         (cluster.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
         cluster.accept_restore(&plan, replicas(ALL), &[]);
-        cluster
-            .start(ALL)
-            .drop_awaited_anchor()
-            .open(&plan)
-            .assert_serves();
+        cluster.start(ALL).open(&plan).assert_serves();
         cluster.run_for(seconds(7));
         cluster
     });
@@ -268,6 +264,7 @@ fn two_restores_of_one_log_from_different_stores_notice_each_other() {
 #[test]
 fn a_restore_whose_number_only_seems_to_have_flags_does_not_stop_its_own_cluster() {
     let mut cluster = with_bucket();
+    cluster.without_fences();
     let old = cluster.destroy_all_disks();
     let sources = cluster.restore_sources(&old);
     let mut disks_alone = sources.clone();

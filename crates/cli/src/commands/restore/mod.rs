@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 use crate::archive::Progress;
 use crate::data::{self, GeometryName};
 use crate::error::{Context, Error, Exit, Result};
-use planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning};
+use planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning, until_not_outrun};
 
 /// Make a new cluster from the archive, and from any disks that survive
 ///
@@ -40,12 +40,12 @@ use planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  With all the directories on one machine:
-    mendlog restore --archive s3://ledger --gone 0,1,2,3,4,5 --data new/0 new/1 new/2 new/3 new/4 new/5
-
-  With a machine for each replica, and three of the old disks mounted on the first:
-    mendlog restore --config /etc/mendlog/replica.toml --gone 0,1,2,3,4,5 --salvage /old/0 /old/2 /old/5
+  With a machine for each replica, and four sealed old disks mounted on the first:
+    mendlog restore --config /etc/mendlog/replica.toml --salvage /old/0 /old/2 /old/3 /old/5
     mendlog restore --config /etc/mendlog/replica.toml --confirm TOKEN   # on the others
+
+  With all the directories on one machine:
+    mendlog restore --archive s3://ledger --data new/0 new/1 new/2 new/3 new/4 new/5
 
   A drill, which leaves the real cluster alone:
     mendlog restore --archive s3://ledger --rehearsal --replicas 1 --data drill \\
@@ -95,10 +95,6 @@ pub struct Args {
     /// the old disks show where the log ended
     #[arg(long, conflicts_with = "confirm")]
     yes: bool,
-    /// State that the restored cluster has never been started. It is needed to fill a replica's
-    /// directory a second time
-    #[arg(long)]
-    never_started: bool,
     #[command(flatten)]
     planning: Planning,
 }
@@ -160,17 +156,26 @@ pub fn run(args: Args) -> Result {
     };
     let replicas = args.replica_numbers(&plan);
     let replicas = replicas.or_else(|error| planning.show(&plan).and(Err(error)))?;
+    let paths = args.data.iter().map(PathBuf::as_path);
+    let directories = Vec::from_iter(paths.zip(replicas.iter().copied()));
+    let mut machine = None;
     let prepare = |plan: &mut Plan| {
         args.expect_every_directory(plan)?;
-        match is_settled {
-            true => Ok(()),
-            false => planning.prepare(plan, &sources, replicas.iter().copied().collect()),
+        if !plan.is_rehearsal {
+            machine = planning.machine.open(&directories)?;
         }
+        if is_settled {
+            let fenced = until_not_outrun(|| plan.fence(&sources, rand::random()));
+            return fenced.map(drop).map_err(explain);
+        }
+        planning.prepare(plan, &sources, replicas.iter().copied().collect())
     };
     if !planning.carry_on(&mut plan, consent, prepare)? {
         return Ok(());
     }
 
+    let installer = machine.as_ref().map(|it| it.installer(plan.founding));
+    let installer = installer.transpose()?;
     let mut destinations = Vec::new();
     for (path, &replica) in args.data.iter().zip(&replicas) {
         let disk = FileDisk::open(path).map_err(|error| data::unusable(path, error))?;
@@ -178,7 +183,7 @@ pub fn run(args: Args) -> Result {
             disk: Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY)),
             replica,
             seed: rand::random(),
-            is_never_started: args.never_started,
+            machine: installer,
         });
     }
     // The plan stays in a directory for good. Do not answer a new disaster with the last restore.
@@ -200,25 +205,22 @@ pub fn run(args: Args) -> Result {
         .install(&sources, &destinations, history, &progress)
         .map_err(explain)?;
     progress.clear();
-    let directories: Vec<_> = args
-        .data
-        .iter()
-        .map(PathBuf::as_path)
-        .zip(replicas)
-        .collect();
+    if let Some(machine) = &machine {
+        machine.record_installation(plan.founding)?;
+    }
     planning
         .format
         .print_one(&installed_json(&plan, &directories, &installed), || {
             describe_installed(&plan, &directories, &installed)
         })?;
     // Unlock the new directories, so that their replicas can start meanwhile.
-    drop(destinations);
+    drop((destinations, machine));
     planning.secure_history(&plan, &sources)?;
     match (args.history, installed.lack_history.first()) {
         (Some(HistoryFlag::All), Some(replica)) => Err(Error::new(format!(
             "replica {replica} is already restored without the old history, so none was copied for it"
         ))
-        .help("if no replica has been started, restore into an empty directory, with --confirm and --never-started")),
+        .help("if no replica has been started, restore into an empty directory, with --confirm")),
         _ => Ok(()),
     }
 }

@@ -4,7 +4,7 @@
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mendlog_archive::Identity;
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
@@ -21,6 +21,7 @@ use super::report;
 use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::error::{Context, Error, Result};
 use crate::output::Format;
+use crate::own_machine::MachineFlag;
 
 /// How many files of each directory are kept open. Twelve directories then fit in the usual limit
 /// of 1,024 descriptors.
@@ -30,16 +31,27 @@ pub const OPEN_FILES_PER_DIRECTORY: usize = 24;
 /// wait grows by that much, so that a slow store does not hide a running cluster.
 const CALLS_TO_ANSWER: u32 = 6;
 
+/// How many times the fence is written again. The pauses double, and total six seconds at most.
+const FENCE_RETRIES: u32 = 6;
+
 /// The flags of both commands.
 #[derive(clap::Args)]
 pub struct Planning {
     #[command(flatten)]
     pub archive: ArchiveFlags,
+    /// The third anchor, as for `start`. It is needed if a store is gone
+    #[arg(
+        long,
+        value_name = "URL",
+        env = "MENDLOG_ANCHOR",
+        hide_env_values = true
+    )]
+    anchor: Option<String>,
     /// Directories of stopped replicas of the old cluster, each one whole. A confirmed plan closes them, so
     /// that no replica starts on them again
     #[arg(long, value_name = "DIR", num_args = 1..)]
     pub salvage: Vec<PathBuf>,
-    /// Stores, by URL, and old replicas, by number, that are gone for good. Whatever only they hold
+    /// Stores and anchors, by URL, and old replicas that cannot be sealed, by number, that are gone for good. Whatever only they hold
     /// is given up, and such a replica must never run again. Write NUMBER@INCARNATION for a replica
     /// of another incarnation than the one whose log is kept
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
@@ -58,6 +70,8 @@ pub struct Planning {
     pub confirm: Option<String>,
     #[command(flatten)]
     pub format: Format,
+    #[command(flatten)]
+    pub machine: MachineFlag,
     #[command(flatten)]
     old_cluster: OldCluster,
 }
@@ -158,6 +172,14 @@ impl Planning {
                 sources.buckets.extend(opened.map_err(|it| it.help(help))?);
             }
         }
+        if let Some(text) = self.anchor.as_ref().filter(|it| !it.is_empty()) {
+            let third = ArchiveFlags {
+                archive: vec![text.clone()],
+            };
+            third.urls()?;
+            // The plan says so if it needs an anchor that cannot be opened.
+            sources.anchor = third.open_with_retries().ok().and_then(|mut it| it.pop());
+        }
         let named = self.named_stores();
         let read = sources.buckets.iter().map(|it| it.name().to_owned());
         sources.unnamed = read.filter(|it| !named.contains(it)).collect();
@@ -255,16 +277,20 @@ impl Planning {
         }
     }
 
-    /// Makes a confirmed plan final, once it is safe to carry out.
+    /// Makes sure that the old cluster has stopped, and then puts a confirmed plan in force. `members`
+    /// are the replicas whose disks are about to be written.
     pub fn prepare(&self, plan: &mut Plan, sources: &Sources, members: ReplicaSet) -> Result {
-        self.expect_safe(plan, sources, members)?;
-        let drawn = plan.draw_incarnation(sources, rand::random());
-        drawn.map_err(|error| self.explain(error))
+        self.expect_silent(plan, sources, members)?;
+        let kept = plan.kept_incarnation();
+        let confirm = || plan.confirm(sources, |it| self.is_gone(it, kept), rand::random());
+        until_not_outrun(confirm).map_err(|error| match error {
+            RestoreError::NotStopped(..) => explain_running(error, kept, sources),
+            other => self.explain(other),
+        })
     }
 
-    /// Fails unless every store is accounted for, the old cluster has stopped, and the plan still lists
-    /// all that it gives up. `members` are the replicas whose disks a recovery is about to take over.
-    fn expect_safe(&self, plan: &mut Plan, sources: &Sources, members: ReplicaSet) -> Result {
+    /// Fails if a replica that the plan would replace shows itself, in a store or at an address.
+    fn expect_silent(&self, plan: &Plan, sources: &Sources, members: ReplicaSet) -> Result {
         let explain = |error| self.explain(error);
         plan.expect_stores_declared(sources).map_err(explain)?;
         let began = Instant::now();
@@ -282,11 +308,7 @@ impl Planning {
             ));
         }
         let addresses = call.addresses().map_err(explain)?;
-        (self.old_cluster).expect_silent(plan.founding, members, &addresses)?;
-        plan.expect_current_or_begun(sources).map_err(explain)?;
-        let kept = plan.kept_incarnation();
-        plan.expect_stopped(|it| self.is_gone(it, kept))
-            .map_err(|error| explain_running(error, kept))
+        (self.old_cluster).expect_silent(plan.founding, members, &addresses)
     }
 
     /// Closes the salvaged directories, as far as they can be written to.
@@ -356,11 +378,31 @@ fn old_replica(name: &str, kept: u64) -> Option<OldReplica> {
     Some((incarnation, ReplicaId(number)))
 }
 
-/// Adds to a refusal the `--gone` that would end it.
-fn explain_running(error: RestoreError, kept: u64) -> Error {
+/// Repeats a write to the anchors while other machines' writes get in its way.
+pub fn until_not_outrun<T>(
+    mut write: impl FnMut() -> Result<T, RestoreError>,
+) -> Result<T, RestoreError> {
+    for attempt in 0..FENCE_RETRIES {
+        match write() {
+            Err(RestoreError::Outrun) => {
+                std::thread::sleep(Duration::from_millis(rand::random_range(0..100 << attempt)));
+            }
+            result => return result,
+        }
+    }
+    write()
+}
+
+/// Says how to show that replicas have stopped. It offers a ready `--gone` only if they cannot be sealed.
+fn explain_running(error: RestoreError, kept: u64, sources: &Sources) -> Error {
     let RestoreError::NotStopped(incarnation, replicas) = error else {
         return explain(error);
     };
+    if incarnation == kept && Plan::can_be_sealed(sources).unwrap_or(true) {
+        return explain(error)
+            .help("run `mendlog seal` on each of their machines that you can reach, and make the plan again from those directories or new surveys of them")
+            .help("only for a machine that is destroyed, or that you have switched off for good, give its replica's number to --gone");
+    }
     let name = |it: ReplicaId| match incarnation == kept {
         true => it.to_string(),
         false => format!("{it}@{incarnation}"),

@@ -91,7 +91,7 @@ fn summary(plan: &Plan) -> String {
     let old_cluster = if plan.is_rehearsal {
         "goes on: this is a rehearsal, which writes to no store, and whose entries no restore will keep"
     } else if plan.has_archive {
-        "is told to stop. Replicas that cannot reach the archive will not hear, so stop them yourself"
+        "can never start again. Running replicas that cannot reach the archive will not hear, so stop and seal them"
     } else {
         "must never be started again. With no archive, nothing can tell it to stop"
     };
