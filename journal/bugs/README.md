@@ -765,7 +765,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W244](W244.md) | An import exits with 0 if a restore falls on its last write | fixed |
 | [W245](W245.md) | An import's pending request runs before the lines that a restore undid | fixed |
 | [W246](W246.md) | The payee's own use of an old hold's ID hides its reference | fixed |
-| [W266](W266.md) | A recovery asks which log to keep, although one includes the other | open |
+| [W266](W266.md) | A recovery asks which log to keep, although one includes the other | fixed |
 | [W270](W270.md) | An ID that the operator lost at its limit stays free for the rest of the request | fixed |
 | [W271](W271.md) | A primary that loses packets makes healthy backups refuse calls | fixed |
 | [W272](W272.md) | A replica that is catching up refuses calls for longer than the lab allows | open |

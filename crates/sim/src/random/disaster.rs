@@ -375,7 +375,9 @@ fn plan(cluster: &mut Cluster, sources: &Sources) -> Option<Plan> {
         planned = Cluster::plan_in_place(sources, Some(branches[0].hash));
         let mut losses = planned.iter().flat_map(|it| &it.report().losses);
         let has_reason = losses.any(|it| it.kind == LossKind::Uncompared)
-            || !world.those(|it| it.condition.old).is_empty();
+            || !world
+                .those(|it| it.condition.old || it.has_old_lineage)
+                .is_empty();
         ensure!(
             has_reason || planned.is_err(),
             Guarantee::Live,

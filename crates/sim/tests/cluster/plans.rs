@@ -5,6 +5,7 @@ use mendlog_offline::restore::{
 };
 use mendlog_replica::{Event, StopReason};
 use mendlog_sim::{Cluster, Coverage, Mark, Setup, Trace, seconds, simulate_plans, transfer};
+use mendlog_store::{FileName, NoteKind};
 
 use crate::fixtures::*;
 
@@ -257,6 +258,24 @@ fn a_restored_ledger_stays_closed_until_a_token_gives_up_what_a_store_has_turned
     let (_, token) = refusal.split_once("--confirm ").unwrap();
     cluster.open_checked(&token[..32]).unwrap();
     cluster.commit(transfer(1, 2, 1));
+}
+
+#[test]
+fn a_recovery_asks_about_a_dropped_tail_only_beside_a_disk_that_has_forgotten_a_cold_start() {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    let before = cluster.disk_image(B);
+    cluster.crash(0..3).nominate(A).start(0..3);
+    cluster.run_until_leading(A).heal().assert_converges();
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    cluster.crash([A]).heal().nominate(B).run_until_leading(B);
+    cluster.settle().crash([B, C]);
+    Cluster::plan_in_place(&surveyed(&cluster), None).unwrap();
+
+    let is_lineage = |file| matches!(file, FileName::Note(NoteKind::Lineage, _));
+    cluster.tamper([B], |it| it.medium.roll_back(&before.medium, is_lineage));
+
+    let asked = Cluster::plan_in_place(&surveyed(&cluster), None);
+    assert!(matches!(asked, Err(RestoreError::TwoLogs(_))), "{asked:?}");
 }
 
 #[test]

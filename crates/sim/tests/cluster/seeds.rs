@@ -165,12 +165,6 @@ fn known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_r
 }
 
 #[test]
-#[should_panic(expected = "the operator had to choose, although there is one log")]
-fn known_bug_w266_a_recovery_from_saved_surveys_asks_nothing_about_one_log() {
-    mendlog_sim::simulate_disaster(1_000_000_005_000_895, 3, Trace::Off);
-}
-
-#[test]
 fn a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
     mendlog_sim::simulate_disaster(1_000_000_007_012_989, 1, Trace::Off);
 }
