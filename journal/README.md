@@ -164,6 +164,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |
+| [restore-fence.md](restore-fence.md) | Fencing the retries that are older than a restore |
 | [denying-replicas.md](denying-replicas.md) | Denying the replicas' own certificates |
 | [limits-of-knowledge.md](limits-of-knowledge.md) | Five things that cannot be known, and what it would take |
 | [retired-keys.md](retired-keys.md) | Retired receipt keys |

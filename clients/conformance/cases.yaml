@@ -341,10 +341,31 @@ cases:
       - {as: bank-2, last_kept_position: 0, expect: $kept.position}
       - {as: bank-2, feed: {after: $kept.position}, expect: {entries: []}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
+      - in_incarnation: $after.incarnation
       - pay: *lost
       - as: bank-2
         feed: {after: $after.position, incarnation: $after.incarnation}
         expect: {entries: [{transfer: {id: $id-a}, outcome: accepted}], incarnation: $after.incarnation}
+
+  - name: after a restore, a transfer that may be older than it runs only if it names the incarnation
+    steps:
+      - {pay: {debit: 1, credit: 2, amount: 1}, save: kept}
+      - restore: $kept.position
+      - {feed: {after: $kept.position}, save: after}
+      - apply_controls: [{kind: open, incarnation: $after.incarnation}]
+      - as: bank-1
+        pay_concurrently:
+          - &queued {id: 018f0000-0000-7000-8000-000000000001, debit: 1, credit: 2, amount: 10}
+          - {debit: 1, credit: 2, amount: 2}
+          - &random {id: $id-a, debit: 1, credit: 2, amount: 100}
+        expect: [{error: {matching: precondition|unknown}}, {error: null}, {error: {matching: precondition|unknown}}]
+      - {accounts: [2], expect: [{balance: 3}]}
+      - apply_controls: [{kind: set_limit, bank: 1, limit: reconciled, value: $after.incarnation}]
+      - {as: bank-1, pay: *random}
+      - {as: bank-1, pay: *queued, expect: {error: precondition}, eventually: true}
+      - {as: bank-1, in_incarnation: $after.incarnation}
+      - {as: bank-1, pay: *queued}
+      - {accounts: [2], expect: [{balance: 113}]}
 
   - name: a write whose answer is lost is sent again under the same number
     replicas: 3

@@ -1,6 +1,6 @@
 # K27: an earlier release's `import`, or a false `--never-imported`, pays an altered line again
 
-**Status:** open
+**Status:** fixed
 
 **Found by** the work on [G11](G11.md), by a model.
 
@@ -8,8 +8,9 @@
 
 **Cause.** The search for altered lines is in the command, and the flag skipped part of it.
 
-**Fix.** In part. Replicas stop the level 3 command when it looks up the marker of a name that has run. The flag counts only if the statements cannot be read in time. A command from before level 3 makes no call that gives it away, so that case is open, and so is a false word about statements that are too long. See [the design](../import-after-edits.md).
+**Fix.** Replicas refuse a write that has a version 8 ID, lacks `long_references`, and comes over gRPC with no `user-agent`. Every command before 0.4.0 sends such writes, and no later client or stock library does.
+The earlier guard, which stopped only the level 3 command at its look-up of a marker, is gone, and so is `--never-imported`. See [the design](../import-after-edits.md).
 
-**Test.** `the_level_3_command_cannot_run_a_name_again`, `never_imported_is_not_believed_if_the_statements_can_be_read`. `known_bug_k27_a_command_from_before_level_3_pays_no_altered_line` is expected to fail.
+**Test.** `a_command_from_before_0_4_0_pays_no_altered_line` sends such a write with `curl`. No test runs an old command.
 
-**Cost.** The level 3 command cannot finish its own interrupted run. A plain look-up of one's own single version 8 ID makes two more reads. `--never-imported` can take a deadline longer.
+**Cost.** An old command can import nothing. A proxy that adds a `user-agent` hides it. A hand-written gRPC client with version 8 IDs must set one or the other, as the error says.

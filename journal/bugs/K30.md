@@ -1,6 +1,6 @@
 # K30: a refusal that a restore gave up no longer holds its ID
 
-**Status:** open
+**Status:** fixed
 
 **Found by** the project's own list of limitations, and shown on real processes by an independent test of the known bugs, by a model.
 
@@ -8,11 +8,11 @@
 
 **Cause.** A restore gives up refusals like any other entry.
 
-**Fix.** From level 5, a plan replays what its target cuts off, and logs the refused transfers again. [The design](../kept-refusals.md) has the options, and shows why the rest stays open:
-a refusal that no source has, that follows a hole or is on another branch, or that is beyond the replay's limits.
+**Fix.** From level 5, a plan replays what its target cuts off, and logs the refused transfers again. [The design](../kept-refusals.md) has the options, and shows what it cannot keep:
+a refusal that no source has, that follows a hole or is on another branch, or that is beyond the replay's limits. From level 6, [a fence](../restore-fence.md) stops the retries of those, and rests on the sender's word only where the sender gives it.
 
 **Test.** `a_refusal_that_a_restore_gave_up_still_holds_its_id`, `a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_otherwise`.
-`known_bug_k30_a_refusal_that_no_source_has_still_holds_its_id` is expected to fail.
+`a_queued_retry_of_a_refusal_that_no_source_has_is_not_paid` tries every kind of ID.
 
 **Cost.** A plan with a target loads its checkpoint and replays the log, up to 2 GiB in memory, and grows by up to about 16 MiB. This has not been timed.
 

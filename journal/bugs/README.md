@@ -437,10 +437,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K24](K24.md) | A random ID is paid again under a new date | fixed |
 | [K25](K25.md) | An ID from before a raise is paid again | fixed |
 | [K26](K26.md) | A bank and the operator each pay one ID | fixed |
-| [K27](K27.md) | An earlier release's `import`, or a false `--never-imported`, pays an altered line again | open |
+| [K27](K27.md) | An earlier release's `import`, or a false `--never-imported`, pays an altered line again | fixed |
 | [K28](K28.md) | A ledger that has not been raised pays an ID again | fixed |
 | [K29](K29.md) | The receipt of a payment that was given up verifies | fixed |
-| [K30](K30.md) | A refusal that a restore gave up no longer holds its ID | open |
+| [K30](K30.md) | A refusal that a restore gave up no longer holds its ID | fixed |
 | [K31](K31.md) | A restore undoes a denial in silence | fixed |
 | [K32](K32.md) | Clocks that are hours fast at a restart expire holds | fixed |
 | [K33](K33.md) | One running clone makes a read between distant sites stale | fixed |
@@ -701,7 +701,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W144](W144.md) | A late repeat gets the refusal of a later use of its ID | fixed |
 | [W145](W145.md) | The raise to level 5 gives the operator's transfer the bank's outcome | fixed |
 | [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
-| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | open |
+| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | a limit of the design |
 | [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |

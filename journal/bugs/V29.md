@@ -16,4 +16,4 @@ Copying what is left of those epochs under `--history all` was tried. The replic
 
 **Cost.** A restore reads the last epoch's indexes once more. In one of five runs with two lost objects, the plan could not compare the logs on either side of the hole, and asked for `--branch`. That run was not finished. An independent test was asked for `--branch` in 10 of 13 runs, and each kept every entry. It also found that a rehearsal from such a checkpoint lacks the intact old epochs too.
 
-**What it does not cover.** If the lost index is the epoch's own table, a restore to a position keeps no refusals, because their replay opens the checkpoint with no floor. The plan says so. That is W300, a further way into [K30](K30.md). Before the fix there was no such plan at all. It has no test of its own.
+**What it left.** If the lost index was the epoch's own table, a restore to a position kept no refusals, because their replay opened the checkpoint with no floor. That was W300, a further way into [K30](K30.md). The replay now has a floor, which `refusals_are_kept_although_the_checkpoints_own_epoch_has_lost_its_index` tests.

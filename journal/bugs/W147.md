@@ -1,6 +1,6 @@
 # W147: the upgrade does not say that the operator's clients must be new at level 5
 
-**Status:** open
+**Status:** a limit of the design
 
 **Found by** an independent test of the fixes, by a model. Its report was lost, and this was found again by reading the code. The numbers W143 to W149 were reassigned, and may not be the report's.
 
@@ -10,6 +10,10 @@
 
 **Fix.** None in the product. The changelog has the step: upgrade the operator's clients and commands before the raise. An old client that is kept still answers wrongly, and nothing stops it, since its look-up is the same as a new one's.
 
-**Test.** `known_bug_w147_the_operators_look_up_does_not_mislead_an_old_client` makes that look-up, but none runs an old client. `the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on` shows the answers after that step.
+**Why no replica can refuse it.** The operator repeats the refused leg of a UETR whose other leg was paid. In one history its client is 0.4.0's, and in the other 0.5.0's. Both send the same write and then the same
+look-up, with the same fields and headers: the two releases' sources were compared, in all three languages. The answer that 0.5.0's needs is the one that misleads 0.4.0's, and a refusal would take 0.5.0's right answer away.
+Clients of this release make no such look-up, since [the write's answer](../first-outcomes.md) has the first outcome.
+
+**Test.** `the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on` shows the answers after that step. None runs an old client.
 
 **Cost.** A step in the upgrade.

@@ -149,6 +149,8 @@ class Runner:
             case "connect":
                 tls = mendlog.Tls(given["ca"], given["cert"], given["key"])
                 self.clients[name] = Client(given["addresses"], tls=tls, deadline=given["deadline"], in_order=True)
+            case "in_incarnation":
+                self.clients[name] = self.clients[name].in_incarnation(given)
             case "close_all":
                 if self.followed:
                     self.followed.close()

@@ -50,6 +50,8 @@ pub struct CallToken(pub u64);
 pub enum Call {
     /// Logs and applies a request, at most once however often it is sent.
     Write(Request),
+    /// Like `Write`, from a caller that names an incarnation, so as to pass a restore's fence.
+    WriteInIncarnation(Request, u64),
     /// Like `Write`, for a request that denies certificates. It gets [`Reply::NoQuorum`] unless enough
     /// voters present others. If the denials change before it is logged, it is no longer forwarded, and
     /// gets [`Reply::DenialsChanged`].
@@ -230,6 +232,12 @@ pub enum Rejection {
         "level 6 needs every store and anchor to be healthy, and no store to hold another log; mend or drop those that `mendlog status` names, and try again"
     )]
     NotAnchored,
+    /// The request may be a retry from before a restore, and does not name this incarnation, which is
+    /// the present one. Clients get `FAILED_PRECONDITION`. No replica sends this to another.
+    #[error(
+        "nothing ran: the ledger is in incarnation {0}, which this request does not name, and a restore may have given up a refusal of one of its transfers; send that transfer again, naming the incarnation, only if it was never refused"
+    )]
+    Fenced(u64),
 }
 
 /// Which queue or quota had no room for a call.
@@ -329,13 +337,14 @@ impl Rejection {
             | Self::LevelNotOffered(_)
             | Self::LevelTooLow(_)
             | Self::NotAnchored
+            | Self::Fenced(_)
             | Self::ForgedReturn => false,
         }
     }
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 32] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -367,6 +376,7 @@ impl Rejection {
         Self::AttachmentRateLimit,
         Self::ForgedReturn,
         Self::NotAnchored,
+        Self::Fenced(0),
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -403,6 +413,7 @@ impl Rejection {
             Self::AttachmentRateLimit => "attachment_rate_limit",
             Self::ForgedReturn => "forged_return",
             Self::NotAnchored => "not_anchored",
+            Self::Fenced(_) => "fenced",
         }
     }
 }

@@ -103,6 +103,9 @@ impl Error {
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
+            Precondition(why) if why.contains("naming the incarnation") => self
+                .help("nothing has moved, and no ID is used; if your records show no refusal, run this again with --incarnation")
+                .help("for new payments with random IDs, the operator can run `mendlog limits set --reconciled` once you have dropped your queued retries"),
             Precondition(why) if why.contains("level") => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
             Precondition(why) if why.contains("nothing was denied") => self.exit(Exit::Refused),
             Precondition(_) => self,

@@ -189,11 +189,30 @@ pub struct Sending {
     #[arg(long, value_name = "FILE")]
     attachment: Option<PathBuf>,
     #[command(flatten)]
+    resending: Resending,
+    #[command(flatten)]
     proposing: Proposing,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     pub cluster: Cluster,
+}
+
+/// The flag with which transfers pass a restore's fence.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Resending {
+    /// After a restore, its incarnation. Give it only once your records show that what you send was never
+    /// refused, since the restore may have given up the refusal
+    #[arg(long, value_name = "N")]
+    incarnation: Option<u64>,
+}
+
+impl Resending {
+    /// The client with which to send transfers.
+    pub fn client(self, client: &Client) -> Client {
+        let named = self.incarnation.map(|it| client.in_incarnation(it));
+        named.unwrap_or_else(|| client.clone())
+    }
 }
 
 #[derive(Serialize)]
@@ -330,6 +349,7 @@ impl Sending {
             date_flag.unwrap_or_default(),
             transfer.id
         );
+        let client = &self.resending.client(client);
         let write = async {
             match self.id {
                 Some(_) => client.resubmit_by_id(transfers).await,

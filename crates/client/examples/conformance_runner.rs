@@ -48,6 +48,10 @@ impl Runner {
     async fn call(&mut self, name: &str, call: &str, with: &Value) -> Result<String> {
         match call {
             "connect" => drop(self.clients.insert(name.to_owned(), connect(with)?)),
+            "in_incarnation" => {
+                let named = self.clients[name].in_incarnation(number(with));
+                self.clients.insert(name.to_owned(), named);
+            }
             "close_all" => *self = Self::default(),
             "follow" => {
                 let feed = feed(&self.clients[name], with).follow();

@@ -71,7 +71,7 @@ mod tests {
             max_in_flight: 10,
             ..Options::default()
         };
-        let mut batcher = Batcher::new(Arc::new(Numbering::new()), &options);
+        let mut batcher = Batcher::new(Arc::new(Numbering::new(None)), &options);
         let mut timer = AnswerTimer::default();
         let mut in_flight = VecDeque::new();
         let mut callers = Vec::new();

@@ -505,7 +505,7 @@ pub(crate) mod tests {
             max_in_flight: 100_000,
             ..Options::default()
         };
-        Batcher::new(Arc::new(Numbering::new()), &options)
+        Batcher::new(Arc::new(Numbering::new(None)), &options)
     }
 
     pub fn payment(transfers: usize) -> Command {

@@ -137,11 +137,11 @@ impl Client {
             .map(|address| Address::parse(address.as_ref()));
         let deadline = options.deadline.min(MAX_DEADLINE);
         let route = Route::new(addresses.collect::<Result<_>>()?, options)?;
-        Ok(Self::over(route, deadline))
+        Ok(Self::over(route, deadline, None))
     }
 
-    fn over(route: Arc<Route>, deadline: Duration) -> Self {
-        let numbering = Arc::new(Numbering::new());
+    fn over(route: Arc<Route>, deadline: Duration, incarnation: Option<u64>) -> Self {
+        let numbering = Arc::new(Numbering::new(incarnation));
         Self {
             pipelines: Arc::new(std::array::from_fn(|_| {
                 Pipeline::spawn(route.clone(), numbering.clone())
@@ -160,13 +160,25 @@ impl Client {
         let read =
             |services: Arc<Services>| async move { Incarnation::read(&services, is_bank).await };
         let present = self.call(CallKind::Read, 0, read).await?;
-        let bound = Self::over(self.route.bound_to(present), self.deadline);
+        let bound = Self::over(
+            self.route.bound_to(present),
+            self.deadline,
+            self.numbering.incarnation,
+        );
         Ok((present.number, bound))
     }
 
     /// The log's present incarnation, which is 0 until the ledger is restored.
     pub async fn incarnation(&self) -> Result<u64> {
         Ok(self.until_restored().await?.0)
+    }
+
+    /// A client whose transfers name `incarnation`, and so pass the fence of the restore that began it.
+    ///
+    /// After a restore, a transfer that may be older than it gets [`Error::Precondition`], since it may
+    /// have been refused. Send it with this client once your records show that it was not.
+    pub fn in_incarnation(&self, incarnation: u64) -> Self {
+        Self::over(self.route.clone(), self.deadline, Some(incarnation))
     }
 
     /// The last position that the log is known to share with the earlier `incarnation`. After

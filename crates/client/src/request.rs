@@ -17,12 +17,15 @@ use crate::{Account, Change, Control, Proposal, Receipts, Transfer};
 pub(crate) struct Numbering {
     client_id: Uuid,
     next: AtomicU64,
+    /// The incarnation that requests of transfers name.
+    pub incarnation: Option<u64>,
 }
 
 impl Numbering {
     /// A new client ID, with numbers starting at 1.
-    pub fn new() -> Self {
+    pub fn new(incarnation: Option<u64>) -> Self {
         Self {
+            incarnation,
             client_id: Uuid::new_v4(),
             next: AtomicU64::new(1),
         }
@@ -33,6 +36,7 @@ impl Numbering {
         Arc::new(Request {
             client_id: self.client_id,
             number: self.next.fetch_add(1, Relaxed),
+            incarnation: self.incarnation,
             items,
         })
     }
@@ -64,6 +68,7 @@ pub(crate) enum Items {
 pub(crate) struct Request {
     pub client_id: Uuid,
     pub number: u64,
+    incarnation: Option<u64>,
     pub items: Items,
 }
 
@@ -107,6 +112,7 @@ impl Request {
             request_number: self.number,
             transfers: transfers.iter().map(Transfer::to_wire).collect(),
             long_references: true,
+            incarnation: self.incarnation,
             ..Default::default()
         }
     }

@@ -64,11 +64,14 @@ pub enum Limit {
     /// From level 6, 1 if a sender's undated IDs are taken as new although a lower level may have
     /// forgotten a use of them.
     UnverifiableIds = 132,
+    /// From level 6, the incarnation with which a sender has reconciled its records, so that its undated
+    /// IDs pass [the fence](crate::Passage). The default is the operator's own, and no bank inherits it.
+    Reconciled = 140,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -83,6 +86,7 @@ impl Limit {
         Self::TotalUndatedIds,
         Self::ReservedUndatedIds,
         Self::UnverifiableIds,
+        Self::Reconciled,
     ];
 
     /// Returns the limit with this number, or `None` if this version has no such limit.
@@ -128,6 +132,7 @@ impl Limit {
             // during a merge. A machine of 32 GiB has that to spare beside a full ID window.
             Self::TotalUndatedIds => 2_000_000_000,
             Self::ReturnDays => 30,
+            Self::Reconciled => 0,
             // Enough for 10,000 messages of a kilobyte a second.
             Self::AttachmentBytesPerSecond => 10_000_000,
             Self::IdWithDate | Self::UnverifiableIds => 0,
@@ -146,7 +151,7 @@ impl Limits {
         self.setting(bank, limit)
             .or_else(|| {
                 self.setting(None, limit)
-                    .filter(|_| limit != Limit::IdWithDate)
+                    .filter(|_| !matches!(limit, Limit::IdWithDate | Limit::Reconciled))
             })
             .unwrap_or(limit.built_in())
     }

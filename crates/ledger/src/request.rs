@@ -289,6 +289,11 @@ impl Request {
         })
     }
 
+    /// Whether the request consists of transfers.
+    pub fn has_transfers(&self) -> bool {
+        matches!(self.operations().next(), Some(Operation::Transfer(_)))
+    }
+
     /// Whether the request consists of controls.
     pub fn has_controls(&self) -> bool {
         matches!(self.operations().next(), Some(Operation::Control(_)))

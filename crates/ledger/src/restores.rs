@@ -6,7 +6,7 @@
 //! begins a new *incarnation* of the log, and a feed cursor names the incarnation that it was read
 //! from. The history of restores is part of the replicated state and of snapshots.
 
-use mendlog_base::{Position, varint};
+use mendlog_base::{Position, Timestamp, varint};
 
 use crate::{IncarnationFlags, Outcome, Restored};
 
@@ -22,6 +22,15 @@ pub(crate) struct Fork {
     pub parent: u64,
 }
 
+/// The last restore that may have given up refusals, from level 6. See [`fence`](crate::fence).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fence {
+    /// The position of its [`Restored`] entry.
+    pub restored_at: Position,
+    /// When the operator first opened the ledger afterwards.
+    pub opened_at: Option<Timestamp>,
+}
+
 /// The history of restores. A ledger that has never been restored is open, in incarnation 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Restores {
@@ -30,6 +39,7 @@ pub struct Restores {
     /// Incarnations that share less with this log than `forks` suggests, or that `forks` does not
     /// name, each with the last position that it shares. See [`CursorLimits`](crate::CursorLimits).
     pub(crate) limits: Vec<(u64, Position)>,
+    pub(crate) fence: Option<Fence>,
     pub(crate) closed: bool,
 }
 
@@ -190,31 +200,48 @@ impl Restores {
         self.closed = true;
     }
 
+    /// Records that a plan has left the ledger closed. One that gives nothing up opens it in the same
+    /// request instead.
+    pub(crate) fn raise_fence(&mut self) {
+        self.fence = self.restored_at().map(|restored_at| Fence {
+            restored_at,
+            opened_at: None,
+        });
+    }
+
     /// Applies an `Open` control. It must name the current incarnation, so that a late retry of an
     /// old `Open` cannot open the ledger after a second restore.
-    pub(crate) fn open(&mut self, incarnation: u64) -> Outcome {
+    pub(crate) fn open(&mut self, incarnation: u64, time: Timestamp) -> Outcome {
         if incarnation != self.incarnation() {
             return Outcome::NotPermitted;
         }
         self.closed = false;
+        if let Some(fence) = &mut self.fence {
+            fence.opened_at.get_or_insert(time);
+        }
         Outcome::Accepted
     }
 
     /// Appends the last part of a snapshot: the number of restores with the `closed` flag in the
     /// low bit, and then each restore. Each limit follows, and is counted, as a restore to
-    /// incarnation 0. Appends nothing if the ledger has never been restored.
+    /// incarnation 0. Any fence comes last, as a restore at position 0. Appends nothing if the ledger has never been restored.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         if self.forks.is_empty() {
             return;
         }
-        let rows = (self.forks.len() + self.limits.len()) as u64;
+        let rows = (self.forks.len() + self.limits.len() + self.fence.iter().len()) as u64;
         varint::put(out, rows << 1 | u64::from(self.closed));
         let limits = self.limits.iter().map(|&(parent, position)| Fork {
             position,
             incarnation: 0,
             parent,
         });
-        for fork in self.forks.iter().copied().chain(limits) {
+        let fence = self.fence.map(|it| Fork {
+            position: Position(0),
+            incarnation: it.restored_at.0,
+            parent: it.opened_at.map_or(0, |time| time.0),
+        });
+        for fork in self.forks.iter().copied().chain(limits).chain(fence) {
             for number in [fork.position.0, fork.incarnation, fork.parent] {
                 varint::put(out, number);
             }
@@ -350,7 +377,10 @@ mod tests {
     #[test]
     fn a_snapshot_keeps_the_restores() {
         let mut ledger = crate::Ledger::new(1);
-        ledger.restores = restored(&[(101, 7, 0), (201, u64::MAX, 7)]).into();
+        let mut restores = restored(&[(101, 7, 0), (201, u64::MAX, 7)]);
+        restores.raise_fence();
+        restores.open(u64::MAX, Timestamp(5));
+        ledger.restores = restores.into();
         let scan = ledger.begin_scan(0);
         let mut bytes = Vec::new();
         assert!(ledger.scan(scan, &mut bytes, usize::MAX));
@@ -363,11 +393,11 @@ mod tests {
     fn only_an_open_of_the_present_incarnation_opens_the_ledger() {
         let mut restores = restored(&[(101, 7, 0), (201, 8, 7)]);
         assert_eq!(
-            (restores.open(7), restores.is_closed()),
+            (restores.open(7, Timestamp(1)), restores.is_closed()),
             (Outcome::NotPermitted, true)
         );
         assert_eq!(
-            (restores.open(8), restores.is_closed()),
+            (restores.open(8, Timestamp(1)), restores.is_closed()),
             (Outcome::Accepted, false)
         );
     }

@@ -381,6 +381,8 @@ pub enum Mark {
     /// A request to raise the cluster's compatibility level was refused, because some replica had
     /// not shown that it supports the new level.
     RefusedRaise,
+    /// A write may have been from before a restore, and did not name the incarnation.
+    RefusedFenced,
     /// A replica stopped, or refused to start, because its release does not support the cluster's
     /// compatibility level.
     OldReleaseTurnedAway,
@@ -464,6 +466,7 @@ impl Mark {
             | Rejection::IdWindowFull => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
             Rejection::LevelNotOffered(_) | Rejection::NotAnchored => Self::RefusedRaise,
+            Rejection::Fenced(_) => Self::RefusedFenced,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
             Rejection::ForgedReturn => {
                 panic!("a return was called forged, but no client has the key")

@@ -1,5 +1,6 @@
 """`Client`, the public interface for writing to and reading from the ledger."""
 
+import copy
 import random
 import threading
 from collections.abc import Callable, Generator, Iterable
@@ -91,6 +92,7 @@ class Client:
         self._id = str(uuid4())
         self._number = 0
         self._lock = threading.Lock()
+        self._incarnation: int | None = None
 
     def __enter__(self) -> "Client":
         return self
@@ -100,6 +102,17 @@ class Client:
 
     def close(self) -> None:
         self._route.close()
+
+    def in_incarnation(self, incarnation: int) -> "Client":
+        """A client whose transfers name `incarnation`, and so pass the fence of the restore that began it.
+
+        After a restore, a transfer that may be older than it raises `Precondition`, since it may have been refused.
+        Send it with this client once your records show that it was not. Closing either client closes both.
+        """
+        named = copy.copy(self)
+        named._id = str(uuid4())
+        named._incarnation = incarnation
+        return named
 
     def pay(self, transfer: api.Transfer) -> int:
         """Makes one transfer, and returns its position. A refusal raises `Refused`.
@@ -133,7 +146,11 @@ class Client:
         One that you have sent before under its ID gets its first receipt, marked `earlier`.
         """
         request = api.CreateTransfersRequest(
-            client_id=self._id, request_number=self._next(), transfers=transfers, long_references=True
+            client_id=self._id,
+            request_number=self._next(),
+            transfers=transfers,
+            long_references=True,
+            incarnation=self._incarnation,
         )
         _check_size(request.transfers)
         return self._write(request, sent_before=False)

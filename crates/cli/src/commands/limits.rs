@@ -115,6 +115,10 @@ struct Values {
     /// one of those is then paid again, unless it has its first date
     #[arg(long, value_name = "0|1", value_parser = parse_value)]
     unverifiable_ids: Option<Value>,
+    /// After a restore, the incarnation with which the bank has reconciled its records and dropped its
+    /// queued retries, so that its random IDs pass again. With --default, it is for the operator alone
+    #[arg(long, value_name = "INCARNATION", value_parser = parse_value)]
+    reconciled: Option<Value>,
     /// For how many days a payment can be returned; only with --default
     #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
     return_days: Option<Value>,
@@ -176,6 +180,7 @@ async fn set(
         (Limit::TotalUndatedIds, values.total_undated_ids),
         (Limit::ReservedUndatedIds, values.reserved_undated_ids),
         (Limit::UnverifiableIds, values.unverifiable_ids),
+        (Limit::Reconciled, values.reconciled),
         (Limit::ReturnDays, values.return_days),
         (
             Limit::AttachmentBytesPerSecond,
@@ -252,7 +257,10 @@ fn table(banks: &[BankLimits]) -> String {
         it.is_set
             && !matches!(
                 it.limit,
-                Limit::TotalOpenHolds | Limit::ReturnDays | Limit::TotalUndatedIds
+                Limit::TotalOpenHolds
+                    | Limit::ReturnDays
+                    | Limit::TotalUndatedIds
+                    | Limit::Reconciled
             )
     }) {
         text += "\n* set by the operator";
@@ -293,6 +301,12 @@ fn table(banks: &[BankLimits]) -> String {
             .map_or("the default".to_owned(), |it| format!("bank {it}"));
         text +=
             &format!("\nfor {name}, undated IDs are taken as new although they cannot be verified");
+    }
+    for bank in banks {
+        if let Some(incarnation) = bank.get(Limit::Reconciled).filter(|&it| it != 0) {
+            let name = (bank.bank).map_or("the operator".to_owned(), |it| format!("bank {it}"));
+            text += &format!("\n{name} has reconciled with incarnation {incarnation}");
+        }
     }
     if let Some(days) = banks.first().and_then(|it| it.get(Limit::ReturnDays)) {
         text += &format!("\ndays for which a payment can be returned: {days}");

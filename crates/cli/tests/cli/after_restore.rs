@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{AccountId, Entry, Outcome, Transfer, Uuid};
+use mendlog_client::{AccountId, Client, Entry, Error, Outcome, Transfer, Uuid};
 use rustix::process::Signal;
 
 use crate::bench;
@@ -37,7 +37,8 @@ fn archive_flag(cluster: &Cluster) -> String {
     format!("--archive=file://{}/archive", cluster.root().display())
 }
 
-/// Waits until the archive has the whole log, loses the disk, restores to `target`, and opens.
+/// Waits until the archive has the whole log, loses the disk, restores to `target`, and opens. The
+/// operator then gives its word that it has reconciled.
 pub async fn restore(cluster: &mut Cluster, target: &str) {
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
@@ -50,6 +51,14 @@ pub async fn restore(cluster: &mut Cluster, target: &str) {
     cluster.kill([0]);
     restore_closed(cluster, target);
     cluster.run("open").assert_ok();
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let word = format!("limits set --default --reconciled {incarnation}");
+    cluster.run(&word).assert_ok();
+}
+
+/// A client for transfers that are sent again on purpose after the last restore.
+pub async fn resending(client: &Client) -> Client {
+    client.in_incarnation(client.incarnation().await.unwrap())
 }
 
 /// Replaces a stopped replica's disk with a restore to `target`, and starts the replica.
@@ -100,12 +109,39 @@ async fn a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_
             restore(&mut cluster, &format!("--to-position {kept} {flag}")).await;
         }
         cluster.client().pay(pay(1, 2, 10)).await.unwrap();
-        let again = cluster.client().submit(vec![refused]).await.unwrap();
+        let queued = cluster.client().pay(refused.clone()).await;
+        assert!(matches!(queued, Err(Error::Precondition(_))), "{queued:?}");
+        let client = resending(&cluster.client()).await;
+        let again = client.submit(vec![refused]).await.unwrap();
         assert_eq!(balance(&cluster, 3), paid);
         assert_eq!(
             again.outcomes == [mendlog_client::Outcome::InsufficientFunds],
             paid == 0
         );
+    }
+}
+
+#[tokio::test]
+async fn the_commands_send_nothing_that_may_be_older_than_a_restore_unless_told_its_incarnation() {
+    let mut cluster = archiving().await;
+    let queued = [pay(1, 2, 5).id, Uuid::new_v4()];
+    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    cluster
+        .run("limits set --default --reconciled 0")
+        .assert_ok();
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    fs::write(cluster.root().join("pay.csv"), "from,to,amount\n1,2,5\n").unwrap();
+    let pays = queued.map(|id| format!("pay --from 1 --to 2 --amount 5 --id {id}"));
+
+    for line in [&pays[0], &pays[1], "import pay.csv --name may"] {
+        let before = balance(&cluster, 2);
+        let refused = cluster.run(line);
+        assert!(refused.stderr.contains("--incarnation"), "{refused:?}");
+        assert_eq!(balance(&cluster, 2), before);
+        let meant = format!("{line} --incarnation {incarnation}");
+        cluster.run(&meant).assert_ok();
+        assert_eq!(balance(&cluster, 2), before + 5);
     }
 }
 
@@ -131,6 +167,7 @@ async fn a_plan_whose_refusals_exceed_one_answer_of_a_store_is_carried_out() {
     }
     restore(&mut cluster, &format!("--to-position {kept}")).await;
     client.pay(pay(1, 2, 10)).await.unwrap();
+    let client = resending(&client).await;
     let again = client.submit(refused[2499..].to_vec()).await.unwrap();
     assert_eq!(again.outcomes, [Outcome::InsufficientFunds]);
 }
@@ -393,6 +430,7 @@ async fn a_bank_that_follows_the_recipe_after_a_restore_pays_each_invoice_once()
     let before = client.accounts(&ids).await.unwrap();
 
     restore(&mut cluster, &format!("--to-position {kept}")).await;
+    let client = resending(&client).await;
     for (record, transfer) in outbox {
         if is_sent_again(record) {
             client.pay(transfer).await.unwrap();

@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
-use mendlog_client::{AccountId, Error, Outcome, Sender, Transfer, Uuid, new_transfer_id};
+use mendlog_client::{AccountId, Outcome, Transfer, Uuid, new_transfer_id};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -272,52 +272,39 @@ fn derived_id(contents: &str) -> Uuid {
     uuid::Builder::from_custom_bytes(*hash.as_bytes().first_chunk().unwrap()).into_uuid()
 }
 
-#[tokio::test]
-async fn the_level_3_command_cannot_run_a_name_again() {
-    let cluster = with_short_window_and_banks().await;
-    let holders = ["bank-1", "operator"];
-    for first in holders {
-        import_as(&cluster, first, &format!("--name {first}"), ",1,2,5,,\n").assert_ok();
-    }
-    for is_after_window in [false, true] {
-        if is_after_window {
-            forget(&cluster).await;
-        }
-        for second in holders {
-            // That command makes this call before it sends a line, and stops if it fails.
-            let client = cluster.client_as(&format!("certs/{second}"));
-            let ask = async |name: &str| {
-                let marker = derived_id(&format!("marker,{name}"));
-                client.transfers_from(Sender::Own, &[marker]).await
-            };
-            assert_eq!(ask("new").await.unwrap(), []);
-            for name in holders {
-                let answer = ask(name).await;
-                assert!(
-                    matches!(&answer, Err(Error::Invalid(why)) if why.contains("upgrade the command")),
-                    "{answer:?}"
-                );
-            }
-        }
-    }
+/// Sends the line `1,2,5,000417` of "may" over gRPC, as a release before 0.4.0 does if `agent` is empty.
+fn send_old_line(cluster: &Cluster, method: &str, agent: &str) {
+    let text = |field: u8, value: &[u8]| [&[field << 3 | 2, value.len() as u8], value].concat();
+    let id = |id: Uuid| text(1, id.to_string().as_bytes());
+    let line = id(derived_id("3,may,0,0,1,2,5,000417"));
+    let transfer = [
+        line,
+        vec![3 << 3, 1, 4 << 3, 2, 5 << 3, 5],
+        text(9, b"000417"),
+    ]
+    .concat();
+    let request = [id(Uuid::new_v4()), vec![2 << 3, 1], text(3, &transfer)].concat();
+    let frame = [vec![0, 0, 0, 0, request.len() as u8], request].concat();
+    let address = cluster.address(0);
+    let mut curl = Command::new("curl");
+    curl.args(["--http2-prior-knowledge", "--user-agent", agent])
+        .args(["--header", "content-type: application/grpc"])
+        .args(["--data-binary", "@-"])
+        .arg(format!("{address}/mendlog.v1.LedgerService/{method}"));
+    crate::curl::fetch(&mut curl, &frame).unwrap();
 }
 
-/// The line `1,2,5,000417` of "may", as a release before level 3 sends it, with no other call.
-fn unmarked_line() -> Transfer {
-    Transfer::new(AccountId(1), AccountId(2), 5)
-        .with_reference("000417")
-        .with_id_and_date(derived_id("3,may,0,0,1,2,5,000417"), SystemTime::now())
-}
-
-const RESAVED: &str = ",1,2,5,pay,417\n";
-
 #[tokio::test]
-#[should_panic(expected = "the line was paid twice")]
-async fn known_bug_k27_a_command_from_before_level_3_pays_no_altered_line() {
+async fn a_command_from_before_0_4_0_pays_no_altered_line() {
     let cluster = with_accounts(1).await;
-    import(&cluster, "--name may", RESAVED).assert_ok();
-    let _outcome = cluster.client().pay(unmarked_line()).await;
-    assert_eq!(balance(&cluster, 2).await, 5, "the line was paid twice");
+    import(&cluster, "--name may", ",1,2,5,pay,417\n").assert_ok();
+    for method in ["CreateTransfers", "StreamTransfers"] {
+        send_old_line(&cluster, method, "");
+        assert_eq!(balance(&cluster, 2).await, 5, "the line was paid twice");
+    }
+    // Any other program may have version 8 IDs.
+    send_old_line(&cluster, "StreamTransfers", "grpc-go/1.70.0");
+    assert_eq!(balance(&cluster, 2).await, 10);
 }
 
 #[tokio::test]

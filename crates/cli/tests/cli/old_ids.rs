@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use mendlog_client::{AccountId, Entry, Error, Outcome, Sender, Transfer, Uuid};
 
+use crate::after_restore::resending;
 use crate::cluster::{Cluster, Ran};
 use crate::id_window::forget;
 use crate::members::operate;
@@ -32,6 +33,11 @@ pub async fn migrated() -> (Cluster, Vec<OldPayment>) {
     cluster.certify();
     start_late(cluster.add_flags([archive.into()]), operate).await;
     operate(&cluster, "open").assert_ok();
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    for sender in ["--default", "--bank 1", "--bank 2"] {
+        let word = format!("limits set {sender} --reconciled {incarnation}");
+        operate(&cluster, &word).assert_ok();
+    }
     let listed = fs::read_to_string(cluster.root().join("said/payments.txt")).unwrap();
     (cluster, listed.lines().map(parse).collect())
 }
@@ -81,6 +87,8 @@ async fn assert_holds_nothing(cluster: &Cluster) {
 #[tokio::test]
 async fn the_commands_pay_no_old_id_again_for_either_sender() {
     let (cluster, payments) = migrated().await;
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let resent = format!("--incarnation {incarnation}");
     let before = spent(&cluster).await;
     for is_after_window in [false, true] {
         if is_after_window {
@@ -93,7 +101,7 @@ async fn the_commands_pay_no_old_id_again_for_either_sender() {
             };
             let id = payment.transfer.id;
             for sender in ["bank-1", "operator"] {
-                let line = format!("{verb} --from 1 --to 2 --amount 5 --id {id}");
+                let line = format!("{verb} --from 1 --to 2 --amount 5 --id {id} {resent}");
                 let ran = run_as(&cluster, sender, &line);
                 let what = format!("{sender} repeats {payment:?}: {ran:?}");
                 assert!(matches!(ran.code, Some(0 | 6)), "{what}");
@@ -116,7 +124,7 @@ async fn a_program_that_sends_an_old_transfer_again_pays_nothing() {
         }
         for payment in &payments {
             for sender in ["bank-1", "operator"] {
-                let client = cluster.client_as(&format!("certs/{sender}"));
+                let client = resending(&cluster.client_as(&format!("certs/{sender}"))).await;
                 let answer = client.pay(payment.transfer.clone()).await;
                 if payment.stage == "recent" && ["dated", "hold"].contains(&&*payment.kind) {
                     let again = payment.transfer.clone();

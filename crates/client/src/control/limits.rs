@@ -45,6 +45,9 @@ pub enum Limit {
     /// From level 6: 1 if a sender's undated IDs are taken as new, although a lower level may have
     /// paid and forgotten them.
     UnverifiableIds,
+    /// The incarnation with which a bank has reconciled its records after a restore, so that its undated
+    /// IDs need not [name it](crate::Client::in_incarnation). The default is the operator's own.
+    Reconciled,
 }
 
 /// The limits of one bank, or the default limits for all banks.
@@ -74,7 +77,7 @@ pub struct LimitValue {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -89,6 +92,7 @@ impl Limit {
         Self::TotalUndatedIds,
         Self::ReservedUndatedIds,
         Self::UnverifiableIds,
+        Self::Reconciled,
     ];
 
     pub(super) fn to_wire(self) -> api::Limit {
@@ -105,6 +109,7 @@ impl Limit {
             Self::TotalUndatedIds => api::Limit::TotalUndatedIds,
             Self::ReservedUndatedIds => api::Limit::ReservedUndatedIds,
             Self::UnverifiableIds => api::Limit::UnverifiableIds,
+            Self::Reconciled => api::Limit::Reconciled,
             Self::ReturnDays => api::Limit::ReturnDays,
             Self::AttachmentBytesPerSecond => api::Limit::AttachmentBytesPerSecond,
         }
@@ -130,6 +135,7 @@ impl fmt::Display for Limit {
             Self::TotalUndatedIds => "undated IDs of all senders",
             Self::ReservedUndatedIds => "reserved undated IDs",
             Self::UnverifiableIds => "unverifiable IDs",
+            Self::Reconciled => "reconciled incarnation",
             Self::ReturnDays => "days for returns",
             Self::AttachmentBytesPerSecond => "attachment bytes a second",
         })

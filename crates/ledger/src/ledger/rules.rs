@@ -123,7 +123,7 @@ impl Ledger {
             | Control::DropStore { .. }
             | Control::RaiseLevel(_) => {}
             Control::Open { incarnation } => {
-                return Arc::make_mut(&mut self.restores).open(incarnation);
+                return Arc::make_mut(&mut self.restores).open(incarnation, context.time);
             }
             Control::SetIdWindow(policy)
                 if !self.window.allows_policy(policy, context.position) =>

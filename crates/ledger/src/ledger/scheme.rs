@@ -43,9 +43,13 @@ impl Ledger {
     }
 
     /// Derives the secret key that authenticates returnable payments (see [`Original::mac`]), if
-    /// this is the operator's first request. Call this before applying each request.
+    /// this is the operator's first request, and notes that a plan has left the ledger closed. Call this
+    /// before applying each request.
     #[inline]
     pub fn note_request(&mut self, id: RequestId, time: Timestamp, seed: Option<&KeySeed>) {
+        if self.restores.is_closed() && self.level >= Level::V6 {
+            std::sync::Arc::make_mut(&mut self.restores).raise_fence();
+        }
         // The refusals that a restore keeps have no seed and a public client ID.
         if self.restores.is_closed()
             && self.level >= Level::EVIDENCE

@@ -12,7 +12,7 @@ use mendlog_datadir::Founding;
 use mendlog_ledger::{
     Author, Caller, Operation, Outcome, Request, RequestId, Step, Transfer, TransferId, Withheld,
 };
-use mendlog_state::{Entry, MAX_BATCH_WEIGHT, weight};
+use mendlog_state::{Entry, Epoch, MAX_BATCH_WEIGHT, weight};
 use mendlog_store::{BLOCK_SIZE, Batch, MemoryDisk};
 
 use super::chain::{Chain, Target};
@@ -66,7 +66,9 @@ fn replay(walk: Walk, plan: &Plan, chosen: &Chosen, found: &mut Found) -> Result
     }
 
     let scratch = Arc::new(MemoryDisk::default());
-    let mut replayer = Replayer::open(source, chosen.base, None, scratch, 0, walk.host)?;
+    // An earlier epoch may have lost its index, which the replay does not need.
+    let floor = manifest.and_then(|it| it.epochs.last().map(Epoch::floor_after));
+    let mut replayer = Replayer::open(source, chosen.base, floor, scratch, 0, walk.host)?;
     // The chosen chain may stop at the end of the target's epoch.
     let rest = as_far_as_a_hole(walk, chosen.chain.end(), chosen.tip)?;
     let mut read = plan.kept.position;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_checker::{Loss, LossKind};
-use mendlog_ledger::{BankStatus, Control, GaveUp, SetLimit};
+use mendlog_ledger::{BankStatus, Control, GaveUp, Limit, SetLimit};
 use mendlog_state::unproposed_controls;
 use mendlog_store::LogBlock;
 
@@ -105,6 +105,8 @@ fn describe(control: Control) -> Option<String> {
         }
         Control::RequireApproval { is_required: true } => Some("the two-person rule".into()),
         Control::CloseCycle { .. } => Some("the close of a settlement cycle".into()),
+        // It is about an earlier incarnation, so it would no longer count.
+        Control::SetLimit(it) if it.limit == Limit::Reconciled => None,
         Control::SetLimit(SetLimit { bank, .. }) => Some(match bank {
             Some(bank) => format!("a change to a limit of bank {}", bank.0),
             None => "a change to a default limit".into(),

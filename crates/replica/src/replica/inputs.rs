@@ -23,7 +23,7 @@ impl Replica {
     /// the same token.
     pub fn call(&mut self, now: Now, token: CallToken, call: Call) {
         let caller = match &call {
-            Call::Write(request) => request.id().caller,
+            Call::Write(request) | Call::WriteInIncarnation(request, _) => request.id().caller,
             Call::Read(caller, _) => *caller,
             _ => Caller::Operator,
         };
@@ -71,6 +71,7 @@ impl Replica {
         self.reopener.on_call(token, &call);
         match call {
             Call::Write(_)
+            | Call::WriteInIncarnation(..)
             | Call::Deny(..)
             | Call::FirstAnswer(_)
             | Call::Read(..)

@@ -26,6 +26,7 @@ use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
 use super::batch_slots::BatchSlots;
+use super::fence::{Claim, Fence};
 use super::repeats::{Next, Repeats};
 use super::timeline::Timeline;
 use super::{Lookup, Origin};
@@ -65,6 +66,7 @@ pub(crate) struct Frontend {
     unapplied: VecDeque<(u64, CallId, Read)>,
     /// The newest denials that this replica has applied. They cover no open call.
     denials: Arc<Denials>,
+    fence: Fence,
     pub timeline: Timeline,
 }
 
@@ -93,8 +95,9 @@ struct Open {
 enum Read {
     /// Runs a client's query, looks up a refused write, or checks a write's returns.
     Query(Lookup),
-    /// Checks the ledger's level for a write that needed a higher level than this replica knew of.
-    Level(Request),
+    /// Checks a write against the ledger's level and a restore's fence, since what this replica knew of
+    /// those did not let it through.
+    Check(Request, Claim),
 }
 
 /// A write that must be forwarded to the primary.
@@ -157,17 +160,21 @@ impl Frontend {
         &mut self,
         cx: &mut Context,
         source: CallSource,
-        request: Request,
+        (request, claim): (Request, Claim),
         state_machine: Option<&StateMachine>,
         node: &mut Node,
     ) -> Option<Lookup> {
-        if request.level() > cx.levels.in_force() {
-            // An older primary could not decode the request, so it must not be forwarded. But this
-            // replica may only be behind, and another copy may have run. So read the level before
-            // saying that nothing ran.
+        if request.level() > cx.levels.in_force()
+            || !self
+                .fence
+                .is_known_to_pass(cx, &request, claim, state_machine)
+        {
+            // An older primary could not decode the request, or it may be from before a restore, so it
+            // must not be forwarded. But this replica may only be behind, and another copy may have
+            // run. So make a read before saying that nothing ran.
             let call = self.hold(cx, source, &request);
             self.ungranted
-                .push_back((node.begin_query(), call, Read::Level(request)));
+                .push_back((node.begin_query(), call, Read::Check(request, claim)));
             return None;
         }
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
@@ -515,9 +522,15 @@ impl Frontend {
                     self.answer(cx, call, Err(refusal))
                 }
                 (_, _, Read::Query(lookup)) => return Some(lookup),
-                (_, call, Read::Level(request)) => {
+                (_, call, Read::Check(request, claim)) => {
                     if request.level() > state_machine.stats().level {
                         self.answer(cx, call, Err(Rejection::LevelTooLow(request.level())));
+                    } else if let Some(refusal) = self.fence.refusal(&request, claim, state_machine)
+                    {
+                        if !state_machine.has_never_run(request.id()) {
+                            return Some(Lookup::Refused(call, request, refusal));
+                        }
+                        self.answer(cx, call, Err(refusal));
                     } else if request.has_returns() {
                         return Some(Lookup::Returns(call, request));
                     } else {

@@ -77,14 +77,9 @@ impl Repeats {
     }
 
     fn on_write_answered(&mut self, reply: Result<Reply, Rejection>) -> Next {
-        let is_transfers = |it: &Request| {
-            it.operations()
-                .next()
-                .is_some_and(|it| it.as_transfer().is_some())
-        };
         match reply {
             Ok(Reply::Written(receipt))
-                if receipt.repeats().next().is_some() && is_transfers(&self.request) =>
+                if receipt.repeats().next().is_some() && self.request.has_transfers() =>
             {
                 let unknown = receipt.repeats().map(|it| (it, FirstUse::Unknown));
                 self.known = Some((receipt.clone(), unknown.collect()));

@@ -222,6 +222,7 @@ impl Connections {
             quota,
             limits: own.limits.clone(),
             certificate: None,
+            may_be_outdated: false,
         };
 
         if replaces_oldest {

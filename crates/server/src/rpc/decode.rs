@@ -13,7 +13,10 @@ use mendlog_ledger::{
     Account, AccountId, Annex, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Original,
     Reason, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
+use mendlog_replica::Call;
 use mendlog_state::{FirstOutcomes, Query, Stage};
+
+use super::outdated_import;
 
 /// The number of entries in a statement when the request gives no limit.
 const DEFAULT_STATEMENT: usize = 100;
@@ -41,11 +44,44 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
     write(id, &list("accounts", &request.accounts, account)?)
 }
 
+/// A request of transfers, and the incarnation that it names.
+pub struct Transfers {
+    pub request: Request,
+    incarnation: Option<u64>,
+}
+
+impl Transfers {
+    /// The request's ID, and the call that makes it.
+    #[inline]
+    pub fn into_call(self) -> (RequestId, Call) {
+        let id = self.request.id();
+        match self.incarnation {
+            None => (id, Call::Write(self.request)),
+            Some(named) => (id, Call::WriteInIncarnation(self.request, named)),
+        }
+    }
+}
+
+/// Who sends a request of transfers, and how.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub caller: Caller,
+    /// See [`outdated_import::has_its_headers`].
+    pub may_be_outdated: bool,
+}
+
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
-pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
+pub fn transfers(origin: Origin, request: &api::CreateTransfersRequestView) -> Result<Transfers> {
     check_known(request)?;
-    let id = request_id(caller, request.client_id, request.request_number)?;
-    write_transfers(id, &request.transfers, request.long_references)
+    let id = request_id(origin.caller, request.client_id, request.request_number)?;
+    let transfers = write_transfers(id, &request.transfers, request.long_references)?;
+    if origin.may_be_outdated && !request.long_references {
+        outdated_import::check(&transfers)?;
+    }
+    Ok(Transfers {
+        request: transfers,
+        incarnation: request.incarnation,
+    })
 }
 
 #[inline]

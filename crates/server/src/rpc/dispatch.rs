@@ -217,6 +217,9 @@ impl Dispatcher {
         };
         let call = match call {
             Call::Write(request) => Call::Write(signed(request)),
+            Call::WriteInIncarnation(request, named) => {
+                Call::WriteInIncarnation(signed(request), named)
+            }
             Call::Deny(request, presented) => Call::Deny(signed(request), presented),
             Call::FirstAnswer(request) => Call::FirstAnswer(signed(request)),
             call => call,
@@ -329,7 +332,9 @@ impl Dispatcher {
 fn kind_and_size(call: &Call) -> (CallKind, usize) {
     let entries = |count: usize| count * size_of::<Entry>();
     match call {
-        Call::Write(request) | Call::Deny(request, _) => (CallKind::Write, request.size()),
+        Call::Write(request) | Call::WriteInIncarnation(request, _) | Call::Deny(request, _) => {
+            (CallKind::Write, request.size())
+        }
         Call::FirstAnswer(request) => (CallKind::Read, request.size()),
         Call::Read(_, Query::Accounts(ids)) => {
             (CallKind::Read, ids.len() * size_of::<AccountState>())

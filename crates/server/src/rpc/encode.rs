@@ -26,9 +26,10 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::IdWindowFull
         | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
         Rejection::Unavailable(_) => ErrorCode::Unavailable,
-        Rejection::LevelNotOffered(_) | Rejection::NotAnchored | Rejection::LevelTooLow(_) => {
-            ErrorCode::FailedPrecondition
-        }
+        Rejection::LevelNotOffered(_)
+        | Rejection::NotAnchored
+        | Rejection::Fenced(_)
+        | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
         Rejection::ForgedReturn => ErrorCode::InvalidArgument,
         Rejection::DataLoss => ErrorCode::DataLoss,
     };

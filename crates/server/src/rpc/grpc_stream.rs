@@ -21,7 +21,6 @@ use hyper::body::{Body, Frame};
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use hyper::{Method, Version};
 use mendlog_api as api;
-use mendlog_ledger::{Caller, Request};
 use mendlog_replica::{Overload, Rejection};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
@@ -97,7 +96,7 @@ struct Requests<B> {
     offload_thread: OffloadThread,
     /// The pending result for a large message that the offload thread is decoding. Later messages
     /// wait for this result, so that requests stay in order.
-    decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
+    decoding: Option<RemoteHandle<Result<decode::Transfers, ConnectError>>>,
 }
 
 impl<B> Requests<B> {
@@ -177,18 +176,21 @@ impl<B> Requests<B> {
     }
 }
 
-fn decode_message(caller: Caller, message: &[u8]) -> Result<Request, ConnectError> {
+fn decode_message(
+    origin: decode::Origin,
+    message: &[u8],
+) -> Result<decode::Transfers, ConnectError> {
     let view = DecodeOptions::new()
         .with_element_memory_limit(MAX_DECODED_BYTES)
         .decode_view(&message[PREFIX..])
         .map_err(|error| {
             ConnectError::invalid_argument(format!("not a CreateTransfersRequest: {error}"))
         })?;
-    decode::transfers(caller, &view)
+    decode::transfers(origin, &view)
 }
 
 impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
-    type Item = Result<Request, ConnectError>;
+    type Item = Result<decode::Transfers, ConnectError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         loop {
@@ -202,14 +204,14 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
             self.frame_charge
                 .set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
             if let Some(message) = message {
-                let caller = self.caller_context.caller;
+                let origin = self.caller_context.origin();
                 if message.len() <= STREAM_OFFLOAD_BYTES {
                     self.charge = None;
-                    return Poll::Ready(Some(decode_message(caller, &message)));
+                    return Poll::Ready(Some(decode_message(origin, &message)));
                 }
                 self.decoding = Some(
                     self.offload_thread
-                        .run(async move { decode_message(caller, &message) }),
+                        .run(async move { decode_message(origin, &message) }),
                 );
                 continue;
             }
@@ -358,7 +360,7 @@ mod tests {
             .map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
         let caller_context = CallerContext {
             quota: quota.clone(),
-            ..CallerContext::alone(Caller::Operator)
+            ..CallerContext::alone(mendlog_ledger::Caller::Operator)
         };
         block_on_stream(Requests::new(
             StreamBody::new(futures::stream::iter(frames)),
@@ -367,7 +369,7 @@ mod tests {
         ))
         .map(|request| {
             request
-                .map(|request| (request.id().number, request.count()))
+                .map(|it| (it.request.id().number, it.request.count()))
                 .map_err(|e| e.code)
         })
         .collect()

@@ -29,7 +29,7 @@ use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
     CallerContext, Shared, approvals, controls, decode, denial_guard, encode, enquiries,
-    first_answer, outdated_import, receipts, settlement,
+    first_answer, receipts, settlement,
 };
 use crate::config::OFFLOAD_ITEMS;
 
@@ -272,11 +272,9 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::CreateTransfersRequest>,
     ) -> ServiceResult<api::WriteResponse> {
         let caller_context = CallerContext::of(&context)?;
-        self.write(
-            caller_context,
-            decode::transfers(caller_context.caller, request.view())?,
-        )
-        .await
+        let (id, call) = decode::transfers(caller_context.origin(), request.view())?.into_call();
+        let reply = self.dispatcher.call(caller_context, call).await;
+        Response::ok(encode::written(id, reply)?)
     }
 
     async fn stream_transfers(
@@ -285,14 +283,14 @@ impl api::LedgerService for Ledger {
         messages: InboundStream<api::CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<api::WriteResponse>> {
         let caller_context = CallerContext::of(&context)?.clone();
-        let caller = caller_context.caller;
+        let origin = caller_context.origin();
         let account = context.extensions().get::<BodyAccount>().cloned();
         account.iter().for_each(BodyAccount::expect_stream);
         let requests = messages.map(move |message| {
             if let Some(failure) = account.as_ref().and_then(BodyAccount::failure) {
                 return Err(failure);
             }
-            decode::transfers(caller, message?.view())
+            decode::transfers(origin, message?.view())
         });
         Response::stream_ok(TransferStream::new(
             self.dispatcher.clone(),
@@ -479,9 +477,6 @@ impl api::LedgerService for Ledger {
         decode::check_known(request.view())?;
         let caller = CallerContext::of(&context)?.caller;
         let query = decode::transfer_ids(caller, request.view())?;
-        for read in outdated_import::reads_before(caller, &query) {
-            outdated_import::check(&self.read(&context, read).await?.found)?;
-        }
         let answer = self.read(&context, query).await?;
         if answer.found == Found::TooMany {
             return Err(ConnectError::invalid_argument(format!(

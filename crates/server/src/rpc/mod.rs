@@ -162,9 +162,26 @@ struct CallerContext {
     limits: Arc<BankLimits>,
     /// The certificate that the connection was made with. `None` without TLS.
     certificate: Option<CertificateSerial>,
+    /// Whether the present call has the headers of an [outdated command](outdated_import).
+    may_be_outdated: bool,
 }
 
 impl CallerContext {
+    /// This caller, as it makes a call with these headers.
+    fn calling_with(&self, headers: &hyper::HeaderMap) -> Self {
+        Self {
+            may_be_outdated: outdated_import::has_its_headers(headers),
+            ..self.clone()
+        }
+    }
+
+    fn origin(&self) -> decode::Origin {
+        decode::Origin {
+            caller: self.caller,
+            may_be_outdated: self.may_be_outdated,
+        }
+    }
+
     /// The caller of an RPC.
     fn of(context: &RequestContext) -> Result<&Self, ConnectError> {
         context
@@ -187,6 +204,7 @@ impl CallerContext {
             quota: MemoryPool::new(OPERATOR_POOL_BYTES).quota(metrics.callers.of(Holder::OPERATOR)),
             limits: Arc::default(),
             certificate: None,
+            may_be_outdated: false,
         }
     }
 
@@ -199,6 +217,7 @@ impl CallerContext {
             quota: MemoryQuota::alone(),
             limits: Arc::default(),
             certificate: None,
+            may_be_outdated: false,
         }
     }
 }

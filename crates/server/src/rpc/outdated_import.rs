@@ -1,37 +1,30 @@
-//! Stops the level 3 release's `mendlog import` from running a name that has run before.
+//! Stops a `mendlog import` from before 0.4.0.
 //!
-//! That command does not look for altered lines, so it pays a line again if a spreadsheet has
-//! rewritten it. Its lines look like any others. But before it sends one, it asks for its name's
-//! marker alone, in the ID window only. Every later release asks for kept IDs too.
+//! That command does not look for altered lines, so it pays a line again if a spreadsheet has rewritten
+//! it. Three things together give it away. Its IDs are version 8 UUIDs. It does not set
+//! `long_references`, as every later client does. And it speaks gRPC without naming a user agent, which
+//! no stock library does.
 
 use connectrpc::ConnectError;
-use mendlog_ledger::Caller;
-use mendlog_state::{Found, Query};
+use hyper::HeaderMap;
+use hyper::header::{CONTENT_TYPE, USER_AGENT};
+use mendlog_ledger::{Operation, Request};
 
-/// The reads whose answers must pass [`check`] before `query` is answered. Most queries have none.
-pub fn reads_before(caller: Caller, query: &Query) -> Vec<Query> {
-    let Query::TransfersFrom(sender, ids) = query else {
-        return Vec::new();
-    };
-    // A marker's ID is a version 8 UUID.
-    let may_be_marker = matches!(ids[..], [id] if (id.0 >> 76) & 0xf == 8);
-    if *sender != caller || !may_be_marker {
-        return Vec::new();
-    }
-    let of = |sender| Query::TransfersOrKept {
-        sender,
-        ids: ids.clone(),
-    };
-    vec![of(None), of(Some(Caller::Operator))]
+/// Whether a call has the headers that this project's Rust client sends.
+pub fn has_its_headers(headers: &HeaderMap) -> bool {
+    let is_grpc = |it: &hyper::header::HeaderValue| it.as_bytes().starts_with(b"application/grpc");
+    !headers.contains_key(USER_AGENT) && headers.get(CONTENT_TYPE).is_some_and(is_grpc)
 }
 
-/// Fails if one of those reads has found a marker.
-pub fn check(found: &Found) -> Result<(), ConnectError> {
-    if let Found::TransfersOrKept(entries, ..) = found
-        && entries.iter().any(|it| it.is_import_marker())
-    {
+/// Checks a request that came with those headers, and without `long_references`.
+pub fn check(request: &Request) -> Result<(), ConnectError> {
+    let has_version_8 = |it: Operation| {
+        it.as_transfer()
+            .is_some_and(|it| (it.id.0 >> 76) & 0xf == 8)
+    };
+    if request.operations().any(has_version_8) {
         return Err(ConnectError::invalid_argument(
-            "this --name has been imported before, and this release of `mendlog import` could pay its lines twice; upgrade the command",
+            "this looks like a `mendlog import` from before 0.4.0, which could pay lines twice; upgrade the command, or in any other program set `long_references`",
         ));
     }
     Ok(())

@@ -15,12 +15,12 @@ use std::task::{Context, Poll, ready};
 use connectrpc::{ConnectError, ErrorCode};
 use futures::{Stream, StreamExt};
 use mendlog_api as api;
-use mendlog_ledger::{Request, RequestId};
-use mendlog_replica::Call;
+use mendlog_ledger::RequestId;
 
 use tokio::time::Sleep;
 
 use super::answer_queue::AnswerQueue;
+use super::decode::Transfers;
 use super::dispatch::{Answered, Dispatcher, ReplyTo};
 use super::{CallerContext, encode};
 use crate::config::{
@@ -40,7 +40,7 @@ pub struct TransferStream<Requests> {
     failure: Option<(ConnectError, Pin<Box<Sleep>>)>,
 }
 
-impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStream<Requests> {
+impl<Requests: Stream<Item = Result<Transfers, ConnectError>> + Unpin> TransferStream<Requests> {
     /// Starts serving `requests`.
     pub(super) fn new(
         dispatcher: Arc<Dispatcher>,
@@ -75,11 +75,11 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
         }
     }
 
-    fn submit(&mut self, request: Request) -> Result<(), ConnectError> {
-        let id = request.id();
+    fn submit(&mut self, request: Transfers) -> Result<(), ConnectError> {
+        let (id, call) = request.into_call();
         let call = self
             .dispatcher
-            .accept(&self.caller_context, Call::Write(request))
+            .accept(&self.caller_context, call)
             .map_err(encode::refusal)?;
         self.in_flight += call.charge.bytes();
         self.dispatcher
@@ -99,7 +99,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
     }
 }
 
-impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream
+impl<Requests: Stream<Item = Result<Transfers, ConnectError>> + Unpin> Stream
     for TransferStream<Requests>
 {
     type Item = Result<api::WriteResponse, ConnectError>;

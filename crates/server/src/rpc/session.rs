@@ -110,7 +110,7 @@ impl Session {
                 grpc_stream::serve(
                     dispatcher,
                     offload_thread,
-                    self.caller_context.clone(),
+                    self.caller_context.calling_with(request.headers()),
                     request.into_body(),
                 )
                 .map(Either::Left)
@@ -133,7 +133,8 @@ impl Session {
         if let Some(unary) = unary_form(&request) {
             *request.uri_mut() = Uri::from_static(unary);
         }
-        request.extensions_mut().insert(self.caller_context.clone());
+        let caller_context = self.caller_context.calling_with(request.headers());
+        request.extensions_mut().insert(caller_context);
         request.extensions_mut().insert(account.clone());
         request.extensions_mut().insert(self.offload_thread.clone());
         let call = self.thread.service.clone().call(request);

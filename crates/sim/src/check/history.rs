@@ -14,6 +14,7 @@ use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::feed::Page;
 use mendlog_state::{Answer, Entry, Found, Query, Receipt, Repeat};
 
+use super::fence::FenceModel;
 use super::model::Model;
 use super::receipts::SignedTrees;
 use super::{Brief, Guarantee, caps, ensure, first_uses, reads};
@@ -55,6 +56,8 @@ struct Write {
     contents: Vec<(Request, Position)>,
     acknowledged: Option<(Request, Receipt)>,
     told_number_used: Vec<Request>,
+    /// The incarnations that its attempts have named.
+    named: Vec<u64>,
     /// The acknowledgments that plans have given up.
     given_up: Vec<(Request, Receipt)>,
     awaits_receipt: bool,
@@ -75,9 +78,15 @@ impl History {
 
     /// Records the start of a call, and returns its token.
     pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> CallToken {
-        if let Call::Write(request) | Call::Deny(request, _) = &call {
+        if let Call::Write(request)
+        | Call::WriteInIncarnation(request, _)
+        | Call::Deny(request, _) = &call
+        {
             let write = self.writes.entry(request.id()).or_default();
             write.awaits_receipt = write.acknowledged.is_none();
+            if let Call::WriteInIncarnation(_, incarnation) = call {
+                write.named.push(incarnation);
+            }
             let contents = &mut write.contents;
             if contents.iter().all(|(earlier, _)| earlier != request) {
                 contents.push((request.clone(), self.seen));
@@ -89,6 +98,15 @@ impl History {
             seen: self.seen,
         });
         CallToken(self.calls.len() as u64 - 1)
+    }
+
+    /// Returns an open write that names no incarnation as one that does, and records that.
+    pub(crate) fn name_incarnation(&mut self, token: CallToken, incarnation: u64) -> Option<Call> {
+        let Call::Write(request) = &self.calls[token.0 as usize].call else {
+            return None;
+        };
+        self.writes.get_mut(&request.id())?.named.push(incarnation);
+        Some(Call::WriteInIncarnation(request.clone(), incarnation))
     }
 
     /// Registers a feed subscriber, and returns the number under which it reports its pages.
@@ -150,7 +168,9 @@ impl History {
         match (call, response) {
             (Call::Deny(..), Ok(Reply::DenialsChanged | Reply::NoQuorum(_))) => {}
             (
-                Call::Write(request) | Call::Deny(request, _),
+                Call::Write(request)
+                | Call::WriteInIncarnation(request, _)
+                | Call::Deny(request, _),
                 Ok(reply @ (Reply::Written(receipt) | Reply::Repeated(receipt, _))),
             ) => {
                 let repeats = match reply {
@@ -171,7 +191,10 @@ impl History {
                 write.acknowledge(request, receipt);
                 self.seen = self.seen.max(receipt.first + (request.count() as u64 - 1));
             }
-            (Call::Write(request), Err(Rejection::NumberUsed)) => {
+            (
+                Call::Write(request) | Call::WriteInIncarnation(request, _),
+                Err(Rejection::NumberUsed),
+            ) => {
                 coverage.reach(Mark::RefusedNumberUsed);
                 self.writes
                     .entry(request.id())
@@ -290,6 +313,7 @@ impl History {
             log,
             model: Model::new(level),
             ran: BTreeMap::new(),
+            fence: FenceModel::default(),
             done: 0,
         };
         let mut reads: Vec<_> = self.reads.iter().collect();
@@ -437,6 +461,7 @@ struct Replay<'a> {
     log: &'a [Entry],
     model: Model,
     ran: BTreeMap<RequestId, (Request, Receipt)>,
+    fence: FenceModel,
     done: usize,
 }
 
@@ -462,6 +487,7 @@ impl Replay<'_> {
                         others.is_empty() || others == [&open],
                         "a plan logged more than Restored, GaveUp and Open"
                     );
+                    self.fence.note_plan(incarnation);
                     self.run(Caller::Operator, &operations, coverage).len()
                 }
                 (Some(id), Some((raise @ Operation::Control(Control::RaiseLevel(_)), _)))
@@ -576,6 +602,9 @@ impl Replay<'_> {
             "the request at position {first} is not all by {author:?}"
         );
         self.model.note_request(id, rest[0].time);
+        let named = self.history.writes.get(&id).map_or(&[][..], |it| &it.named);
+        self.fence
+            .check(&self.model, &rest[..operations.len()], named);
         let outcomes = self.run(id.caller, &operations, coverage);
         if outcomes.contains(&Outcome::ChainFailed) {
             coverage.reach(Mark::ChainUndone);

@@ -11,6 +11,7 @@
 mod approvals;
 mod brief;
 mod caps;
+mod fence;
 mod first_uses;
 mod history;
 mod id_window;

@@ -1027,7 +1027,9 @@ impl Money {
 
     fn limit(&self, bank: Option<BankId>, limit: Limit) -> u64 {
         self.setting(bank, limit)
-            .or(self.setting(None, limit))
+            .or(self
+                .setting(None, limit)
+                .filter(|_| limit != Limit::Reconciled))
             .unwrap_or_else(|| match limit {
                 Limit::UndatedIds if self.level >= Level::V6 => self
                     .limit(None, Limit::TotalUndatedIds)

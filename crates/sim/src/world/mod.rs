@@ -100,6 +100,9 @@ pub struct World {
     pub anchor: Option<Arc<SimulatedBucket>>,
     /// Whether replicas that start from now on are given no archive.
     pub omits_archive: bool,
+    /// Whether a client that meets a restore's fence stops there. If not, it takes its records to show
+    /// no refusal, and sends the same write again with the incarnation.
+    pub stops_at_fence: bool,
     /// How a replay of an archived epoch fits in the memory of replicas that start from now on.
     pub replay_room: Option<ReplayRoom>,
     /// Jobs with this name do not start, on any replica.
@@ -177,6 +180,7 @@ impl World {
             rosters: Default::default(),
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
+            stops_at_fence: false,
             cluster: cluster.id(),
             recovered: None,
             restored: None,
@@ -247,7 +251,10 @@ impl World {
         let token = self.history.begin(me, call.clone());
         let limit = self.now + self.time_limit();
         self.trace(format_args!("call {} to r{me}: {}", token.0, Brief(&call)));
-        if let Call::Write(request) | Call::Deny(request, _) = &call {
+        if let Call::Write(request)
+        | Call::WriteInIncarnation(request, _)
+        | Call::Deny(request, _) = &call
+        {
             self.real_time.observe_sent(request.id(), self.now);
         }
         let Some(process) = &mut self.machine(me).process else {
@@ -470,7 +477,9 @@ impl World {
                     "replica {me} answered call {} twice",
                     token.0
                 );
-                self.reply(token, response);
+                if !self.resend_past_fence(me, token, &response) {
+                    self.reply(token, response);
+                }
             }
             Effect::Run(job) => self.start_job(me, job),
             Effect::Write(write) => {
@@ -525,6 +534,26 @@ impl World {
             );
             signed_trees.keep(last, checkpoint, self.setup.replicas);
         }
+    }
+
+    /// If `response` is a fence's refusal, and clients do not stop at those, makes the call again.
+    fn resend_past_fence(&mut self, me: ReplicaId, token: CallToken, response: &Response) -> bool {
+        let &Err(Rejection::Fenced(incarnation)) = response else {
+            return false;
+        };
+        if self.stops_at_fence {
+            return false;
+        }
+        let Some(call) = self.history.name_incarnation(token, incarnation) else {
+            return false;
+        };
+        self.coverage.reach(Mark::RefusedFenced);
+        let limit = self.now + self.time_limit();
+        let process = self.machine(me).process.as_mut().expect("it has answered");
+        process.calls.insert(token, Some(limit));
+        let input = WorldEvent::Input(Input::Call(token, call));
+        self.schedule(Duration::ZERO, me, input);
+        true
     }
 
     fn reply(&mut self, token: CallToken, response: Response) {

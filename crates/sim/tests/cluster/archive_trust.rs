@@ -11,7 +11,7 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
     ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings,
 };
-use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role, Unavailability, WaitKind};
+use mendlog_replica::{Call, Event, Lane, Rejection, ReplayRoom, Role, Unavailability, WaitKind};
 use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{Address, BLOCK_SIZE, FileName, MemoryDisk, TableKind};
 
@@ -965,7 +965,10 @@ fn disks_that_remember_a_lost_archived_entry_can_be_recovered() {
         .start(ALL)
         .lend_stores_to_the_start()
         .run_for(seconds(3));
-    assert_eq!(pay(&mut cluster), Err(Rejection::DataLoss));
+    // A payment would be told first that the ledger is closed.
+    let opening = cluster.request_all([Operation::Account(mendlog_sim::account(9))]);
+    let answer = cluster.ask(B, Call::Write(opening));
+    assert_eq!(answer, Err(Rejection::DataLoss));
     cluster.bucket(0).heal();
     add_objects(cluster.crash(ALL), 0, objects);
     cluster.start(ALL).assert_serves().assert_holds(paid);

@@ -308,8 +308,15 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
 
     // The duplicate's ID must be looked up in the damaged index. Repairs are written in the read
     // lane, so stalling that lane keeps the repaired block off the disk.
-    let duplicate = cluster.stall([A], Lane::Read).submit(A, paid.transfer);
-    assert!(cluster.run_for(millis(10)).is_answered(duplicate));
+    let mixed = cluster
+        .request_all([paid.transfer, transfer(1, 2, 1)].map(mendlog_ledger::Operation::Transfer));
+    let before = cluster.status(A).applied;
+    let write = cluster
+        .stall([A], Lane::Read)
+        .call(A, mendlog_replica::Call::Write(mixed));
+    assert!(cluster.run_for(millis(10)).status(A).applied > before);
+    // The duplicate's first outcome needs that lane too, so the answer goes without it.
+    assert!(cluster.run_for(seconds(1)).is_answered(write));
     assert!(cluster.status(A).damaged_blocks > 0);
     cluster.unstall([A], Lane::Read).heal().assert_repairs();
 }

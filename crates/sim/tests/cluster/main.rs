@@ -50,6 +50,7 @@ mod relays;
 mod repair;
 mod repeats;
 mod restore;
+mod restore_fence;
 mod restore_holes;
 mod restore_losses;
 mod restore_refusals;

@@ -36,7 +36,7 @@ fn with_epochs(buckets: u8) -> Cluster {
 
 /// Starts six replicas with one bucket and the server's default sizes, so that no epoch ends during
 /// a test.
-fn with_bucket() -> Cluster {
+pub fn with_bucket() -> Cluster {
     Cluster::led_by(
         A,
         Setup {
@@ -72,7 +72,7 @@ fn destroy_log_and_next_two_headers(cluster: &mut Cluster, archived: u64) {
     });
 }
 
-fn to(target: Target) -> Settings {
+pub fn to(target: Target) -> Settings {
     Settings {
         target,
         ..Settings::default()

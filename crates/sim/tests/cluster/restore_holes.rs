@@ -348,6 +348,25 @@ fn a_checkpoint_is_restored_although_its_own_epoch_has_lost_an_index_and_some_lo
     }
 }
 
+#[test]
+fn refusals_are_kept_although_the_checkpoints_own_epoch_has_lost_its_index() {
+    let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+    let first = cluster.commit(transfer(1, 2, 1));
+    prune(&mut cluster, ALL, first.position).run_for(seconds(20));
+    let kept = cluster.commit(transfer(1, 2, 1));
+    let refused = cluster.request(transfer(1, 9, 5));
+    cluster.write(&refused);
+    cluster.assert_archived().destroy_all_disks();
+    let base = plan(&cluster, &to(kept.position)).base.unwrap();
+    lose_blocks(&cluster, 0, 0..base.head.blocks - 16);
+    assert!(!cluster.bucket(0).remove("/tables/epoch").is_empty());
+    for pattern in ["/log/", "/tables/epoch"] {
+        cluster.bucket(1).remove(pattern);
+    }
+
+    assert_eq!(plan(&cluster, &to(kept.position)).kept_refusals(), 1);
+}
+
 /// An open cluster that was restored from its pruned disks, onto backups of its stores that were
 /// epochs behind. The loss of the history between has been accepted.
 fn restored_onto_old_backups() -> Cluster {

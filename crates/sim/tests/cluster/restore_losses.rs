@@ -20,7 +20,6 @@ use mendlog_state::{Found, Query};
 use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LogBlock, MemoryDisk, TableKind};
 
 use crate::fixtures::*;
-use crate::pruning::cut_off_from_archive;
 use crate::pruning::{archived, pass_epochs, prune};
 
 fn with_bucket() -> Cluster {
@@ -2118,27 +2117,6 @@ fn a_restore_keeps_a_refusal_from_epochs_after_its_target() {
     cluster.assert_archived().destroy_all_disks();
     let plan = cluster.restore(&to(Target::Position(kept.position)), &[]);
     assert_eq!(plan.kept_refusals(), 1);
-}
-
-#[test]
-#[should_panic(expected = "one request was refused and then accepted")]
-fn known_bug_k30_a_refusal_that_no_source_has_still_holds_its_id() {
-    let mut cluster = with_bucket();
-    cluster.commit(transfer(1, 2, 1));
-    cut_off_from_archive(cluster.assert_archived(), ALL);
-    let request = cluster.request(transfer(1, 9, 5));
-    let first = cluster.write(&request).outcomes;
-    cluster.destroy_all_disks();
-    cut_off_from_archive(&mut cluster, []);
-
-    let plan = cluster.restore(&to(Target::End), &[]);
-
-    cluster
-        .start(ALL)
-        .open(&plan)
-        .commit_all([Operation::Account(mendlog_sim::account(9))]);
-    let second = cluster.write(&request).outcomes;
-    assert_eq!(first, second, "one request was refused and then accepted");
 }
 
 #[test]

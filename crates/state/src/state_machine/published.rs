@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use mendlog_base::{Addresses, Level, Position, Roster, Timestamp};
-use mendlog_ledger::{Denials, IdBudget, Ledger, Limits, Members, StoreSet, WindowState};
+use mendlog_ledger::{Denials, IdBudget, Ledger, Limits, Members, Restores, StoreSet, WindowState};
 
 use super::State;
 use crate::{ArchiveMarks, LossConsent, StateMachine, WindowUse};
@@ -18,6 +18,7 @@ pub struct Published {
     limits: Arc<Limits>,
     denials: Arc<Denials>,
     members: Arc<Members>,
+    restores: Arc<Restores>,
     stores: Arc<StoreSet>,
     loss_accepted_in_drop: u32,
     loss_consent: Option<LossConsent>,
@@ -32,6 +33,7 @@ impl Published {
             limits: state.ledger.limits().clone(),
             denials: state.ledger.denials().clone(),
             members: state.ledger.members().clone(),
+            restores: state.ledger.restores().clone(),
             stores: state.stores.clone(),
             loss_accepted_in_drop: state.loss_accepted_in_drop,
             loss_consent: state.loss_consent,
@@ -100,6 +102,11 @@ impl StateMachine {
     /// Returns the denials in this handle's summary.
     pub fn denials(&self) -> Arc<Denials> {
         self.published.denials.clone()
+    }
+
+    /// Returns the history of restores in this handle's summary.
+    pub fn restores(&self) -> Arc<Restores> {
+        self.published.restores.clone()
     }
 
     /// Returns the limits in this handle's summary.

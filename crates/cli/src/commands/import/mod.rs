@@ -82,6 +82,8 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
+    resending: crate::payment::Resending,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     cluster: Cluster,
@@ -173,7 +175,11 @@ pub async fn run(args: Args) -> Result {
 ///
 /// The client stops at a restore, which can undo earlier lines, and the markers that guard later ones.
 async fn connect(args: &Args) -> Result<(u64, Client)> {
-    let (incarnation, client) = args.cluster.client()?.until_restored().await?;
+    let (incarnation, client) = args
+        .resending
+        .client(&args.cluster.client()?)
+        .until_restored()
+        .await?;
     let is_operator = args.cluster.has_tls() && !client.is_bank().await?;
     if is_operator && client.proposals().await?.approval_required {
         return Err(

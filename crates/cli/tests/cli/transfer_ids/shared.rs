@@ -355,21 +355,3 @@ async fn a_late_repeat_is_no_conflict_after_another_transfer_was_too_old() {
 
     assert_eq!(payer.pay(payment).await.unwrap(), paid_at);
 }
-
-/// A client of 0.4.0 makes this look-up, and takes all that it finds for one sender's.
-#[tokio::test]
-#[should_panic(expected = "it would take the paid leg for its own")]
-async fn known_bug_w147_the_operators_look_up_does_not_mislead_an_old_client() {
-    let cluster = at_level(5).await;
-    let (id, operator) = (Uuid::new_v4(), cluster.client());
-    let legs = [pay(1, 2, 5), pay(2, 9, 5)].map(|it| it.with_id(id));
-    for (bank, leg) in banks(&cluster).iter().zip(legs) {
-        outcome(bank, leg.clone()).await;
-        outcome(&operator, leg).await;
-    }
-
-    let found = operator.transfers_in_use(Some(Sender::Own), &[id]).await;
-
-    let entries = found.unwrap().entries;
-    assert_eq!(entries.len(), 1, "it would take the paid leg for its own");
-}

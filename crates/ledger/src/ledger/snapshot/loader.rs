@@ -18,7 +18,7 @@ use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
 use crate::holds::Hold;
-use crate::restores::Fork;
+use crate::restores::{Fence, Fork};
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
 /// How many accounts are added to the index together, so that their buckets can be prefetched.
@@ -199,6 +199,13 @@ impl Reader {
         if fork.incarnation == 0 {
             restores.limits.push((fork.parent, fork.position));
             return Ok(());
+        }
+        if fork.position.0 == 0 {
+            restores.fence = Some(Fence {
+                restored_at: mendlog_base::Position(fork.incarnation),
+                opened_at: (fork.parent > 0).then_some(mendlog_base::Timestamp(fork.parent)),
+            });
+            return require(*left == 0, "the restores are out of order");
         }
         require(
             restores.limits.is_empty()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, View};
-use mendlog_ledger::Denials;
+use mendlog_ledger::{Denials, Request};
 use mendlog_store::NoteKind;
 use mendlog_vsr::Node;
 
@@ -24,7 +24,7 @@ use crate::job::Finished;
 use crate::message::Body;
 use crate::permits::Permits;
 use crate::request::{
-    CallSource, DivisionNote, Frontend, NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
+    CallSource, Claim, DivisionNote, Frontend, NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
     WindowRoom,
 };
 use crate::request::{DenialFreshness, denial_guard};
@@ -113,19 +113,9 @@ impl Requests {
         call: Call,
     ) {
         match call {
-            Call::Write(request) => {
-                // A replica that lags may have missed a denial, so it leaves retries to the primary.
-                let state_machine = support.apply.state_machine().filter(|_| {
-                    replication.node().is_caught_up()
-                        && support.permits.forwarding.is_ok()
-                        && !support.cluster.lags(cx)
-                });
-                if let Some(retry) =
-                    self.frontend
-                        .write(cx, source, request, state_machine, replication.node_mut())
-                {
-                    self.queries.submit(cx, retry);
-                }
+            Call::Write(request) => self.on_write(cx, replication, support, source, request, None),
+            Call::WriteInIncarnation(request, named) => {
+                self.on_write(cx, replication, support, source, request, Some(named));
             }
             Call::Deny(request, presented) => {
                 let checked = denial_guard::check(&cx.roster, self.denials(), &request, &presented);
@@ -137,7 +127,7 @@ impl Requests {
                     is_for_one_revision: true,
                     ..source
                 };
-                self.on_call(cx, replication, support, source, Call::Write(request));
+                self.on_write(cx, replication, support, source, request, None);
             }
             Call::FirstAnswer(request) => {
                 self.frontend
@@ -154,6 +144,31 @@ impl Requests {
             }
             Call::Tail(after) => self.tail_reader.request(cx, source.token, after),
             _ => unreachable!("a call went to the wrong owner"),
+        }
+    }
+
+    fn on_write(
+        &mut self,
+        cx: &mut Context,
+        replication: &mut Replication,
+        support: &Support,
+        source: CallSource,
+        request: Request,
+        incarnation: Option<u64>,
+    ) {
+        // A replica that lags may have missed a denial, so it leaves retries to the primary.
+        let state_machine = support.apply.state_machine().filter(|_| {
+            replication.node().is_caught_up()
+                && support.permits.forwarding.is_ok()
+                && !support.cluster.lags(cx)
+        });
+        let claim = Claim {
+            incarnation,
+            arrived_at: support.cluster.clocks().own_wall(),
+        };
+        let (write, node) = ((request, claim), replication.node_mut());
+        if let Some(retry) = self.frontend.write(cx, source, write, state_machine, node) {
+            self.queries.submit(cx, retry);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -72,8 +73,12 @@ final class Batcher {
 
     private int offset;
 
-    Write(List<? extends Message> items, long deadline) {
+    /** The incarnation that its transfers name. */
+    private OptionalLong incarnation = OptionalLong.empty();
+
+    Write(List<? extends Message> items, long deadline, OptionalLong incarnation) {
       this(items, items.size(), deadline);
+      this.incarnation = incarnation;
       mayMerge = items.get(0) instanceof io.mendlog.v1.Transfer;
     }
 
@@ -331,12 +336,14 @@ final class Batcher {
     } while (write.mayMerge
         && hasSendable()
         && queue.peek().mayMerge
+        && queue.peek().incarnation.equals(write.incarnation)
         && items.size() + queue.peek().count <= Config.MAX_ITEMS
         && size + queue.peek().size <= Request.MAX_SIZE);
 
     numbering.last++;
     int count = write.offset + write.count;
-    var batch = new Batch(Request.of(numbering.clientId, numbering.last, items, count));
+    var batch =
+        new Batch(Request.of(numbering.clientId, numbering.last, items, count, write.incarnation));
     batch.waiting.addAll(writes);
     writes.forEach(member -> member.batch = batch);
     queuedItems -= count;

@@ -78,8 +78,15 @@ public final class Client implements AutoCloseable {
   private final Map<Lane, Batcher> batchers;
   private final Executor callbacks;
   private final long deadline;
+  private final OptionalLong incarnation;
 
-  private Client(Route route, Map<Lane, Batcher> batchers, Executor callbacks, Duration deadline) {
+  private Client(
+      Route route,
+      Map<Lane, Batcher> batchers,
+      Executor callbacks,
+      Duration deadline,
+      OptionalLong incarnation) {
+    this.incarnation = incarnation;
     this.route = route;
     this.batchers = batchers;
     this.callbacks = callbacks;
@@ -117,7 +124,19 @@ public final class Client implements AutoCloseable {
    * closing one closes both.
    */
   public Client withDeadline(Duration deadline) {
-    return new Client(route, batchers, callbacks, deadline);
+    return new Client(route, batchers, callbacks, deadline, incarnation);
+  }
+
+  /**
+   * A view of this client whose transfers name an incarnation, and so pass the fence of the restore
+   * that began it.
+   *
+   * <p>After a restore, a transfer that may be older than it fails with {@code Precondition}, since
+   * it may have been refused. Send it with this view once your records show that it was not.
+   */
+  public Client inIncarnation(long incarnation) {
+    return new Client(
+        route, batchers, callbacks, Duration.ofNanos(deadline), OptionalLong.of(incarnation));
   }
 
   /**
@@ -345,6 +364,15 @@ public final class Client implements AutoCloseable {
         GetLogPositionResponse::getPositionAtTime);
   }
 
+  /** Reads the ledger's incarnation, which is 0 until it is first restored or recovered. */
+  public CompletableFuture<Long> incarnation() {
+    return read(
+        LedgerServiceGrpc.getGetIncarnationMethod(),
+        GetIncarnationRequest.getDefaultInstance(),
+        1,
+        answer -> answer.getIncarnation());
+  }
+
   /**
    * Finds the last position that the log is known to share with an earlier incarnation. After {@code
    * StaleCursor}, undo what you read after it, and resume from there. It is empty if the ledger does
@@ -544,7 +572,7 @@ public final class Client implements AutoCloseable {
 
   private CompletableFuture<List<Receipt>> write(List<? extends Message> items) {
     Validation.checkCount(items.size());
-    var write = new Batcher.Write(items, deadline);
+    var write = new Batcher.Write(items, deadline, incarnation);
     Batcher chosen = batcherOf(items);
     route.loop.execute(() -> chosen.submit(write));
     return write.receipts;
@@ -768,7 +796,8 @@ public final class Client implements AutoCloseable {
       var route =
           new Route(
               List.copyOf(order), credentials, timeout, positiveNanos(returnAfter, "returnAfter"));
-      return new Client(route, Batcher.perLane(route, maxInFlight, maxQueued), callbacks, deadline);
+      var batchers = Batcher.perLane(route, maxInFlight, maxQueued);
+      return new Client(route, batchers, callbacks, deadline, OptionalLong.empty());
     }
 
     private static boolean isAddress(String address) {

@@ -30,6 +30,8 @@ public enum Limit {
   RESERVED_UNDATED_IDS,
   /** 1 if undated IDs are taken as new although a level below 6 may have forgotten them. */
   UNVERIFIABLE_IDS,
+  /** The incarnation with which a bank has reconciled its records after a restore. */
+  RECONCILED,
   /** A limit that is newer than this client. */
   UNRECOGNIZED
 }

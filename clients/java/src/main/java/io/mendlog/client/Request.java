@@ -9,6 +9,7 @@ import io.mendlog.v1.LedgerServiceGrpc;
 import io.mendlog.v1.ProposeRequest;
 import io.mendlog.v1.WriteResponse;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A write with its client ID and request number. However often it is sent, it runs once and gets
@@ -45,7 +46,12 @@ record Request(Message message, int items) {
    * Makes a request of items that are all transfers, all accounts or all controls, or of one
    * proposal or approval that has no number yet. It will get {@code count} outcomes.
    */
-  static Request of(String clientId, long number, List<? extends Message> items, int count) {
+  static Request of(
+      String clientId,
+      long number,
+      List<? extends Message> items,
+      int count,
+      OptionalLong incarnation) {
     Message message;
     if (items.get(0) instanceof ProposeRequest proposal) {
       message = proposal.toBuilder().setClientId(clientId).setRequestNumber(number).build();
@@ -55,6 +61,7 @@ record Request(Message message, int items) {
       var request =
           CreateTransfersRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
       items.forEach(item -> request.addTransfers((io.mendlog.v1.Transfer) item));
+      incarnation.ifPresent(request::setIncarnation);
       message = request.setLongReferences(true).build();
     } else if (items.get(0) instanceof io.mendlog.v1.Account) {
       var request =

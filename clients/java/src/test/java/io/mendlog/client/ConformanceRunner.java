@@ -140,6 +140,7 @@ public final class ConformanceRunner {
     Client client = clients.get(name);
     switch (call) {
       case "connect" -> clients.put(name, connect(with));
+      case "in_incarnation" -> clients.put(name, clients.get(name).inIncarnation(with.number()));
       case "close_all" -> {
         clients.values().forEach(Client::close);
         clients.clear();

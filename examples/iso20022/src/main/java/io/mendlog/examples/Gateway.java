@@ -99,8 +99,8 @@ abstract class Gateway {
   /** Sends one of the bank's messages to the ledger. */
   abstract void send(byte[] message) throws IOException, InterruptedException;
 
-  /** Handles some accepted transfers from the feed, in order. */
-  abstract void receive(List<Entry> entries) throws IOException;
+  /** Handles some accepted transfers from the feed of an incarnation, in order. */
+  abstract void receive(List<Entry> entries, long incarnation) throws IOException;
 
   /** Does what must be done before the gateway is ready. */
   void start() throws IOException {}
@@ -109,7 +109,7 @@ abstract class Gateway {
   void onAccountOpened() {}
 
   /** Is called after a restore, before the feed goes on. It may be called more than once. */
-  void onRestore() throws IOException {}
+  void onRestore(long incarnation) throws IOException {}
 
   /** Runs until the process ends. */
   final void run() throws IOException, InterruptedException {
@@ -205,6 +205,21 @@ abstract class Gateway {
     }
   }
 
+  /**
+   * A client whose transfers pass the fence of the restore that began an incarnation. The feed must
+   * have reached that incarnation, which shows that no refusal that was acted on has been given up.
+   */
+  final Client ledgerIn(long incarnation) {
+    return incarnation == 0 ? ledger : ledger.inIncarnation(incarnation);
+  }
+
+  /** Throws {@code failure}, unless it may be the fence of a restore that ended an incarnation. */
+  final void requireRestoredSince(long incarnation, MendlogException failure) {
+    if (Client.await(ledger.incarnation()) == incarnation) {
+      throw failure;
+    }
+  }
+
   /** Acts on the ledger's decision, once a restore could not give it up unnoticed. */
   private void submit(Transfer transfer, Messages.Subject subject)
       throws IOException, InterruptedException {
@@ -212,9 +227,13 @@ abstract class Gateway {
       long incarnation = progress.begun().incarnation();
       Receipt receipt;
       try {
-        receipt = Client.await(ledger.pay(transfer));
+        receipt = Client.await(ledgerIn(incarnation).pay(transfer));
       } catch (MendlogException.Refused refused) {
         receipt = refused.receipt();
+      } catch (MendlogException.Precondition neverRan) {
+        requireRestoredSince(incarnation, neverRan);
+        progress.awaitBegun(Long.MAX_VALUE, incarnation);
+        continue;
       }
       if (progress.awaitBegun(receipt.position(), incarnation)) {
         long position = receipt.position();
@@ -369,14 +388,14 @@ abstract class Gateway {
           progress.check();
           out.noteGivenUp(progress.begun().position(), this::stands);
           out.retireGivenUp(progress.begun().position());
-          onRestore();
+          onRestore(page.cursor().incarnation());
         }
         progress.begin(page.cursor());
         if (page.entries().stream().anyMatch(entry -> entry.account().isPresent())) {
           onAccountOpened();
         }
         var transfers = page.entries().stream().filter(entry -> entry.transfer().isPresent());
-        receive(transfers.filter(Entry::accepted).toList());
+        receive(transfers.filter(Entry::accepted).toList(), page.cursor().incarnation());
         progress.finish(page.cursor());
       }
     }

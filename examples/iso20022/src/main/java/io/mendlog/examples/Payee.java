@@ -77,7 +77,7 @@ public final class Payee extends Gateway {
 
   /** Answers the open holds that the feed has passed, since the restore gave up their answers. */
   @Override
-  void onRestore() throws IOException {
+  void onRestore(long incarnation) throws IOException {
     Feed.Cursor passed = progress.finished();
     var first = Hold.Query.first(HOLDS_PER_PAGE).incoming().withoutReferences();
     List<Hold> holds = Client.await(ledger.openHolds(first));
@@ -86,13 +86,14 @@ public final class Payee extends Gateway {
           holds.stream()
               .filter(hold -> hold.firm() && hold.position() <= passed.position())
               .flatMap(hold -> entryAt(hold.position(), passed.incarnation()).stream())
-              .toList());
+              .toList(),
+          incarnation);
       holds = Client.await(ledger.openHolds(first.after(holds.get(holds.size() - 1))));
     }
   }
 
   @Override
-  void receive(List<Entry> entries) throws IOException {
+  void receive(List<Entry> entries, long incarnation) throws IOException {
     List<CompletableFuture<?>> answers = new ArrayList<>();
     for (Entry entry : entries) {
       Transfer transfer = entry.transfer().orElseThrow();
@@ -102,7 +103,7 @@ public final class Payee extends Gateway {
         // Every hold is recorded, so that its post is not taken for an earlier one's with its ID.
         payments.put(nameOfHold(transfer), transfer.attachment().toByteArray());
         if (transfer.firm()) {
-          answers.add(ledger.submit(List.of(answer(entry, transfer))));
+          answers.add(ledgerIn(incarnation).submit(List.of(answer(entry, transfer))));
         }
       } else if (isIncoming && transfer.kind() == Transfer.Kind.POST) {
         credit(entry, transfer);
@@ -112,7 +113,12 @@ public final class Payee extends Gateway {
     }
     // The outcomes do not matter here. An answer that came too late is refused, and the customer is
     // credited only for a post that the feed shows as accepted.
-    answers.forEach(Client::await);
+    try {
+      answers.forEach(Client::await);
+    } catch (MendlogException.Precondition neverRan) {
+      // After a restore, onRestore answers each hold that is still open.
+      requireRestoredSince(incarnation, neverRan);
+    }
   }
 
   /** The post or the void that answers a hold, with a pacs.002. */

@@ -47,7 +47,7 @@ public final class Payer extends Gateway {
   }
 
   @Override
-  void receive(List<Entry> entries) throws IOException {
+  void receive(List<Entry> entries, long incarnation) throws IOException {
     for (Entry entry : entries) {
       Transfer transfer = entry.transfer().orElseThrow();
       if (transfer.debitAccount() == scheme.self.account()) {

@@ -1,0 +1,103 @@
+//! After a restore, a transfer that may be older than it runs only if its sender means that.
+
+use mendlog_ledger::{Control, Limit, Operation, Outcome, Request, SetLimit, Transfer};
+use mendlog_offline::restore::Target;
+use mendlog_replica::{Call, Rejection, Reply};
+use mendlog_sim::{Clock, Cluster, account, seconds, transfer};
+
+use crate::fixtures::*;
+use crate::pruning::cut_off_from_archive;
+use crate::repeats::dated;
+use crate::restore::{to, with_bucket};
+
+/// A payment to an account that is not open, with each kind of ID.
+fn every_kind(cluster: &mut Cluster) -> [Request; 4] {
+    let random = transfer(1, 9, 5);
+    let with_date = Transfer {
+        created_at: Some(Clock::TRUE.wall(cluster.world.now())),
+        ..random
+    };
+    let named_by_date = Transfer {
+        named_by_date: true,
+        ..with_date
+    };
+    [dated(cluster, random), named_by_date, with_date, random].map(|it| cluster.request(it))
+}
+
+/// Restores a ledger that has refused `requests` since its last upload, and opens their account.
+fn forget_refusals(cluster: &mut Cluster, requests: &[Request]) -> u64 {
+    cut_off_from_archive(cluster.assert_archived(), ALL);
+    for request in requests {
+        assert_eq!(*cluster.write(request).outcomes, [Outcome::AccountNotFound]);
+    }
+    cluster.destroy_all_disks();
+    cut_off_from_archive(cluster, []).run_for(seconds(1));
+    let plan = cluster.restore(&to(Target::End), &[]);
+    cluster.world.stops_at_fence = true;
+    let opening = [Operation::Account(account(9))];
+    cluster.start(ALL).open(&plan).commit_all(opening);
+    cluster.settle().status(A).incarnation
+}
+
+fn is_paid(cluster: &mut Cluster, call: Call) -> bool {
+    match cluster.ask(B, call) {
+        Ok(Reply::Written(receipt)) if *receipt.outcomes == [Outcome::Accepted] => true,
+        Err(Rejection::Fenced(_)) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn are_paid(cluster: &mut Cluster, requests: &[Request; 4]) -> [bool; 4] {
+    requests.clone().map(|it| is_paid(cluster, Call::Write(it)))
+}
+
+#[test]
+fn a_queued_retry_of_a_refusal_that_no_source_has_is_not_paid() {
+    let mut cluster = with_bucket();
+    let kept = cluster.request(transfer(1, 2, 1));
+    let first = cluster.write(&kept);
+    let queued = every_kind(&mut cluster);
+    let incarnation = forget_refusals(&mut cluster, &queued);
+
+    assert_eq!(are_paid(&mut cluster, &queued), [false; 4]);
+    assert_eq!(cluster.ask(B, Call::Write(kept)), Ok(Reply::Written(first)));
+
+    // The fence outlasts every process, and is in checkpoints.
+    let checkpoint = cluster.status(B).checkpoint;
+    while cluster.status(B).checkpoint == checkpoint {
+        let new = dated(&mut cluster, transfer(1, 2, 1));
+        cluster.commit(new);
+    }
+    cluster.reboot(ALL).assert_converges();
+    assert_eq!(are_paid(&mut cluster, &queued), [false; 4]);
+
+    // Their IDs are unused, so a sender whose records show no refusal can still send them.
+    for request in queued {
+        let stale = Call::WriteInIncarnation(request.clone(), 0);
+        assert!(!is_paid(&mut cluster, stale));
+        let meant = Call::WriteInIncarnation(request, incarnation);
+        assert!(is_paid(&mut cluster, meant));
+    }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn new_transfers_pass_by_their_dates_and_undated_ones_once_their_sender_has_reconciled() {
+    let mut cluster = with_bucket();
+    let queued = every_kind(&mut cluster);
+    let incarnation = forget_refusals(&mut cluster, &queued);
+
+    let new = every_kind(&mut cluster);
+    assert_eq!(are_paid(&mut cluster, &new), [true, true, false, false]);
+
+    cluster.commit_all([Operation::Control(Control::SetLimit(SetLimit {
+        bank: None,
+        limit: Limit::Reconciled,
+        value: Some(incarnation),
+    }))]);
+    assert_eq!(are_paid(&mut cluster, &new), [true; 4]);
+    for request in &queued[..2] {
+        assert!(!is_paid(&mut cluster, Call::Write(request.clone())));
+    }
+    cluster.assert_guarantees_hold();
+}
