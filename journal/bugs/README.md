@@ -706,6 +706,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
 | [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | fixed |
+| [S100](S100.md) | The operator's check misses a bank's payment that is named by its date | fixed |
+| [S102](S102.md) | A paid leg is said never to have run | fixed |
+| [S103](S103.md) | A retry with a rounded date is told that it was paid, and later that it never ran | fixed |
 | [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | open |
 | [Z5](Z5.md) | The limit of undated IDs strikes late | fixed |
 | [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |

@@ -1,6 +1,7 @@
 //! What a bank with only `curl` learns of its repeats and its feed, from one call each.
 
 use std::process::Command;
+use std::time::SystemTime;
 
 use mendlog_client::{Uuid, new_transfer_id};
 use serde_json::{Value, json};
@@ -8,6 +9,7 @@ use serde_json::{Value, json};
 use crate::after_restore::{archiving, restore};
 use crate::cluster::Cluster;
 use crate::curl;
+use crate::id_window::{forget, with_short_window_and_banks};
 
 fn transfer(id: Uuid, debit: u64, credit: u64, amount: u64) -> Value {
     json!({"id": id, "debitAccount": debit, "creditAccount": credit, "amount": amount})
@@ -112,4 +114,73 @@ async fn a_feed_is_read_in_pages_of_plain_json_and_resumed_after_a_restore() {
     assert_eq!(resumed["incarnation"], present["incarnation"]);
     let unknown = plain(&cluster, "GetIncarnation", &json!({"incarnation": 5}));
     assert_eq!(unknown["lastKeptPosition"], Value::Null);
+}
+
+/// A transfer that is named by a random ID and the present time.
+fn named(debit: u64, credit: u64) -> Value {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos();
+    let mut named = transfer(Uuid::new_v4(), debit, credit, 5);
+    named["createdAt"] = json!(now.to_string());
+    named["namedByDate"] = json!(true);
+    named
+}
+
+/// Asserts that `call` tells `holder` of the payment that got the answer `first`.
+#[track_caller]
+fn assert_told(cluster: &Cluster, holder: &str, call: &str, transfer: &Value, first: &Value) {
+    let body = match call {
+        "CheckTransfers" => json!({"transfers": [transfer]}),
+        _ => request(std::slice::from_ref(transfer)),
+    };
+    let (holder, call) = (format!("certs/{holder}"), format!("LedgerService/{call}"));
+    let answer = cluster.curl(&holder, &call, &body).unwrap();
+    let at = &first["firstPosition"];
+    let due = json!([{"kind": "REPEAT_KIND_SAME", "firstOutcome": "OUTCOME_ACCEPTED", "firstPosition": at}]);
+    assert_eq!(answer["repeats"], due, "{call}");
+}
+
+#[tokio::test]
+async fn the_operators_check_finds_a_banks_payment_that_is_named_by_its_date() {
+    let cluster = with_short_window_and_banks().await;
+    let paid = [named(1, 2)];
+    let first = send(&cluster, "certs/bank-1", &paid);
+    assert_told(&cluster, "operator", "CheckTransfers", &paid[0], &first);
+    forget(&cluster).await;
+    assert_told(&cluster, "operator", "CheckTransfers", &paid[0], &first);
+}
+
+#[tokio::test]
+async fn the_other_leg_of_a_payment_does_not_hide_the_operators_own() {
+    let cluster = with_short_window_and_banks().await;
+    let legs = [named(1, 2), transfer(new_transfer_id(), 1, 2, 5)];
+    let firsts = legs.clone().map(|leg| {
+        let mut onward = [leg.clone()];
+        onward[0]["debitAccount"] = json!(2);
+        onward[0]["creditAccount"] = json!(3);
+        let first = send(&cluster, "certs/operator", &[leg]);
+        for holder in ["certs/bank-2", "certs/operator"] {
+            send(&cluster, holder, &onward);
+        }
+        first
+    });
+    forget(&cluster).await;
+    for (leg, first) in legs.iter().zip(&firsts) {
+        for _ in 0..2 {
+            assert_told(&cluster, "operator", "CreateTransfers", leg, first);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_retry_whose_date_was_rounded_is_told_of_its_payment_at_any_age() {
+    let cluster = with_short_window_and_banks().await;
+    let paid = [named(1, 2)];
+    let first = send(&cluster, "certs/bank-1", &paid);
+    let mut retry = paid[0].clone();
+    retry["createdAt"] = json!((number(&retry["createdAt"]) - 1).to_string());
+    assert_told(&cluster, "bank-1", "CreateTransfers", &retry, &first);
+    forget(&cluster).await;
+    for call in ["CheckTransfers", "CreateTransfers", "CreateTransfers"] {
+        assert_told(&cluster, "bank-1", call, &retry, &first);
+    }
 }

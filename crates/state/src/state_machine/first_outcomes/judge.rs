@@ -74,8 +74,8 @@ impl Asked<'_> {
         }
     }
 
-    /// Whether `entry` is another payment with this ID, once the ID window has forgotten it. That is so
-    /// if each is named by its date, and the dates differ.
+    /// Whether `entry` has another name, once the ID window has forgotten it. That is so if each is named
+    /// by its date, and the dates differ. If it resembles this transfer, the date is more likely wrong.
     pub fn is_namesake(&self, entry: &Entry) -> bool {
         let other = entry.result.and_then(|it| it.0.as_transfer().copied());
         self.transfer.named_by_date
@@ -89,9 +89,20 @@ impl Asked<'_> {
         uses.any(|it| it.outcome == Outcome::Accepted && it.transfer.debit == self.transfer.debit)
     }
 
-    /// The first use that was not too old. That refusal says nothing about the uses before it.
-    pub fn first_decided(&self) -> Option<&Use> {
-        self.uses.iter().find(|it| it.outcome != Outcome::TooOld)
+    /// The uses that were not too old. That refusal says nothing about the uses before it, and nor, to
+    /// the operator, does another leg of the payment.
+    pub fn decided(&self) -> impl Iterator<Item = &Use> {
+        let has_one_leg = self.caller != Caller::Operator || self.transfer.kind.closes().is_some();
+        self.uses.iter().filter(move |it| {
+            it.outcome != Outcome::TooOld
+                && (has_one_leg || it.transfer.debit == self.transfer.debit)
+        })
+    }
+
+    /// Whether the uses found so far fail to show what became of the transfer.
+    pub fn may_never_have_run(&self) -> bool {
+        let attempt = self.first_attempt();
+        self.decided().next().is_none() || attempt.is_some_and(|it| it.outcome == Outcome::TooOld)
     }
 
     /// The entry whose outcome is this transfer's own, if the transfer has been sent before.

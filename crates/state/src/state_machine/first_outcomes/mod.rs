@@ -88,11 +88,8 @@ impl StateMachine {
         search.find(caller, doubt, asked.iter_mut().collect())?;
 
         // A hold closes only once, so the other sender's posts and voids do not matter.
-        let unpaid = asked.iter_mut().filter(|it| {
-            !doubt.trusts_date(&it.transfer)
-                && it.transfer.kind.closes().is_none()
-                && !it.has_paid_leg()
-        });
+        let unpaid = asked.iter_mut();
+        let unpaid = unpaid.filter(|it| it.transfer.kind.closes().is_none() && !it.has_paid_leg());
         let mut by_other = BTreeMap::<Caller, Vec<&mut Asked>>::new();
         for asked in unpaid {
             let (_, bank) = self.with_ledger(|it| it.bank_of(asked.transfer.debit));

@@ -47,25 +47,23 @@ impl Doubt {
 
     /// Whether the uses found so far leave the archive to be searched.
     fn remains(self, asked: &Asked, forgotten: &Forgotten) -> bool {
-        let transfer = &asked.transfer;
-        let mut uses = asked.uses.iter();
         match self {
             Self::OnlyInUse => false,
             Self::UntilPaid { .. } => !asked.has_paid_leg(),
-            Self::UntilOwnerIsFound if asked.first_decided().is_none() => true,
-            // Below level 5, the other sender's refusal left the caller free to pay.
-            Self::UntilOwnerIsFound if !asked.is_duplicate && !asked.has_paid_leg() => {
-                !uses.any(|it| it.sender == Some(asked.caller) && it.outcome != Outcome::TooOld)
-            }
-            // The transfer may have run and been forgotten before its ID came with another date.
             Self::UntilOwnerIsFound => {
-                forgotten.random.is_some()
+                let transfer = &asked.transfer;
+                // Below level 5, the other sender's refusal left the caller free to pay.
+                let may_have_paid_after = !asked.is_duplicate
+                    && !asked.has_paid_leg()
+                    && !asked.decided().any(|it| it.sender == Some(asked.caller));
+                // The transfer may have run and been forgotten before its ID came with another date.
+                let may_have_run_before = forgotten.random.is_some()
                     && transfer.created_at.is_some_and(|it| it <= forgotten.until)
-                    && !uses.any(|it| {
+                    && !asked.decided().any(|it| {
                         it.transfer.created_at == transfer.created_at
-                            && it.outcome != Outcome::TooOld
                             || it.is_same && it.outcome == Outcome::Accepted
-                    })
+                    });
+                asked.may_never_have_run() || may_have_paid_after || may_have_run_before
             }
         }
     }
@@ -129,7 +127,7 @@ impl Search<'_> {
 
         wanted.retain(|it| remains(it) && !doubt.trusts_date(&it.transfer));
         let before_date = |it: &Asked| {
-            let date = old_date(it.transfer.id.date()).filter(|_| it.first_decided().is_none())?;
+            let date = old_date(it.transfer.id.date()).filter(|_| it.may_never_have_run())?;
             Some(before(date, MAX_ALLOWED_LEAD)..=date)
         };
         self.find_forward(sender, &mut wanted, before_date)?;
@@ -251,8 +249,9 @@ impl Search<'_> {
                 unreachable!("a look-up returns its own kind of result");
             };
             // A duplicate was refused for an entry in the ID window, whatever its date.
-            let counts =
-                |asked: &Asked, entry: &Entry| asked.is_duplicate || !asked.is_namesake(entry);
+            let counts = |asked: &Asked, entry: &Entry| {
+                asked.is_duplicate || !asked.is_namesake(entry) || asked.resembles(entry)
+            };
             self.add(position, sender, wanted, entries, counts)?;
         }
         Ok(())
