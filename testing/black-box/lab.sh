@@ -168,24 +168,24 @@ awaited() { "$MENDLOG" status --addresses "$addresses" --deadline 500ms --json 2
 
 decide() { echo "$(date -u +%T.%3N) operator: $*" && "$MENDLOG" "$@" --addresses "$addresses" --deadline 2s >/dev/null; }
 
-# The operator, who waives the store that has lost data if a start waits for it. No other wait is ended, or excused.
+# The operator, who drops the anchor that has lost data if a start waits for it. No other wait is ended, or excused.
 attend() {
     local step
     while sleep 0.5 && ((SECONDS < end + 20)); do
-        [ -e "$home/spoiled" ] && [ ! -e "$home/blind" ] && step=$(awaited | grep -E "^waive-store .*(disk-|//)$lossy_store[/?]" | sed -n 1p) || continue
+        [ -e "$home/spoiled" ] && [ ! -e "$home/blind" ] && step=$(awaited | grep -E "^anchor drop .*(disk-|//)$lossy_store[/?]" | sed -n 1p) || continue
         tell 0 unanswered
         decide $step 2>/dev/null
         tell 0 answered
     done
 }
 
-# All six lose power, and start twice while a store is hidden. They must serve nothing until the operator waives it.
+# All six lose power, and start twice while a store is hidden. They must serve nothing until the operator drops it as an anchor.
 blind() {
     local store=$home/disk-$lossy_store/store step
     touch "$home/blind" && each "$all" tell struck && each "$all" cut_power && mount -t tmpfs -o ro none "$store" || return
     tell 0 unanswered && each "$all" tell barred
     each "$all" act start && sleep 4 && each "$all" act kill && each "$all" act start && sleep 4
-    for _ in {1..40}; do step=$(awaited | grep -E "^waive-store .*(disk-|//)$lossy_store[/?]" | sed -n 1p) && break || sleep 0.5; done
+    for _ in {1..40}; do step=$(awaited | grep -E "^anchor drop .*(disk-|//)$lossy_store[/?]" | sed -n 1p) && break || sleep 0.5; done
     each "$all" tell admitted && tell 0 answered && each "$all" tell spared
     [ -n "$step" ] && decide $step && sleep 12
     umount --lazy "$store" && rm "$home/blind" && [ -n "$step" ]

@@ -73,6 +73,9 @@ func digest(e *api.Entry) uint64 {
 	if t.GetNamedByDate() {
 		bytes = append(bytes, 4)
 	}
+	if t.GetIdChecked() {
+		bytes = append(bytes, 5)
+	}
 	if t.GetFunding() {
 		bytes = append(bytes, 3)
 	}
@@ -331,7 +334,7 @@ func (m *Model) chainRefusal(items []Item, refusesUndated bool) api.Outcome {
 
 // mayBeOperators reports whether, from level 6, a bank sends an ID that the operator owns by an entry which named no bank.
 func (m *Model) mayBeOperators(item Item) bool {
-	if m.unsharedThrough == 0 || item.SenderBank == operator || item.TransferOrNote().GetHoldId() != "" {
+	if m.unsharedThrough == 0 || item.SenderBank == operator || item.TransferOrNote().GetIdChecked() || item.TransferOrNote().GetHoldId() != "" {
 		return false
 	}
 	usedAt := m.ownerInUse(SentID{operator, item.id.id}, item.Position)

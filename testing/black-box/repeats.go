@@ -37,7 +37,9 @@ func (r *Replay) eachAnswer(visit func(*Call, []*api.Transfer, *api.WriteRespons
 	}
 }
 
-func isRepeat(outcome api.Outcome) bool { return outcome == duplicate || outcome == tooOld }
+func isRepeat(outcome api.Outcome) bool {
+	return outcome == duplicate || outcome == tooOld || outcome == unverifiable
+}
 
 func (r *Replay) noteRepeats() {
 	r.repeated = Repeats{map[uint64]*api.Entry{}, map[SentID]bool{}}

@@ -16,12 +16,7 @@ start() {
         "$MENDLOG" start --insecure --data "$home/$replica" --replica "$replica" --listen "127.0.0.1:740$replica" >>"$home/log-$replica" 2>&1 &
         replicas+=($!)
     done
-    # To its copies of the stores, the cluster has moved.
-    for _ in {1..15}; do
-        "$MENDLOG" status --wait 2s >/dev/null && return
-        "$MENDLOG" accept-move >/dev/null 2>&1
-    done
-    false
+    "$MENDLOG" status --wait 30s >/dev/null
 }
 
 stop() { kill "${replicas[@]}" && wait; }

@@ -35,7 +35,7 @@ use crate::message::{
     ClockSample, CommitHash, ElectionId, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, Verdict,
     WantedTimeouts,
 };
-use crate::{Cluster, Founding, Message, Rejection, Role};
+use crate::{Cluster, Founding, Message, Rejection, Role, WireVersion};
 
 const FILE: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
@@ -100,9 +100,8 @@ struct Samples(BTreeMap<String, String>);
 
 impl Samples {
     fn add_bytes(&mut self, name: impl Into<String>, bytes: &[u8]) {
-        let hex = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
         assert_eq!(
-            self.0.insert(name.into(), hex),
+            self.0.insert(name.into(), hex(bytes)),
             None,
             "two samples have one name"
         );
@@ -153,16 +152,18 @@ impl Samples {
             assert_eq!(again, bytes);
             // A sample is named after the version that added its kind, which may no longer be spoken.
             let suffix = format!("/{}", message.kind());
-            let mut names = golden
-                .split_whitespace()
-                .filter(|it| it.starts_with("wire-"));
-            let pinned = names
-                .find(|it| it.ends_with(&suffix))
-                .filter(|_| message.since() == crate::WireVersion::SAFEGUARDS);
-            self.add_bytes(
-                pinned.map_or(format!("wire-{}{suffix}", message.since()), String::from),
-                &bytes,
+            let line_end = format!("{suffix} {}", hex(&bytes));
+            let pinned = golden
+                .lines()
+                .find_map(|it| it.strip_prefix("wire-")?.strip_suffix(&line_end));
+            let added_in =
+                pinned.map_or(WireVersion::NEWEST, |it| WireVersion(it.parse().unwrap()));
+            assert_eq!(
+                message.since(),
+                added_in.max(WireVersion::OLDEST),
+                "wire{suffix} has changed, or would be sent to a release that cannot decode it"
             );
+            self.add_bytes(format!("wire-{added_in}{suffix}"), &bytes);
         }
     }
 
@@ -359,6 +360,10 @@ impl Samples {
             },
         );
     }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// Fails if the enum `T` decodes a tag that none of `values` has.

@@ -406,8 +406,9 @@ const (
 	//   - the ID is undated, and a lower level has forgotten random IDs of the sender, of the operator, or of the bank for
 	//     which the operator sends it. Send it again with its message's date and `named_by_date`. Or
 	//   - the sender is a bank, the transfer closes no hold, and the operator owns the ID by an entry that named no bank:
-	//     one from below level 5, or without TLS. GetTransfers shows that entry if it debited this bank. If not, use a new ID.
+	//     one from below level 5, or without TLS.
 	//
+	// In both cases you can instead call CheckTransfers, and if it finds nothing, send the transfer with `id_checked`.
 	// It comes directly after OUTCOME_DUPLICATE_ID, but the first case comes after OUTCOME_TOO_OLD. Like
 	// OUTCOME_TOO_MANY_UNDATED_IDS, it is not final, does not use the ID, and is given to the whole chain.
 	Outcome_OUTCOME_ID_UNVERIFIABLE Outcome = 130
@@ -518,8 +519,8 @@ type RepeatKind int32
 
 const (
 	RepeatKind_REPEAT_KIND_UNSPECIFIED RepeatKind = 0
-	// The same transfer has run before, so `first_outcome` is its outcome. Only `created_at` and
-	// `named_by_date` may differ.
+	// The same transfer has run before, so `first_outcome` is its outcome. Only `created_at`,
+	// `named_by_date` and `id_checked` may differ.
 	RepeatKind_REPEAT_KIND_SAME RepeatKind = 1
 	// A different transfer has used the ID, or the same one was accepted in a different chain. This one has not run,
 	// and `first_outcome` says whether that one moved money.
@@ -903,6 +904,9 @@ type Transfer struct {
 	// accepted, both banks are shown it, and it is in the receipt. If not, only the sender and the operator are, and it
 	// is not in the receipt. See LIMIT_ATTACHMENT_BYTES_PER_SECOND, and Entry's `omitted_attachment`.
 	Attachment []byte `protobuf:"bytes,15,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// From level 6, and not with `named_by_date`. Says that CheckTransfers, with no `trust_dates` or `since`, has found no
+	// earlier use of this transfer's ID. It then does not get OUTCOME_ID_UNVERIFIABLE. Set without that search, it can pay twice.
+	IdChecked bool `protobuf:"varint,16,opt,name=id_checked,json=idChecked,proto3" json:"id_checked,omitempty"`
 	// From level 4, and only on an immediate transfer. Marks money that is settled outside the cycles, such as an opening
 	// balance or a top-up. It changes the two balances, but no bank's Totals, so no cap or SetReceiving refuses it and
 	// it frees no cap. It cannot be returned. From a bank it gets OUTCOME_NOT_PERMITTED.
@@ -1044,6 +1048,13 @@ func (x *Transfer) GetAttachment() []byte {
 		return x.Attachment
 	}
 	return nil
+}
+
+func (x *Transfer) GetIdChecked() bool {
+	if x != nil {
+		return x.IdChecked
+	}
+	return false
 }
 
 func (x *Transfer) GetFunding() bool {
@@ -3981,7 +3992,8 @@ type WriteResponse struct {
 	// The outcome of each item of the request, in order.
 	Outcomes []Outcome `protobuf:"varint,4,rep,packed,name=outcomes,proto3,enum=mendlog.v1.Outcome" json:"outcomes,omitempty"`
 	// One for each transfer whose outcome is OUTCOME_DUPLICATE_ID or OUTCOME_TOO_OLD, in order. Release 0.5 sends none,
-	// so treat a missing one as REPEAT_KIND_UNKNOWN.
+	// so treat a missing one as REPEAT_KIND_UNKNOWN. OUTCOME_ID_UNVERIFIABLE has one too. It describes what the
+	// operator sent for this bank, if anything, and is otherwise REPEAT_KIND_UNKNOWN, which sending it again does not change.
 	Repeats       []*Repeat `protobuf:"bytes,5,rep,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4771,9 +4783,11 @@ type ForgottenIds struct {
 	Epochs uint32 `protobuf:"varint,3,opt,name=epochs,proto3" json:"epochs,omitempty"`
 	// Undated IDs that were logged after this time are kept for good. It is when the ledger was raised to
 	// level 4, or 0 if it was founded there. Below level 4 it is unset.
-	KeptSince     *uint64 `protobuf:"varint,4,opt,name=kept_since,json=keptSince,proto3,oneof" json:"kept_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptSince *uint64 `protobuf:"varint,4,opt,name=kept_since,json=keptSince,proto3,oneof" json:"kept_since,omitempty"`
+	// Whether the caller's transfers could get OUTCOME_ID_UNVERIFIABLE without `id_checked`. It is false below level 6.
+	MayNeedIdChecked bool `protobuf:"varint,130,opt,name=may_need_id_checked,json=mayNeedIdChecked,proto3" json:"may_need_id_checked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ForgottenIds) Reset() {
@@ -4832,6 +4846,13 @@ func (x *ForgottenIds) GetKeptSince() uint64 {
 		return *x.KeptSince
 	}
 	return 0
+}
+
+func (x *ForgottenIds) GetMayNeedIdChecked() bool {
+	if x != nil {
+		return x.MayNeedIdChecked
+	}
+	return false
 }
 
 // An accepted hold, and what has become of it.
@@ -8581,7 +8602,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xff\x03\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\x9e\x04\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -8601,7 +8622,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04firm\x18\x0e \x01(\bR\x04firm\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x0f \x01(\fR\n" +
-	"attachment\x12\x18\n" +
+	"attachment\x12\x1d\n" +
+	"\n" +
+	"id_checked\x18\x10 \x01(\bR\tidChecked\x12\x18\n" +
 	"\afunding\x18\x12 \x01(\bR\afunding\"v\n" +
 	"\bOriginal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
@@ -8862,13 +8885,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12\"\n" +
 	"\rnot_in_window\x18\x03 \x03(\tR\vnotInWindow\x12!\n" +
 	"\fwindow_start\x18\x04 \x01(\x04R\vwindowStart\x126\n" +
-	"\tforgotten\x18\x05 \x01(\v2\x18.mendlog.v1.ForgottenIdsR\tforgotten\"\x85\x01\n" +
+	"\tforgotten\x18\x05 \x01(\v2\x18.mendlog.v1.ForgottenIdsR\tforgotten\"\xb5\x01\n" +
 	"\fForgottenIds\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x16\n" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
 	"\n" +
-	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01B\r\n" +
+	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01\x12.\n" +
+	"\x13may_need_id_checked\x18\x82\x01 \x01(\bR\x10mayNeedIdCheckedB\r\n" +
 	"\v_kept_since\"\xaa\x03\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +

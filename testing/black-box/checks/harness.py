@@ -196,7 +196,7 @@ class Cluster:
         """Checks that the start waits for a store, and takes the operator's step."""
         wait, answer = self.await_wait(), self.call(0, "GetAccounts", {"ids": [1]})
         is_waiting = wait.get("kind") == "store" and answer.get("code") == "unavailable"
-        check("P152", "the start waits for its store until that is waived", is_waiting and not self.end_wait()[0], wait)
+        check("P152", "the start waits for its store until that is dropped as an anchor", is_waiting and not self.end_wait()[0], wait)
 
     def restore(self, *arguments):
         """Plans a restore to this cluster's directories, and confirms it."""

@@ -39,7 +39,7 @@ def check_wait(rows, what, command):
 
 
 restart(hide_store)
-check_wait("P152", "an empty store", "waive-store")
+check_wait("P152", "an empty store", "anchor drop")
 c.await_spare()
 
 c.kill(*ALL)

@@ -234,57 +234,43 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
-            Self::Protocol(
-                mendlog_vsr::Message::Sent { .. }
-                | mendlog_vsr::Message::Successor { .. }
-                | mendlog_vsr::Message::Reached { .. }
-                | mendlog_vsr::Message::ReadRecords { .. }
-                | mendlog_vsr::Message::ReadRecordsOk { .. }
-                | mendlog_vsr::Message::RecordWithAck { .. },
-            )
-            | Self::Roster(_)
-            | Self::Place(_) => WireVersion::FINALITY,
-            Self::DiskPace(_) => WireVersion::V14,
-            Self::Protocol(
-                mendlog_vsr::Message::CheckRecord { .. }
-                | mendlog_vsr::Message::CheckRecordOk { .. },
-            ) => WireVersion::EVIDENCE,
-            Self::ForwardChecked { .. } => WireVersion::FINALITY,
-            Self::ClockWithBound { .. } | Self::AcceptedTime(_) => WireVersion::FINALITY,
-            Self::Clearance { .. } => WireVersion::FINALITY,
-            Self::Protocol(_)
-            | Self::Gossip(_)
-            | Self::Forward { .. }
+            Self::DiskPace(_) | Self::Machine(_) | Self::Opening => WireVersion::V14,
+            Self::AcceptedTime(_)
+            | Self::Announce(_)
             | Self::Answer { .. }
-            | Self::Prepare { .. }
+            | Self::Archived { .. }
+            | Self::BatchSlots { .. }
+            | Self::Blocks(_)
+            | Self::BucketNews(..)
+            | Self::Clearance { .. }
+            | Self::Clock { .. }
+            | Self::ClockWithBound { .. }
+            | Self::CommitHash(_)
+            | Self::CommitRecorded { .. }
+            | Self::EarlierHash(_)
+            | Self::Environment(_)
             | Self::Expect { .. }
+            | Self::Forward { .. }
+            | Self::ForwardChecked { .. }
+            | Self::Gossip(_)
+            | Self::KnownTime { .. }
+            | Self::NamedClearance { .. }
             | Self::Passed { .. }
+            | Self::PeerStores(_)
+            | Self::Place(_)
+            | Self::Prepare { .. }
+            | Self::Protocol(_)
             | Self::Pull { .. }
             | Self::Pulled { .. }
-            | Self::RequestBlocks(_)
-            | Self::Blocks(_)
-            | Self::BatchSlots { .. }
-            | Self::Announce(_)
-            | Self::CommitHash(_)
-            | Self::KnownTime { .. }
-            | Self::WindowDivision { .. }
             | Self::RecordCommit { .. }
-            | Self::CommitRecorded { .. }
+            | Self::RequestBlocks(_)
+            | Self::Roster(_)
+            | Self::Testimony(_)
             | Self::TreeRoot(_)
-            | Self::Environment(_)
-            | Self::EarlierHash(_)
-            | Self::Clock { .. }
-            | Self::Archived { .. }
-            | Self::WindowCapacity { .. } => WireVersion::SAFEGUARDS,
-            Self::BucketNews(_, BucketNews::Overtaken | BucketNews::AtHome) => {
-                WireVersion::EVIDENCE
-            }
-            Self::Machine(_) => WireVersion::V14,
-            Self::PeerStores(_) => WireVersion::EVIDENCE,
-            Self::Opening => WireVersion::V14,
-            Self::BucketNews(..) => WireVersion::FINALITY,
-            Self::Watermark(_) | Self::NamedClearance { .. } => WireVersion::EVIDENCE,
-            Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
+            | Self::Watermark(_)
+            | Self::WindowCapacity { .. }
+            | Self::WindowDivision { .. }
+            | Self::WithLineage(_) => WireVersion::V13,
         }
     }
 
@@ -478,8 +464,7 @@ impl Message {
     /// The first wire version that has this message. The message must not be sent on a link that
     /// has negotiated an older version, because the peer could not decode it.
     pub fn since(&self) -> WireVersion {
-        let body = self.body.since();
-        self.stamp.map_or(body, |_| body.max(WireVersion::FINALITY))
+        self.body.since()
     }
 
     /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the

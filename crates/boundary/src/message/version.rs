@@ -7,12 +7,8 @@ use std::fmt;
 pub struct WireVersion(pub u8);
 
 impl WireVersion {
-    /// The version of the release that adds level 3.
-    pub const SAFEGUARDS: Self = Self(11);
-    /// The version of the release that adds level 4.
-    pub const FINALITY: Self = Self(12);
     /// The version of the release that adds level 5.
-    pub const EVIDENCE: Self = Self(13);
+    pub const V13: Self = Self(13);
     /// The version of the release that adds level 6.
     pub const V14: Self = Self(14);
     /// The newest version that this build speaks.

@@ -172,7 +172,7 @@ mod tests {
         Speaker {
             cluster,
             me: ReplicaId(me),
-            wire: WireVersion::SAFEGUARDS,
+            wire: WireVersion(11),
         }
     }
 
@@ -196,7 +196,7 @@ mod tests {
     async fn both_ends_learn_what_is_wrong() {
         assert!(matches!(
             dial(OURS, 2).await,
-            (Ok(WireVersion::SAFEGUARDS), Ok((ReplicaId(1), Class::Bulk)))
+            (Ok(WireVersion(11)), Ok((ReplicaId(1), Class::Bulk)))
         ));
         assert!(matches!(
             dial(ClusterId(8), 2).await,
