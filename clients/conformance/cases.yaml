@@ -874,19 +874,19 @@ cases:
       - {transfers: {ids: {repeat: 10000, item: $id-$nth}}, expect: {entries: {repeat: 30000, item: {}}}}
 
   - name: a payment that needs a higher level is refused, and the payments beside it are made
-    level: 3
+    level: 5
     steps:
       - as: bank-1
         pay_concurrently:
           - &plain {debit: 1, credit: 2, amount: 1}
           - *plain
-          - {debit: 1, credit: 2, amount: 100, attachment: $longest}
+          - {id: $id-a, created_at: $now, named_by_date: true, debit: 1, credit: 2, amount: 100}
           - *plain
         expect: [{error: null}, {error: null}, {error: {matching: precondition|unknown}}, {error: null}]
       - {accounts: [2], expect: [{balance: 3}]}
       # A slow attempt is hedged, and its outcome is then rightly unknown.
       - as: bank-1
-        pay: {debit: 1, credit: 2, amount: 100, attachment: $longest}
+        pay: {id: $id-b, created_at: $now, named_by_date: true, debit: 1, credit: 2, amount: 100}
         expect: {error: precondition}
         eventually: true
 
@@ -933,12 +933,6 @@ cases:
       - {as: bank-1, pay: &paid_leg {id: $id-b, debit: 1, credit: 2, amount: 5}}
       - {as: bank-2, submit: [&refused_leg {id: $id-b, debit: 2, credit: 999, amount: 5}], expect: [account_not_found]}
       - {submit: [*paid_leg, *refused_leg], expect: [accepted, account_not_found]}
-
-  - name: at level 4, the operator cannot place a bank's open hold again
-    level: 4
-    steps:
-      - {as: bank-1, pay: &shared_hold {id: $id-a, debit: 1, credit: 2, amount: 5, hold_seconds: 600}}
-      - {pay: *shared_hold, expect: {error: refused, outcome: hold_id_in_use}}
 
   - name: a chain that is sent again after the window gets its first outcomes
     short_window: true

@@ -13,4 +13,4 @@ a bad slot, so that a power cut cannot damage a second pair. The start then find
 **Considered, and not tried.** Writing the spare pair first would put two pairs at risk. Or a start could take an intact spare of an unmarked superblock as proof that no later one was finished.
 But that is wrong if the spare's writes were lost, or if a release without marks wrote the disk, and a mistake there forgets an acknowledged batch. The bug costs only a wait.
 
-**Test.** `known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_repair`. It runs the seed, so a change to the timing of runs can hide the bug.
+**Test.** `known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_repair`. It scripts the faults on one disk, since the seed no longer reaches them. The test beside it is its control.

@@ -22,6 +22,7 @@ var builtInLimits = map[api.Limit]uint64{
 	api.Limit_LIMIT_ID_WITH_DATE:                0,
 	api.Limit_LIMIT_TOTAL_UNDATED_IDS:           2_000_000_000,
 	api.Limit_LIMIT_RESERVED_UNDATED_IDS:        1_000_000,
+	api.Limit_LIMIT_RECONCILED:                  0,
 	api.Limit_LIMIT_UNVERIFIABLE_IDS:            0,
 }
 

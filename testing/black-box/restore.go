@@ -152,6 +152,7 @@ func (r *Restore) checkKept() {
 // checkClosedUntilOpened checks that the ledger takes no payment and expires no hold, opens it, and pays.
 func (r *Restore) checkClosedUntilOpened() {
 	load := &Load{Cluster: r.Cluster, Accounts: 2, firstAccount: math.MaxInt64 - 9, giveUp: time.Now().Add(time.Minute)}
+	load.restoredAs.Store(r.after.Incarnation)
 	payer, opener := load.newWriter(), load.newWriter()
 	payment := payer.request(payer.plainPayment())
 	if r.Ask(callOf(payment), callLimit, payment, new(api.WriteResponse)) {

@@ -249,6 +249,9 @@ const (
 	// From level 6, and either 0 or 1. With 1, a sender's undated IDs do not get OUTCOME_ID_UNVERIFIABLE for what a lower
 	// level forgot. One that was paid then is paid again, unless it has its first `created_at`. Built in: 0.
 	Limit_LIMIT_UNVERIFIABLE_IDS Limit = 132
+	// From level 6, the incarnation with which a bank has reconciled its records, and dropped its queued retries. Its
+	// undated IDs then need no `incarnation` in their requests. The default is the operator's own, and no bank inherits it.
+	Limit_LIMIT_RECONCILED Limit = 140
 )
 
 // Enum value maps for Limit.
@@ -269,6 +272,7 @@ var (
 		130: "LIMIT_TOTAL_UNDATED_IDS",
 		131: "LIMIT_RESERVED_UNDATED_IDS",
 		132: "LIMIT_UNVERIFIABLE_IDS",
+		140: "LIMIT_RECONCILED",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED":                 0,
@@ -286,6 +290,7 @@ var (
 		"LIMIT_TOTAL_UNDATED_IDS":           130,
 		"LIMIT_RESERVED_UNDATED_IDS":        131,
 		"LIMIT_UNVERIFIABLE_IDS":            132,
+		"LIMIT_RECONCILED":                  140,
 	}
 )
 
@@ -3522,8 +3527,14 @@ type CreateTransfersRequest struct {
 	Transfers []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// Lets each reference have 35 characters (Unicode code points) of any size. One of over 35 bytes needs level 4.
 	LongReferences bool `protobuf:"varint,4,opt,name=long_references,json=longReferences,proto3" json:"long_references,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From level 6, a restore fences every transfer that may be older than it, since its refusal may have been given up.
+	// The request then fails with FAILED_PRECONDITION, and uses no ID, unless this names the new incarnation. Set it only
+	// once you have checked that the transfer was never refused, and never from the error alone. Any other value fails too.
+	// It is not needed if the date in a version 7 ID, or `created_at` with `named_by_date`, is after the ledger was
+	// opened and not ahead of its clock. For other IDs, see LIMIT_RECONCILED. It is not part of the request's contents.
+	Incarnation   *uint64 `protobuf:"varint,5,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTransfersRequest) Reset() {
@@ -3582,6 +3593,13 @@ func (x *CreateTransfersRequest) GetLongReferences() bool {
 		return x.LongReferences
 	}
 	return false
+}
+
+func (x *CreateTransfersRequest) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
 }
 
 type ApplyControlsRequest struct {
@@ -8787,12 +8805,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x15CreateAccountsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
-	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\"\xb9\x01\n" +
+	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\"\xf0\x01\n" +
 	"\x16CreateTransfersRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x122\n" +
 	"\ttransfers\x18\x03 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\x12'\n" +
-	"\x0flong_references\x18\x04 \x01(\bR\x0elongReferences\"\x8b\x01\n" +
+	"\x0flong_references\x18\x04 \x01(\bR\x0elongReferences\x12%\n" +
+	"\vincarnation\x18\x05 \x01(\x04H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\f_incarnation\"\x8b\x01\n" +
 	"\x14ApplyControlsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
@@ -9213,7 +9233,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_STATE_IN_USE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DROPPING\x10\x02\x12\x17\n" +
-	"\x13STORE_STATE_DROPPED\x10\x03*\xa8\x03\n" +
+	"\x13STORE_STATE_DROPPED\x10\x03*\xbf\x03\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
@@ -9230,7 +9250,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x12LIMIT_ID_WITH_DATE\x10\v\x12\x1c\n" +
 	"\x17LIMIT_TOTAL_UNDATED_IDS\x10\x82\x01\x12\x1f\n" +
 	"\x1aLIMIT_RESERVED_UNDATED_IDS\x10\x83\x01\x12\x1b\n" +
-	"\x16LIMIT_UNVERIFIABLE_IDS\x10\x84\x01*\xc7\a\n" +
+	"\x16LIMIT_UNVERIFIABLE_IDS\x10\x84\x01\x12\x15\n" +
+	"\x10LIMIT_RECONCILED\x10\x8c\x01*\xc7\a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -9643,6 +9664,7 @@ func file_mendlog_v1_ledger_proto_init() {
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),

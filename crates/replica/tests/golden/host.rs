@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_archive::MemoryBucket;
+use mendlog_archive::{Bucket, MemoryBucket, Reading, Record, Register};
 use mendlog_base::{Instant, Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
-use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources};
+use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources, Survey};
 use mendlog_replica::{
     ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Message, Now, OpenError,
     Rejection, Replica, Reply, Tuning,
@@ -157,9 +157,10 @@ impl Host {
         panic!("the call was never answered: {:?}", self.replica.status());
     }
 
-    /// Sends a write, and returns its answer.
+    /// Sends a write in the present incarnation, and returns its answer.
     pub fn write(&mut self, request: Request) -> Receipt {
-        match self.call(Call::Write(request)) {
+        let founding = self.replica.status().founding.unwrap();
+        match self.call(Call::WriteInIncarnation(request, founding.incarnation)) {
             Reply::Written(receipt) | Reply::Repeated(receipt, _) => receipt,
             other => panic!("a write got {other:?}"),
         }
@@ -202,4 +203,25 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
     plan.install(&sources, &destinations, History::All, &Sequential)
         .unwrap();
     (plan, disk)
+}
+
+/// Makes `bucket` the anchor of the ledger on `disk`, as the first primary of this release does in a
+/// rolling upgrade. A cold start at level 5 waits without one.
+pub fn found_anchor(disk: &Arc<MemoryDisk>, bucket: &Arc<MemoryBucket>) {
+    let survey = Survey::take(disk.clone(), None).unwrap();
+    let founding = survey.founding().unwrap();
+    let reading = Reading::read(bucket.clone(), founding.ledger).unwrap();
+    let level_5_moves = reading.level_5_moves().unwrap();
+    let mut register = Register::new(founding.ledger, vec![reading]);
+    let record = Record {
+        incarnation: founding.incarnation,
+        start: Some(1),
+        token: None,
+        unsettled: Vec::new(),
+        machines: Vec::new(),
+        anchors: vec![register.enrol(bucket.name(), true, 2).unwrap()],
+        time: FOUNDED_AT,
+        level_5_moves,
+    };
+    register.write(record, 3).unwrap();
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Hash, Level, Position};
-use mendlog_ledger::{AccountId, Operation, Outcome, Step, TransferId, TransferKind};
+use mendlog_ledger::{AccountId, Operation, Outcome, Step, Transfer, TransferId, TransferKind};
 
 use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
@@ -65,7 +65,8 @@ impl Golden {
 
     /// Loads those on which this build starts without a migration.
     fn served() -> impl Iterator<Item = Self> {
-        Self::all().filter(|it| it.level >= Level::OLDEST_SERVED)
+        let served = Self::all().filter(|it| it.level >= Level::OLDEST_SERVED);
+        served.inspect(|it| host::found_anchor(&it.disk, &it.bucket))
     }
 
     /// Starts this build on the disk, with its wall clock an hour after the ledger's founding.
@@ -76,9 +77,19 @@ impl Golden {
 
     /// The same, after a migration if the ledger needs one.
     fn start(&self) -> Host {
-        match self.level >= Level::OLDEST_SERVED {
-            true => self.start_as_it_is(),
-            false => self.migrate(),
+        if self.level < Level::OLDEST_SERVED {
+            return self.migrate();
+        }
+        host::found_anchor(&self.disk, &self.bucket);
+        self.start_as_it_is()
+    }
+
+    /// A transfer with a new random ID. A migrated ledger takes one only from a sender that has searched
+    /// for it, since a lower level may have forgotten it.
+    fn checked(&self, transfer: Transfer) -> Transfer {
+        Transfer {
+            id_checked: self.level < Level::OLDEST_SERVED,
+            ..transfer
         }
     }
 
@@ -191,7 +202,7 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
             300,
             &[
                 transfer(213, TransferKind::Immediate),
-                transfer(300, TransferKind::Post { hold }),
+                golden.checked(transfer(300, TransferKind::Post { hold })),
             ],
         );
         assert_eq!(
@@ -212,7 +223,10 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
         // that the golden ledger already has.
         let kinds = table_kinds(&golden.disk);
         for id in 301..330 {
-            host.write(from_bank(id, &[transfer(id, TransferKind::Immediate)]));
+            host.write(from_bank(
+                id,
+                &[golden.checked(transfer(id, TransferKind::Immediate))],
+            ));
         }
         host.run_for(Duration::from_secs(30));
         if golden.level >= Level::OLDEST_SERVED {
@@ -241,8 +255,8 @@ fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
         assert_eq!(hold.reference(), finality::LONG_REFERENCE);
 
         let hold = TransferId(finality::OPEN_FIRM_HOLD);
-        let post = [finality::payment(400, TransferKind::Post { hold })];
-        let plain = [finality::payment(401, TransferKind::Immediate)];
+        let post = [golden.checked(finality::payment(400, TransferKind::Post { hold }))];
+        let plain = [golden.checked(finality::payment(401, TransferKind::Immediate))];
         for (request, outcome) in [
             (
                 request(finality::PAYER, 400, &post, []),

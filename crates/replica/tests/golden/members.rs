@@ -228,6 +228,7 @@ fn a_golden_cluster_starts_with_the_members_that_it_changed_to() {
             continue;
         }
 
+        host::found_anchor(&disks[0], &members.bucket);
         for disk in &disks {
             members.start(disk, FOUNDED_AT + Duration::from_secs(3600));
         }

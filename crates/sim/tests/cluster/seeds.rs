@@ -159,12 +159,6 @@ fn the_operator_names_the_furthest_log_when_a_hole_has_cut_it_in_every_store() {
 }
 
 #[test]
-#[should_panic(expected = "replica 2 gave up a sound disk")]
-fn known_bug_w223_a_disk_counts_after_a_torn_append_and_a_power_cut_in_a_slots_repair() {
-    simulate(1_000_000_004_013_466, 3, Trace::Off);
-}
-
-#[test]
 fn a_plan_from_old_copies_is_refused_beside_the_right_disk_of_a_lone_replica() {
     mendlog_sim::simulate_disaster(1_000_000_007_012_989, 1, Trace::Off);
 }
