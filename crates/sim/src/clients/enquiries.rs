@@ -125,7 +125,9 @@ impl Enquiries {
     /// an extreme value.
     fn time(&mut self) -> Timestamp {
         match self.rng.pick(self.times.iter().copied()) {
-            Some(time) if !self.rng.one_in(8) => Timestamp(time.0 + self.rng.within(0..=2) - 1),
+            Some(time) if !self.rng.one_in(8) => {
+                Timestamp((time.0 + self.rng.within(0..=2)).saturating_sub(1))
+            }
             _ => Timestamp(self.rng.of(&[0, 1, u64::MAX - 1, u64::MAX])),
         }
     }
