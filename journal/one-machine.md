@@ -32,6 +32,8 @@ A cluster in which some voter has no founding file gets no table, since the rais
 **A wrong guess.** At first only the primary's entry bound anyone, and it listed the voters in touch. Seed 1000000000620035 crashed a founder just after the founding, and lost two other disks later.
 That founder was unlisted, so four sound replicas could not start. Now a replica that has heard every seat lists them at once, and the primary logs that. Letting unlisted seats count was rejected, since a plan can be installed twice.
 
+Accepting every machine's messages was at first caught by no test, because the newcomer then fetched the log, read the table there, and stopped itself. The test now checks that it is never given the log.
+
 ## What nothing can tell apart
 
 | Limit | One history | The other |

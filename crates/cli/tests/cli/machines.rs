@@ -148,6 +148,45 @@ async fn a_member_does_not_start_on_a_second_data_directory_while_it_runs() {
     ran.assert_fails(1, "member 0 is already running on this machine");
 }
 
+/// Restarts members with the same peer addresses under other names: with a leading zero in each port.
+fn rename(cluster: &mut Cluster, members: Range<usize>) -> &mut Cluster {
+    let addresses = cluster.all().map(|it| cluster.peer_address(it));
+    let names: Vec<_> = addresses.map(|it| it.replace(':', ":0")).collect();
+    cluster.stop(members.clone()).peers = Some(names.join(","));
+    cluster.start(members)
+}
+
+async fn await_name(cluster: &Cluster, member: usize, ending: &str) {
+    let file = format!("states/{member}/founding.name-{member}");
+    eventually(
+        async || match fs::read_to_string(cluster.root().join(&file)) {
+            Ok(text) if text.trim().ends_with(ending) => Ok(()),
+            other => Err(format!("{other:?}")),
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn peer_names_change_in_a_rolling_restart_and_not_in_a_cold_start() {
+    let mut cluster = bound(3).await;
+    for member in 0..3 {
+        await_name(&cluster, member, &cluster.peer_address(member)).await;
+    }
+
+    rename(&mut cluster, 0..3);
+    await_status(&cluster, 0, |it| it.trouble.contains("other peer names")).await;
+    cluster.stop(0..3).peers = None;
+    cluster.start(0..3).settle().await;
+
+    for member in 0..3 {
+        rename(&mut cluster, member..member + 1).settle().await;
+        let name = cluster.peer_address(member).replace(':', ":0");
+        await_name(&cluster, member, &name).await;
+    }
+    pay(cluster.kill(0..3).start(0..3)).await;
+}
+
 /// Runs one command that replaces a dead member, and starts its successor once it has been added.
 async fn replace(
     cluster: &mut Cluster,

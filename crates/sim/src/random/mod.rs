@@ -253,6 +253,11 @@ fn change_addresses(cluster: &mut Cluster, mut rng: Rng) {
         let list = if has_own_lists { replica + 1 } else { 1 };
         cluster.readdress([replica], list.into());
     }
+    // Every cold start of five or six then still has enough voters whose peer names are unchanged.
+    if cluster.all().len() >= 5 {
+        let renamed = ReplicaId(rng.of(&cluster.all()));
+        cluster.world.machine(renamed).identity.name += 1;
+    }
 }
 
 /// In a third of the runs, starts three feed subscribers, which read the whole log or a bank's feed

@@ -101,7 +101,8 @@ fn a_new_machine_that_is_never_told_does_not_count() {
 
     cluster.run_for(seconds(10));
     assert!(!cluster.is_caught_up(C));
-    assert_eq!(cluster.status(C).durable.0, 0);
+    // It would have stopped if any peer had given it the log, which lists the machines.
+    assert_eq!(cluster.status(C).stopped, None);
     assert!(cluster.has_event(|it| matches!(it, Event::OtherMachine { .. })));
     cluster.crash([E, F]).assert_refuses_writes();
 }
