@@ -381,6 +381,12 @@ fn assert_has_every_variant<T: BorshSerialize + BorshDeserialize>(name: &str, va
     );
 }
 
+fn machines<const N: usize>() -> mendlog_base::Machines<N> {
+    let mut machines = mendlog_base::Machines::none(3);
+    machines.extend([2, 6].map(|it| (ReplicaId(it), mendlog_base::MachineId::of(&[it]))));
+    machines
+}
+
 /// A head whose fields differ from each other, and from those of every other `nth`.
 fn head(nth: u8) -> Head {
     let first = 0x10 * u64::from(nth);
@@ -636,6 +642,7 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 address: mendlog_ledger::MemberAddress::new("g:7500").unwrap(),
             },
         ),
+        ("machines", Control::Machines(machines())),
         (
             "member-key",
             Control::MemberKey(mendlog_ledger::MemberKey {
@@ -1048,6 +1055,12 @@ fn bodies() -> Vec<Body> {
             head: Some(head(1)),
             heard: Some(head(2)),
             is_new_machine: true,
+        })),
+        Body::Machine(Box::new(crate::message::MachineClaim {
+            echo: Some(mendlog_vsr::BootId(4)),
+            id: Some(mendlog_base::MachineId::of(&[0])),
+            is_renamed: true,
+            machines: machines(),
         })),
         Body::CommitRecorded { blocks: 1 },
         Body::Opening,
