@@ -259,6 +259,18 @@ fn old_machines_wait_for_voters_that_they_cannot_call_back() {
 }
 
 #[test]
+fn old_machines_let_the_callers_vote_whenever_the_network_heals() {
+    for delay in (0..1500).step_by(100) {
+        let mut cluster = six();
+        let paid = roll_back_all_but_the_deaf(&mut cluster, true);
+        cluster.start(ALL).run_for(seconds(10) + millis(delay));
+
+        cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+        cluster.heal().assert_serves().assert_holds(paid);
+    }
+}
+
+#[test]
 fn old_machines_also_wait_for_such_voters_if_all_start_at_once() {
     let mut cluster = running();
     roll_back_all_but_the_deaf(&mut cluster, true);

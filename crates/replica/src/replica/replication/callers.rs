@@ -21,6 +21,8 @@ pub(in crate::replica) struct Callers([Seat; ReplicaId::LIMIT as usize]);
 struct Seat {
     /// When a process that hears this one last sent from the seat.
     answered_at: Option<Instant>,
+    /// When such a process first sent after a caller had given a commit point.
+    reached_at: Option<Instant>,
     /// When any other process first did so since then, and when one last did.
     called: Option<(Instant, Instant)>,
     /// The furthest commit point that such a process has given lately, and when it last gave it.
@@ -29,8 +31,17 @@ struct Seat {
 
 impl Callers {
     /// Notes a message from a voter's process that has echoed this replica's boot ID.
+    ///
+    /// A caller that has just been reached stays one for the grace period, in which it can vote.
+    /// Otherwise a candidate that already has four votes would choose a shorter log at once.
     pub fn on_verified(&mut self, cx: &Context, from: ReplicaId) {
-        self.0[from.index()] = Seat {
+        let seat = &mut self.0[from.index()];
+        let is_answered = seat.answered_at.is_some_and(|at| is_recent(cx, at));
+        let is_caller = seat.commit.is_some() && !is_answered;
+        if is_caller && cx.now - *seat.reached_at.get_or_insert(cx.now) < cx.tuning.grace {
+            return;
+        }
+        *seat = Seat {
             answered_at: Some(cx.now),
             ..Seat::default()
         };
