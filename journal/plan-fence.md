@@ -39,6 +39,9 @@ A plan that loses a race after it was stored is listed by the next one, as a clu
 
 `homes.rs`, the `filled` objects, and the rule by which the fifth and sixth directory counted as empty. Clusters of three and five now start after a restore with no `accept-log`.
 
+**That went too far.** With `--history all` a cluster may start on other stores, and the plan's anchors then never hear of it. An independent test made a second ledger from the same token ([S120](bugs/S120.md)).
+Such a plan now takes each seat once, in the stores.
+
 ## What the simulator draws
 
 `random/plans.rs` confirms plans with too few replicas gone, starts the cluster between a plan and its confirmation, cuts a confirmation short at any put, and runs a rival's whole confirmation between any two puts.

@@ -215,6 +215,27 @@ impl Archive {
         metadata::read(self.bucket(), &(self.prefix().origin() + FOLLOWS))
     }
 
+    /// Gives a seat of this restored incarnation to `owner`, unless it has one. Returns its owner.
+    pub fn take_seat(&self, seat: u8, owner: u64) -> Result<u64, Outage> {
+        // A damaged object would be overwritten, and it may have been another owner's.
+        match self.seat_owner(seat)? {
+            Some(earlier) => Ok(earlier),
+            None => metadata::write(self.bucket(), &self.seat_key(seat), &owner),
+        }
+    }
+
+    /// The owner that [`take_seat`](Self::take_seat) has stored, which is 0 if its object is damaged.
+    pub fn seat_owner(&self, seat: u8) -> Result<Option<u64>, Outage> {
+        match metadata::read(self.bucket(), &self.seat_key(seat)) {
+            Err(MetadataError::Damaged) => Ok(Some(0)),
+            read => MetadataError::allow_lost(read),
+        }
+    }
+
+    fn seat_key(&self, seat: u8) -> String {
+        format!("{}-seat-{seat}", self.prefix().origin())
+    }
+
     /// Notes that the log has `GaveUp` entries from `position` on, although the ledger was open by then.
     pub fn put_late_record(&self, position: Position) -> Result<(), Outage> {
         let mut number = 0;

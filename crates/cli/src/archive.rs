@@ -279,7 +279,7 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
         RestoreError::Overtaken(incarnation) => failure.help(format!(
             "do not start these directories; restore to empty ones, with --confirm {incarnation} or with a new plan"
         )),
-        RestoreError::HasRun | RestoreError::MayHaveRun => failure
+        RestoreError::HasRun | RestoreError::MayHaveRun | RestoreError::SeatTaken(_) => failure
             .help("to add a replica to it, start that on an empty directory, and it rebuilds from its peers")
             .help("to restore again, give only empty directories, and no --confirm"),
         RestoreError::TooFewAnchors(_) => failure

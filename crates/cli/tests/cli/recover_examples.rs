@@ -24,6 +24,8 @@ fn examples(cluster: &Cluster, replica: usize) -> [String; 4] {
 #[tokio::test]
 async fn the_examples_of_recover_bring_a_cluster_back() {
     let mut cluster = Cluster::formatted(6);
+    let founding_file = cluster.root().join("founding");
+    cluster.add_flags([format!("--founding-file={}", founding_file.display())]);
     cluster.start(0..6).settle().await;
     open_accounts(&cluster.client()).await;
     let payment = "pay --from 1 --to 2 --amount 9 --reference KEPT";
@@ -36,7 +38,9 @@ async fn the_examples_of_recover_bring_a_cluster_back() {
     assert!(report.contains("TOKEN: "), "{report}");
     for replica in 0..6 {
         let settings = format!("cluster = 'test'\nreplica = {replica}\ndata = '{replica}'");
+        let settings = format!("{settings}\nfounding-file = 'founding'");
         fs::write(cluster.root().join(format!("{replica}.toml")), settings).unwrap();
+        crate::seals::seal_with(&cluster, &format!("--config {replica}.toml"));
         cluster.run(&examples(&cluster, replica)[1]).assert_ok();
     }
     let plan = cluster.run(&plan).assert_ok();

@@ -13,6 +13,7 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{MachineId, Machines, ReplicaId};
 use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
 use mendlog_datadir::{Membership, RecordedLevels};
@@ -30,6 +31,17 @@ use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 
 /// The marker's flag once the restore is finished.
 const FINISHED: &[u8] = b"mendlog restore\n";
+/// How the flag begins while the disk has a [`Ticket`] and is not finished.
+const TICKET: &[u8] = b"seat\n";
+
+/// What an unfinished disk remembers of [taking its seat](super::seats).
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Ticket {
+    /// Its machine's ID, or else a random number.
+    owner: u64,
+    /// Whether the cluster could have started before that, and no machine shows this to be its first disk.
+    is_late: bool,
+}
 
 /// A disk to restore to.
 #[derive(Clone)]
@@ -96,12 +108,12 @@ impl Plan {
     ) -> Result<(), RestoreError> {
         let mut unclaimed = Vec::new();
         let mut is_any_used = false;
-        let mut is_any_begun = false;
+        let mut begun = Vec::new();
         let mut is_any_finished = false;
         for destination in destinations {
             match self.progress_on(destination)? {
                 Progress::Empty => unclaimed.push(destination),
-                Progress::Begun => is_any_begun = true,
+                Progress::Begun => begun.push(destination),
                 Progress::Finished => is_any_finished = true,
                 Progress::Used => is_any_used = true,
             }
@@ -111,7 +123,7 @@ impl Plan {
         // would not show them, so it would be as dangerous as an old copy of a disk.
         // The same goes for a disk that was claimed and not finished: its replica may have been
         // started on another directory meanwhile.
-        let makes_disks = !unclaimed.is_empty() || is_any_begun;
+        let makes_disks = !unclaimed.is_empty() || !begun.is_empty();
         if makes_disks && (is_any_used || self.has_run(sources)?) {
             return Err(RestoreError::HasRun);
         }
@@ -123,6 +135,7 @@ impl Plan {
             }
         }
         self.expect_further_stores_covered(sources)?;
+        let tickets = self.tickets(sources, &[&unclaimed[..], &begun].concat())?;
         for &Destination {
             ref disk, replica, ..
         } in unclaimed
@@ -134,7 +147,44 @@ impl Plan {
         for destination in destinations {
             destination.disk.flush(self.marker_file())?;
         }
+        for (destination, ticket) in tickets {
+            if self.ticket_on(&*destination.disk) != Some(ticket) {
+                let flag = [TICKET, &borsh::to_vec(&ticket)?].concat();
+                write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, &flag)?;
+            }
+            self.take_seat(sources, destination.replica, ticket.owner)?;
+        }
         Ok(())
+    }
+
+    /// The ticket of each of these unfinished disks, if they need any. Fails if a seat is another's.
+    fn tickets<'a>(
+        &self,
+        sources: &Sources,
+        unfinished: &[&'a Destination],
+    ) -> Result<Vec<(&'a Destination, Ticket)>, RestoreError> {
+        if !self.has_archive || !self.can_start_unseen() {
+            return Ok(Vec::new());
+        }
+        let owners = self.seat_owners(sources)?;
+        let ticket = |&it: &&'a Destination| {
+            let owner = owners[it.replica.index()];
+            let earlier = self.ticket_on(&*it.disk).filter(|_| owner.is_some());
+            let ticket = earlier.unwrap_or(Ticket {
+                owner: it.machine.map_or(it.seed, |it| it.id.get()),
+                is_late: it.machine.is_none() && self.are_enough_to_start(&owners),
+            });
+            match owner.is_none_or(|it| it == ticket.owner) {
+                true => Ok((it, ticket)),
+                false => Err(RestoreError::SeatTaken(it.replica)),
+            }
+        };
+        unfinished.iter().map(ticket).collect()
+    }
+
+    fn ticket_on(&self, disk: &dyn Disk) -> Option<Ticket> {
+        let block = disk.read(self.marker_file(), FLAG_BLOCK, 1).ok()?;
+        Ticket::deserialize(&mut block.strip_prefix(TICKET)?).ok()
     }
 
     /// Copies the checkpoint and the log to disks that have been [claimed](Self::claim), and makes
@@ -231,7 +281,11 @@ impl Plan {
             false => installed.already.len() >= majority,
         };
         for destination in unfinished {
-            let is_late = may_have_run || self.may_be_second_disk(destination.machine);
+            let is_late = may_have_run
+                || self.may_be_second_disk(destination.machine)
+                || self
+                    .ticket_on(&*destination.disk)
+                    .is_some_and(|it| it.is_late);
             installed
                 .late
                 .extend(is_late.then_some(destination.replica));
@@ -259,10 +313,9 @@ impl Plan {
         Ok(Superblock::decode(&reading).is_ok_and(|it| it.0.state.critical.floor.blocks > 0))
     }
 
-    /// Whether a machine may have acknowledged entries on an earlier disk of this plan, unknown to the
-    /// anchors. A cluster whose log records no store can start without them.
+    /// Whether a machine may have acknowledged entries on an earlier disk of this plan, unknown to the anchors.
     pub(super) fn may_be_second_disk(&self, machine: Option<Installer>) -> bool {
-        machine.is_some_and(|it| it.has_had_a_disk) && self.recorded_stores().is_empty()
+        machine.is_some_and(|it| it.has_had_a_disk) && self.can_start_unseen()
     }
 
     /// The table that binds a member's disk to the machine on which the plan writes it.

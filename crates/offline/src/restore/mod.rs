@@ -11,7 +11,7 @@
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
 //! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening`, `migration` |
 //! | Make sure of one ledger | `seal`, `fence`, `register`, `confirm`, `publish` |
-//! | Write the disks | `marker`, and then `install` or `in_place` |
+//! | Write the disks | `marker`, and then `seats` and `install`, or `in_place` |
 //!
 //! Every step can be repeated. All calls block. A [`Host`] supplies threads and shows progress, and
 //! has no effect on any result. `docs/design/disaster-recovery.md` explains why this is safe.
@@ -46,6 +46,7 @@ mod replayer;
 mod report;
 mod seal;
 mod seating;
+mod seats;
 mod source;
 mod sparse;
 mod survey;
@@ -265,6 +266,12 @@ pub enum RestoreError {
          whether their cluster has run"
     )]
     MayHaveRun,
+    /// Another directory has this seat, and the restored cluster could have run on it unseen.
+    #[error(
+        "another directory has been restored for replica {0}, and this plan's cluster may have run \
+         on other stores"
+    )]
+    SeatTaken(ReplicaId),
     /// Too few anchors have answered. The value has a URL of each one that has not.
     #[error("too few of the ledger's anchors have answered; these have not: {}", .0.join(", "))]
     TooFewAnchors(Vec<String>),

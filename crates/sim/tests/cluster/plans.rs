@@ -1,11 +1,16 @@
 //! Seals, a plan's fence on the anchors, and the check before a restored ledger opens.
 
+use std::sync::Arc;
+
 use mendlog_offline::restore::{
-    Applied, History, Plan, RestoreError, SealError, Sequential, Settings, Sources, Survey,
+    Applied, Destination, History, Plan, RestoreError, SealError, Sequential, Settings, Sources,
+    Survey,
 };
 use mendlog_replica::{Event, StopReason};
-use mendlog_sim::{Cluster, Coverage, Mark, Setup, Trace, seconds, simulate_plans, transfer};
-use mendlog_store::{FileName, NoteKind};
+use mendlog_sim::{
+    Cluster, Coverage, CrashKind, Mark, Setup, Trace, seconds, simulate_plans, transfer,
+};
+use mendlog_store::{Disk, FileName, MemoryDisk, NoteKind};
 
 use crate::fixtures::*;
 
@@ -276,6 +281,76 @@ fn a_recovery_asks_about_a_dropped_tail_only_beside_a_disk_that_has_forgotten_a_
 
     let asked = Cluster::plan_in_place(&surveyed(&cluster), None);
     assert!(matches!(asked, Err(RestoreError::TwoLogs(_))), "{asked:?}");
+}
+
+/// A fenced plan for six new disks that need none of the stores, and its sources.
+fn self_contained_plan() -> (Cluster, Plan, Sources) {
+    let mut cluster = stopped(6, 1, false);
+    let sources = cluster.wipe(ALL).restore_sources([]);
+    let settings = Settings {
+        is_self_contained: true,
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    cluster.fence(&plan, &sources).unwrap();
+    (cluster, plan, sources)
+}
+
+/// Restores one disk, on no known machine. Returns whether it counts as empty.
+fn fill(
+    (plan, sources): (&Plan, &Sources),
+    disk: Arc<dyn Disk>,
+    replica: u8,
+    seed: u64,
+) -> Result<bool, RestoreError> {
+    let destination = [Destination {
+        disk,
+        replica: mendlog_base::ReplicaId(replica),
+        seed,
+        machine: None,
+    }];
+    plan.claim(sources, &destination)?;
+    plan.publish(sources, &Sequential)?;
+    let installed = plan.install(sources, &destination, History::All, &Sequential)?;
+    Ok(!installed.late.is_empty())
+}
+
+#[test]
+fn a_restore_that_can_start_on_other_stores_fills_each_seat_once() {
+    let (_cluster, plan, sources) = self_contained_plan();
+    let fill = |replica, seed| {
+        fill(
+            (&plan, &sources),
+            Arc::new(MemoryDisk::default()),
+            replica,
+            seed,
+        )
+    };
+
+    let late = [F, E, D, C, B, A].map(|it| fill(it, 1).unwrap());
+
+    assert_eq!(late, [false, false, false, false, true, true]);
+    for replica in ALL {
+        assert!(matches!(fill(replica, 2), Err(RestoreError::SeatTaken(_))));
+    }
+}
+
+#[test]
+fn a_restore_with_all_history_is_resumed_after_a_crash_at_any_write() {
+    let (mut cluster, plan, sources) = self_contained_plan();
+    let id = mendlog_base::ReplicaId(A);
+    for operations in 0.. {
+        cluster.wipe([A]).bucket(0).remove("-seat-");
+        let disk = |it: &Cluster| it.world.machines[0].disk.clone();
+        cluster.world.drive(id).crash_after_ops = Some(operations);
+        let is_finished = fill((&plan, &sources), disk(&cluster), A, 1).is_ok();
+        cluster.world.end(id, CrashKind::PowerCut);
+
+        assert!(!fill((&plan, &sources), disk(&cluster), A, 2).unwrap());
+        if is_finished {
+            break;
+        }
+    }
 }
 
 #[test]
