@@ -533,7 +533,7 @@ impl Coverage {
 
     /// How many entries with each outcome were checked against the model.
     pub fn outcomes(&self) -> impl Iterator<Item = (Outcome, u64)> {
-        (1..)
+        (1..=u8::MAX)
             .zip(self.outcomes)
             .filter_map(|(number, count)| Some((Outcome::from_number(number)?, count)))
     }
