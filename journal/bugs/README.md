@@ -710,6 +710,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S102](S102.md) | A paid leg is said never to have run | fixed |
 | [S103](S103.md) | A retry with a rounded date is told that it was paid, and later that it never ran | fixed |
 | [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | open |
+| [S61](S61.md) | A duplicate under a later date is paid once its owner is forgotten | open |
+| [S101](S101.md) | A date that is too old makes a new date a duplicate, which is paid later | open |
 | [Z5](Z5.md) | The limit of undated IDs strikes late | fixed |
 | [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |
 | [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |

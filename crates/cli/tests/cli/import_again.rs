@@ -197,18 +197,17 @@ async fn without_the_archive_an_old_name_stops_and_a_new_name_is_paid() {
         Err("the first run is still on the disk".to_owned())
     })
     .await;
-    cluster.stop([0]);
+    cluster.stop([0]).start([0]).settle().await;
+    eventually(async || match cluster.replica(0).status().await {
+        Ok(status) if status.trouble.is_empty() && status.archive.stores[0].health == "healthy" => {
+            Ok(())
+        }
+        other => Err(format!("{other:?}")),
+    })
+    .await;
     let archive = cluster.root().join("archive");
     fs::rename(&archive, cluster.root().join("unmounted")).unwrap();
     fs::write(&archive, "not a directory").unwrap();
-    cluster.start([0]);
-    let waive = format!("waive-store file://{}", archive.display());
-    eventually(async || match run_as(&cluster, "operator", &waive) {
-        Ran { code: Some(0), .. } => Ok(()),
-        refused => Err(refused.stderr),
-    })
-    .await;
-    cluster.settle().await;
 
     for flags in ["--name may --deadline 2s", "--name may --deadline 2s --new"] {
         run(&cluster, flags).assert_fails(5, "could not be ruled out");

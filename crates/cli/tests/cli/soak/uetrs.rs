@@ -3,7 +3,7 @@
 //!
 //! No payment may be refused, no repeat may be paid, and disk use, memory and restart time must not
 //! grow. `SOAK_WINDOWS`, `SOAK_WINDOW_PAYMENTS` and `SOAK_REPLICAS` change the size. The archive takes
-//! about 100 bytes for each payment, under `TEST_CLUSTERS_DIR` if that is set.
+//! about 125 bytes for each payment, under `TEST_CLUSTERS_DIR` if that is set.
 
 use std::fs;
 use std::path::Path;
@@ -23,7 +23,8 @@ const BANKS: u64 = 900;
 const PAYEE: AccountId = AccountId(BANKS + 1);
 /// The most payments in one request.
 const REQUEST_PAYMENTS: u64 = 1000;
-/// In each window, one bank in this many repeats its very first payment.
+/// In each window, one bank in this many repeats payments that have left the window. Each answer needs
+/// a search from an hour before the payment's date, which here is the whole archive.
 const LATE_REPEAT_STRIDE: u64 = 30;
 
 /// A bank, which has the account with its own number.
@@ -96,7 +97,8 @@ async fn uetrs_are_never_refused_or_paid_twice_and_take_no_more_room_with_age() 
 async fn secure_cluster(replicas: usize, entries: u64) -> Cluster {
     let mut cluster = Cluster::unformatted(replicas, &["--geometry=small"]);
     cluster.certify();
-    cluster.certs(&format!("--dir certs --banks 4-{BANKS}"));
+    let other_banks = Vec::from_iter((4..=BANKS).map(|it| format!("bank-{it}")));
+    cluster.certs(&format!("--dir certs --issue {}", other_banks.join(",")));
     for replica in cluster.all() {
         let sizes = [
             format!("--replicas={replicas}"),
@@ -150,11 +152,11 @@ impl Bank {
         self.firsts.extend(first);
 
         // These are in the window, at its edge, and long before it.
-        let ages = [0, 2].map(|age| window.checked_sub(age));
         let oldest = (self.number + window)
             .is_multiple_of(LATE_REPEAT_STRIDE)
             .then_some(0);
-        for window in ages.into_iter().chain([oldest]).flatten() {
+        let edge = oldest.and(window.checked_sub(2));
+        for window in [Some(window), edge, oldest].into_iter().flatten() {
             let (payment, position) = self.firsts[window as usize].clone();
             let receipts = self.client.submit(vec![payment]).await.unwrap();
             let receipt = receipts.iter().next().unwrap();
