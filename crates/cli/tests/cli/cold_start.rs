@@ -301,8 +301,10 @@ fn start_with_stores(cluster: &mut Cluster, stores: [&'static str; 3]) {
 
 /// Waits until replica 0 shows a closed ledger whose log records at least `stores` stores.
 async fn until_closed(cluster: &Cluster, stores: usize) {
-    cluster.client_of(0).account(AccountId(1)).await.unwrap();
     eventually(async || {
+        // A primary that lacks the stores first gives way to one that has them.
+        let read = cluster.client_of(0).account(AccountId(1)).await;
+        read.map_err(|it| it.to_string())?;
         let status = cluster.replica(0).status().await.unwrap();
         let is_ready = status.closed && status.archive.recorded_stores.len() >= stores;
         is_ready.then_some(()).ok_or(format!("{status:?}"))

@@ -95,8 +95,6 @@ pub(super) struct Request {
     pub accepted_at: Timestamp,
     /// Whether the ledger has yet to pass the check that `mendlog open` makes.
     pub is_closed: bool,
-    /// Whether the level lets that check log what it gives up. If not, it has the last word.
-    pub logs_losses: bool,
     /// The end of the committed log on this disk, once that has the ledger's opening.
     pub opened_on_disk: Option<Head>,
     /// The number of the twin object that this process writes, and then expects to see listed.
@@ -185,8 +183,7 @@ impl Request {
         // A share that was unmounted meanwhile would have listed nothing.
         archive.expect_bucket(id)?;
         let doubt = self.doubt.get();
-        let is_final = !self.is_closed || !self.logs_losses;
-        if !earlier.is_empty() && is_final && doubt.is_none() {
+        if !earlier.is_empty() && !self.is_closed && doubt.is_none() {
             // Without this object, they are only compared again.
             _ = archive.put_compared(ends);
         }
@@ -237,9 +234,8 @@ impl Request {
         let mut all = BTreeSet::from_iter(roster.named(own.ledger));
         all.extend(archive.incarnations_with_objects()?);
         all.retain(|&it| it != own.incarnation && !founding(it).is_rehearsal());
-        let (mut earlier, later): (Vec<u64>, _) =
+        let (earlier, later): (Vec<u64>, _) =
             (all.into_iter()).partition(|&it| founding(it).generation() < own.generation());
-        earlier.retain(|&it| self.logs_losses || !self.is_marked(roster, it));
         Ok((earlier, later))
     }
 
@@ -277,9 +273,7 @@ impl Request {
             return Ok(false);
         }
         if self.is_closed {
-            if self.logs_losses {
-                self.doubt.set(Some(Doubt::Closed));
-            }
+            self.doubt.set(Some(Doubt::Closed));
             return Ok(false);
         }
         let failure = |detail: String| Outage::new(OutageCause::Unreliable, detail);

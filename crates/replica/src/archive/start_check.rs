@@ -276,7 +276,6 @@ impl StartCheck {
             buckets: readable.map(|it| it.1.archive().shared_bucket()).collect(),
             accepted_at: stores.disks_accepted_at(),
             is_closed: is_closed(replica),
-            logs_losses: cx.levels.in_force() >= Level::FINALITY,
             opened_on_disk: self
                 .opened_by
                 .filter(|&it| it <= on_disk.blocks)

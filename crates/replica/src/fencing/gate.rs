@@ -141,6 +141,7 @@ fn doubt(it: &Evidence) -> Option<Doubt> {
         _ if it.has_suspect_store || it.has_silent_store && !excuses_silence => {
             Some(Doubt::Silence)
         }
+        Anchors::Unused if it.expects_anchors && !it.has_stores => Some(Doubt::Silence),
         Anchors::Unused if it.expects_anchors => Some(Doubt::Unanchored),
         // The anchors in the settings may be ones that the ledger has since left.
         Anchors::Majority if it.expects_anchors && !it.has_recorded_store => Some(Doubt::Silence),

@@ -334,7 +334,7 @@ impl Start {
             has_suspect_store,
             has_silent_store: !silent.is_empty(),
             has_waited: has_been_formed(cx, SILENT_STORE_WAIT),
-            expects_anchors: recorded.is_none_or(|it| !it.stores.is_empty() && !it.is_closed),
+            expects_anchors: recorded.is_none_or(|it| !it.stores.is_empty()),
             has_recorded_store: facts.has_recorded_store(&register),
             has_stores: facts.anchors.has_stores(),
             anchors: facts.standing_of(&register),

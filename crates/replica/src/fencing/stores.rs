@@ -14,8 +14,6 @@ pub(crate) struct Recorded {
     /// Whether a store that is not among them can be taken to have held nothing. It cannot just
     /// after a plan has cleared the records.
     pub is_complete: bool,
-    /// Whether a plan has left the ledger closed. It may have written no record to the anchors.
-    pub is_closed: bool,
 }
 
 impl Recorded {
@@ -159,7 +157,6 @@ mod tests {
         let recorded = Recorded {
             stores: stores.map(|(name, it)| (name, it.id().unwrap())).collect(),
             is_complete: recorded.is_some(),
-            is_closed: false,
         };
         let awaited = awaited(&answers, &recorded, &[lost.to_owned()]);
         awaited.into_iter().map(|it| it.name).collect()

@@ -255,7 +255,6 @@ impl Replica {
             stores: required
                 .map(|it| (it.name.to_string(), BucketId(it.id)))
                 .collect(),
-            is_closed: self.state_at_start()?.stats().closed,
             is_complete: !was_cleared || start.blocks == 0,
         })
     }

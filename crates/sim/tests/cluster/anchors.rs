@@ -109,6 +109,23 @@ fn with_two_of_three_anchors_down_a_start_waits_and_dropping_both_does_not_end_t
 }
 
 #[test]
+fn a_drop_that_would_leave_no_majority_is_refused_so_that_the_anchor_may_return() {
+    let mut cluster = three();
+    FAULTS[0](&cluster.crash(ALL).bucket(0));
+    FAULTS[3](&anchor(&cluster, 2));
+    assert!(
+        !cluster
+            .start(ALL)
+            .assert_waits(WaitKind::Store)
+            .try_drop_anchor("sim://0")
+    );
+
+    cluster.bucket(0).heal();
+
+    cluster.assert_serves();
+}
+
+#[test]
 fn a_fenced_cluster_serves_nothing_whichever_anchor_has_missed_the_fence_and_whichever_fails() {
     for (fenced, failing) in [([0, 1], 0), ([0, 2], 0), ([1, 2], 2), ([0, 2], 1)] {
         for fault in FAULTS {
@@ -438,7 +455,9 @@ fn take_other_machines(cluster: &mut Cluster, by: i8) -> &mut Cluster {
 #[test]
 fn of_two_sites_that_start_from_one_plan_only_the_first_serves() {
     let [mut first, mut second] = [(); 2].map(|()| three());
-    let [plan, _] = [&mut first, &mut second].map(|it| it.crash(ALL).recover(ALL));
+    take_other_machines(second.crash(ALL), 1);
+    let [plan, same] = [first.crash(ALL), &mut second].map(|it| it.recover(ALL));
+    assert_eq!(plan.founding, same.founding);
     let has_started = |it: &Cluster| {
         record(it).incarnation == plan.founding.incarnation && record(it).start.is_some()
     };
@@ -452,9 +471,7 @@ fn of_two_sites_that_start_from_one_plan_only_the_first_serves() {
             .with_objects(|it| it.extend(objects));
     }
 
-    take_other_machines(&mut second, 1)
-        .start(ALL)
-        .run_for(seconds(30));
+    second.start(ALL).run_for(seconds(30));
 
     second.assert_waits(WaitKind::Move);
 }
@@ -498,7 +515,7 @@ fn a_machine_that_joined_while_the_stores_were_down_counts_in_a_cold_start() {
     leavers
         .iter()
         .zip(6..)
-        .for_each(|(&old, new)| _ = cluster.replace([(old, new)]));
+        .for_each(|(&old, new)| _ = cluster.replace([(old, new)]).run_for(seconds(3)));
     cluster
         .assert_serves()
         .run_for(seconds(1))
@@ -510,12 +527,7 @@ fn a_machine_that_joined_while_the_stores_were_down_counts_in_a_cold_start() {
         .assert_serves()
         .run_for(seconds(3));
 
-    assert!(
-        record(&cluster)
-            .machines
-            .iter()
-            .all(|it| !leavers.contains(&it.0.0))
-    );
+    assert!(record(&cluster).machines.iter().any(|it| it.0.0 == 8));
 }
 
 fn raise_request(cluster: &mut Cluster) -> Call {

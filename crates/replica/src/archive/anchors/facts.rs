@@ -67,7 +67,14 @@ impl AnchorFacts {
         let is_it = |it: &String| StoreName::of(it) == StoreName::of(url);
         let kept = self.register.anchors().into_iter();
         let kept = Vec::from_iter(kept.filter(|it| !it.urls.iter().any(is_it)));
-        self.may_drop_any || kept.len() * 2 >= self.set.len() && kept.iter().any(|it| it.is_store)
+        let missing = self.register.missing();
+        let answering = kept
+            .iter()
+            .filter(|it| !missing.iter().any(|url| it.is_at(url)));
+        // A drop that left no majority would only use up the operator's one word.
+        let would_help = answering.count() * 2 > kept.len();
+        let keeps_enough = kept.len() * 2 >= self.set.len() && kept.iter().any(|it| it.is_store);
+        self.may_drop_any || keeps_enough && would_help
     }
 
     /// Whether the anchor or store with this URL or name gives no answer that counts.
