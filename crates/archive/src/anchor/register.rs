@@ -144,10 +144,12 @@ impl Register {
         identity.map(|it| it.require(self.ledger)).transpose()?;
         if self.readings[nth].record().is_none() {
             // This may be a bucket that has just been enrolled under another URL.
-            self.readings[nth] = Reading::read(self.readings[nth].bucket().clone(), self.ledger)?;
-            if self.readings[nth].record().is_some() {
+            let fresh = Reading::read(self.readings[nth].bucket().clone(), self.ledger)?;
+            if fresh.record().is_some() {
+                // Keeping this reading would let the caller write after a record that it has not seen.
                 return Err(RegisterError::Outrun);
             }
+            self.readings[nth] = fresh;
         }
         self.expect_no_other_anchor(nth, nonce)?;
 

@@ -105,10 +105,13 @@ pub async fn send(cluster: &Cluster, kind: WaitKind, subject: &str) -> Result {
     let reports = status::ask(&replicas).await;
     let mut statuses = reports.iter().flat_map(|report| &report.status);
     let help = match statuses.find_map(|status| status.wait.as_option()) {
+        Some(wait) if kind == WaitKind::Store && wait.subject == subject && !subject.is_empty() => {
+            "only the primary can drop an anchor; give --addresses every replica, and try again".to_owned()
+        }
         Some(wait) if wait.command.is_empty() => wait.doubt.clone(),
         Some(wait) => format!("{}; the command for that is `{}`", wait.doubt, wait.command),
         None if kind == WaitKind::Store => {
-            "only an anchor that gives no answer can be dropped; `mendlog archive drop` removes a store that works".to_owned()
+            "only the primary can drop an anchor, and only one that gives it no answer; `mendlog archive drop` removes a store that works".to_owned()
         }
         None => "none of the replicas that answered is waiting for a decision".to_owned(),
     };

@@ -24,8 +24,15 @@ impl Cluster {
                 continue;
             }
             dropped.push(wait.subject.clone());
-            let ended = self.replica(0).end_wait(&wait.kind, &wait.subject).await;
-            assert!(ended.unwrap());
+            let mut is_taken = false;
+            for replica in self.all() {
+                let ended = self
+                    .replica(replica)
+                    .end_wait(&wait.kind, &wait.subject)
+                    .await;
+                is_taken |= ended.unwrap();
+            }
+            assert!(is_taken, "{wait:?}");
         }
         self
     }

@@ -122,6 +122,7 @@ impl StartFacts {
 
     /// The wait for the first store or anchor that is needed. A store that has failed comes first.
     fn silence(&self, register: &Register, silent: &[Awaited]) -> Wait {
+        const NO_STORE: &str = "no store that the log records";
         let missing = [register.missing(), self.anchors.unread.clone()].concat();
         let anchors = missing.iter().map(|it| StoreName::of(it).to_string());
         let is_needed = |it: &&Awaited| missing.is_empty() || anchors.clone().any(|x| x == it.name);
@@ -129,12 +130,9 @@ impl StartFacts {
         let (name, problem) = match (store, missing.first(), silent.first()) {
             (None, Some(url), _) => (url.as_str(), self.anchors.problem(url)),
             (Some(store), ..) | (.., Some(store)) => (store.name.as_str(), store.problem().into()),
-            _ => (
-                "no store that the log records",
-                "is among the anchors; check --archive".into(),
-            ),
+            _ => (NO_STORE, "is among the anchors; check --archive".into()),
         };
-        let may_drop = self.anchors.may_drop(name);
+        let may_drop = name != NO_STORE && self.anchors.may_drop(name);
         let doubt = format!(
             "the whole cluster has started, and only its anchors can show that its disks are not old or replaced, \
              but {name} {problem}"

@@ -104,6 +104,10 @@ impl Replica {
 
     /// Takes the operator's word that an anchor is lost, if it gives no answer and the cluster may do without it.
     fn drop_anchor(&mut self, decision: &Decision) -> bool {
+        // A backup would never act on it, and the operator must not be told that it has been taken.
+        if self.replication.leadership().is_none() {
+            return false;
+        }
         let url = &decision.subject;
         let is_serving = self.support.fencing.is_cleared();
         let stores = self.state_at_start().map(StateMachine::stores);

@@ -34,6 +34,10 @@ impl Cluster {
             let Token(hash) = wait.decision.subject.parse().expect("it names a hash");
             return self.recover_to_branch(hash);
         }
+        if kind == WaitKind::Store {
+            assert!(self.try_drop_anchor(&wait.decision.subject), "{wait}");
+            return self.settle();
+        }
         let reply = self.ask(replica, Call::EndWait(wait.decision.clone()));
         assert_eq!(reply, Ok(Reply::WaitEnded { was_waiting: true }));
         for other in self.running().iter().filter(|it| it.0 != replica) {

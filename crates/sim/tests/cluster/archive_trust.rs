@@ -607,7 +607,7 @@ fn known_bug_b69_no_payment_waits_for_the_archive_when_every_checkpoint_is_lost(
 
     for trouble in ALL.map(|it| cluster.status(it).trouble) {
         assert!(
-            trouble.contains("the archive is not answering") && !trouble.contains("waive-store"),
+            trouble.contains("the archive is not answering") && !trouble.contains("anchor drop"),
             "{trouble}"
         );
     }

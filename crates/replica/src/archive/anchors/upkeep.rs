@@ -4,12 +4,12 @@
 //! |---|---|
 //! | A store that every peer has, and that has agreed with the log, or a third bucket | A set with that bucket, under a new ID |
 //! | An anchor that has lost its records | The same, if a majority of the others answers |
-//! | A store that has been dropped, or an anchor that has been declared lost | A set without it |
+//! | A store that has been dropped, or an anchor that has been declared lost | A set without it, and without the third if a dropped store leaves only one |
 //! | Other URLs, other machines, or a record that is a day old | A record with the present ones |
 
 use mendlog_archive::{Anchor, BucketId, Record, Register};
 use mendlog_base::{Instant, MemberId, Timestamp};
-use mendlog_ledger::{StoreName, StoreSet};
+use mendlog_ledger::{StoreName, StoreSet, StoreState};
 
 use super::writing::Change;
 use super::{AnchorFacts, Anchors};
@@ -101,7 +101,7 @@ impl Anchors {
         self.upkeep.review_at = cx.now + MAX_BUCKET_RETRY_WAIT;
         let mut facts = self.facts(cx, Some(log), true);
         self.allow_new_urls(&mut facts, stores);
-        let (record, added) = self.wanted(cx, &facts, &serving, stores);
+        let (record, added) = self.wanted(cx, &facts, &serving, log, stores);
         let is_current = facts.own_record().is_some_and(|it| {
             let time = it.time;
             let is_recent = serving.time < time + ANCHOR_RECORD_PERIOD;
@@ -191,6 +191,7 @@ impl Anchors {
         cx: &Context,
         facts: &AnchorFacts,
         serving: &Serving,
+        log: &StoreSet,
         stores: &[StoreFacts],
     ) -> (Record, Vec<(String, bool)>) {
         let mut record = facts.next_record(serving.time);
@@ -230,6 +231,11 @@ impl Anchors {
                     .retain(|it| !it.is_at(url) && (slot.is_store || it.is_store));
                 added.push((url.to_owned(), slot.is_store));
             }
+        }
+        // `--anchor` needs two stores, so the third must leave the set while the replicas still reach it.
+        let kept = record.anchors.iter().filter(|it| it.is_store).count() + added.len();
+        if kept == 1 && log.records().iter().any(|it| it.state != StoreState::InUse) {
+            record.anchors.retain(|it| it.is_store);
         }
         (record, added)
     }
