@@ -43,6 +43,7 @@ An older primary counts any peer that names its view as one that has not moved. 
 - That a sole anchor could be dropped during a start. That is the waiver again, under another name.
 - That a running cluster could refill an emptied anchor of two unasked. It is safe if either `--gone` or the declaration of a lost anchor is true, but the model's rule was kept, and the status asks.
 - That the status could name `mendlog recover` for a sole store that is merely down. The simulator's check against last resorts refused that.
+- That `enrol` could keep a fresh reading of a bucket when it failed. A caller that went on could then write after a record that it had not seen. The register's random test found that, at seed 9, after the change had landed without it. The primary gave up at that error, so it was not exposed.
 
 ## Costs
 

@@ -368,6 +368,17 @@ fn a_dropped_store_stops_being_an_anchor() {
 }
 
 #[test]
+fn the_third_anchor_leaves_the_set_with_the_second_store() {
+    let mut cluster = with_anchors(3, Level::NEWEST);
+    let name = mendlog_ledger::StoreName::of("sim://1");
+    cluster.commit_all([Operation::Control(Control::DropStore {
+        name,
+        cancel: false,
+    })]);
+    assert_eq!(cluster.run_for(seconds(10)).world.anchors(), THREE[..1]);
+}
+
+#[test]
 fn a_start_finishes_a_growth_of_the_set_that_a_power_cut_has_interrupted() {
     for puts in 1..=12 {
         let mut cluster = with_anchors(1, Level::NEWEST);
