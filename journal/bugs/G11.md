@@ -29,4 +29,4 @@ To keep it short, a bank is now told in which stretch of history the operator ha
 A statement that is too long is refused only at the deadline, since nothing tells its length beforehand.
 
 **Tests.** `an_altered_file_is_noticed_although_its_first_run_left_no_marker`, `a_bank_notices_an_altered_file_that_the_operator_ran_with_the_level_3_command`,
-`a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word`
+`a_new_name_that_cannot_be_checked_in_time_runs_with_a_longer_deadline`
