@@ -222,8 +222,10 @@ impl World {
         let mut keys = self.buckets.iter().flat_map(|it| it.keys("-superseded"));
         let mut buckets = self.buckets.iter();
         let is_misled = buckets.any(|it| it.is_diverted_to_key(me, "-superseded"));
-        let is_anchored = (self.register())
-            .is_some_and(|it| it.records().any(|it| it.incarnation == incarnation));
+        // The first incarnation replaces none, so its own records excuse no stop.
+        let is_anchored = incarnation != 0
+            && (self.register())
+                .is_some_and(|it| it.records().any(|it| it.incarnation == incarnation));
         (keys.next().is_some() || is_misled || is_anchored) && self.restored.is_none_or(is_later)
     }
 
