@@ -812,3 +812,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [Z10](Z10.md) | An import blames an unchanged file | fixed |
 | [W310](W310.md) | An older note of a member's stores replaces a newer one | fixed |
 | [S120](S120.md) | One token of a restore with all history makes two ledgers | fixed |
+| [S124](S124.md) | A copy of directories that were restored with all history serves too | fixed |
+| [S125](S125.md) | `--gone` for a dead member speaks for its successor | fixed |

@@ -228,6 +228,25 @@ impl Census {
         })
     }
 
+    /// The latest roster of each listed cluster whose members have changed. `known` are the superblocks'.
+    pub fn rosters(
+        &self,
+        sources: &Sources,
+        log: &KeptLog,
+        losses: &[Loss],
+        known: &[Roster],
+    ) -> Result<Vec<(u64, Roster)>, CheckError> {
+        let mut names = Names::default();
+        let kept = names.read_kept(sources, log)?;
+        let found = losses.iter().filter(|it| it.kind != crate::LossKind::Gone);
+        names.read_others(sources, &kept, &Vec::from_iter(found))?;
+        names.rosters.extend(known);
+        let listed = self.clusters.iter().map(|it| it.incarnation);
+        Ok(Vec::from_iter(
+            listed.filter_map(|it| Some((it, names.roster(it)?))),
+        ))
+    }
+
     /// Every incarnation that is accounted for once this census is confirmed.
     pub fn incarnations(&self) -> impl Iterator<Item = u64> {
         let listed = self.clusters.iter().map(|it| it.incarnation);

@@ -458,7 +458,9 @@ async fn a_restore_takes_no_retired_disk_for_a_stopped_replica_and_begins_with_f
         refused.code != Some(0) && refused.stderr.contains("--gone"),
         "{refused:?}"
     );
-    confirm(&cluster, &format!("{restore} 0 1 4 5 6 7 --gone 0,1,4,5")).assert_ok();
+    let retired = confirm(&cluster, &format!("{restore} 0 1 4 5 6 7 --gone 0,1,4,5"));
+    retired.assert_fails(1, "replica 4 is now member 6");
+    confirm(&cluster, &format!("{restore} 0 1 4 5 6 7 --gone 0,1,6,7")).assert_ok();
 
     for member in 0..7 {
         fs::remove_dir_all(cluster.data(member)).unwrap();

@@ -178,3 +178,17 @@ async fn a_plan_knows_of_a_recovery_from_a_copy_of_its_sources_by_the_third_anch
 
     first.run(PAY).assert_ok();
 }
+
+#[tokio::test]
+async fn a_restore_that_needs_no_store_fills_only_a_directory_that_it_can_bind_to_a_machine() {
+    let stores = tempfile::tempdir().unwrap();
+    let mut old = running(1, stores.path()).await;
+    old.stop([0]);
+    let new = on_machines(Cluster::unformatted(1, &[]), stores.path());
+    let restore = confirmed(&new, "restore --config 0.toml --history all --gone 0");
+
+    let elsewhere = new.run(&format!("{restore} --data elsewhere"));
+
+    elsewhere.assert_fails(1, "own machine");
+    new.run(&restore).assert_ok();
+}

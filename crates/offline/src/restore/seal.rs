@@ -75,6 +75,29 @@ impl Plan {
         Ok(pool.has_bound_disk() || latest.is_some_and(|it| !it.machines.is_empty()))
     }
 
+    /// Each seat of a listed cluster that has changed hands, with the member that now holds it.
+    ///
+    /// The operator knows machines by their members' numbers. A true word about a member that was
+    /// replaced long ago must not be taken for its successor.
+    pub fn successors(
+        &self,
+        sources: &Sources,
+    ) -> Result<Vec<(OldReplica, MemberId)>, RestoreError> {
+        let pool = Pool::open(sources)?;
+        let metadata = pool.disks.iter().map(|it| &it.survey.evidence.metadata);
+        let known = Vec::from_iter(metadata.filter_map(|it| it.roster));
+        let report = self.report();
+        let (read, log) = (pool.for_checker(), self.kept_log());
+        let mut found = Vec::new();
+        for (incarnation, roster) in report.census.rosters(&read, &log, &report.losses, &known)? {
+            for seat in mendlog_base::ReplicaSet::all(roster.seats()).iter() {
+                let successor = roster.holder(seat).filter(|&it| it != seat);
+                found.extend(successor.map(|it| ((incarnation, seat), it)));
+            }
+        }
+        Ok(found)
+    }
+
     /// The seats that the sources show to be sealed. A standby's or a retired member's seal counts for none.
     pub fn sealed_replicas(&self, sources: &Sources) -> Result<Vec<OldReplica>, RestoreError> {
         if sources.disks.is_empty() && sources.surveys.is_empty() {

@@ -11,7 +11,7 @@ use super::{Plan, RestoreError, Sources};
 
 impl Plan {
     /// Whether the new cluster can start with no record in this plan's anchors.
-    pub(super) fn can_start_unseen(&self) -> bool {
+    pub fn can_start_unseen(&self) -> bool {
         !self.is_rehearsal && self.recorded_stores().is_empty()
     }
 

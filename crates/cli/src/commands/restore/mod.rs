@@ -164,6 +164,19 @@ pub fn run(args: Args) -> Result {
         if !plan.is_rehearsal {
             machine = planning.machine.open(&directories)?;
         }
+        let is_unbound = machine.is_none() && !directories.is_empty();
+        if is_unbound
+            && plan.has_archive
+            && plan.can_start_unseen()
+            && Plan::can_be_sealed(&sources).map_err(explain)?
+        {
+            return Err(Error::new(
+                "this plan's cluster can start on other stores, where nothing would stop a copy of these \
+                 directories from serving too, so nothing was changed",
+            )
+            .help("run this on each replica's own machine, with its --config or --founding-file")
+            .help("or leave out `--history all`, and start the cluster with these stores"));
+        }
         if is_settled {
             let fenced = until_not_outrun(|| plan.fence(&sources, rand::random()));
             return fenced.map(drop).map_err(explain);

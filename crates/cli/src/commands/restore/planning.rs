@@ -282,9 +282,15 @@ impl Planning {
     pub fn prepare(&self, plan: &mut Plan, sources: &Sources, members: ReplicaSet) -> Result {
         self.expect_silent(plan, sources, members)?;
         let kept = plan.kept_incarnation();
-        let confirm = || plan.confirm(sources, |it| self.is_gone(it, kept), rand::random());
+        let successors = plan.successors(sources).map_err(|it| self.explain(it))?;
+        let holder = |seat: OldReplica| {
+            let successor = successors.iter().find(|it| it.0 == seat);
+            successor.map_or(seat.1, |it| it.1)
+        };
+        let is_gone = |seat: OldReplica| self.is_gone((seat.0, holder(seat)), kept);
+        let confirm = || plan.confirm(sources, is_gone, rand::random());
         until_not_outrun(confirm).map_err(|error| match error {
-            RestoreError::NotStopped(..) => explain_running(error, kept, sources),
+            RestoreError::NotStopped(..) => explain_running(error, kept, sources, holder),
             other => self.explain(other),
         })
     }
@@ -374,7 +380,10 @@ fn old_replica(name: &str, kept: u64) -> Option<OldReplica> {
         Some((number, incarnation)) => (number, incarnation.parse().ok()?),
         None => (name, kept),
     };
-    let number = number.parse().ok().filter(|&it| it < ReplicaId::LIMIT)?;
+    let number = number
+        .parse()
+        .ok()
+        .filter(|&it| it < mendlog_base::Roster::MEMBER_LIMIT)?;
     Some((incarnation, ReplicaId(number)))
 }
 
@@ -394,22 +403,35 @@ pub fn until_not_outrun<T>(
 }
 
 /// Says how to show that replicas have stopped. It offers a ready `--gone` only if they cannot be sealed.
-fn explain_running(error: RestoreError, kept: u64, sources: &Sources) -> Error {
+fn explain_running(
+    error: RestoreError,
+    kept: u64,
+    sources: &Sources,
+    holder: impl Fn(OldReplica) -> ReplicaId,
+) -> Error {
     let RestoreError::NotStopped(incarnation, replicas) = error else {
         return explain(error);
     };
+    let member = |seat| holder((incarnation, seat));
+    let taken_over = replicas.iter().filter(|&it| member(it) != it);
+    let failure = taken_over.fold(explain(error), |failure, seat| {
+        let member = member(seat);
+        failure.help(format!(
+            "replica {seat} is now member {member}, and --gone takes that number"
+        ))
+    });
     if incarnation == kept && Plan::can_be_sealed(sources).unwrap_or(true) {
-        return explain(error)
+        return failure
             .help("run `mendlog seal` on each of their machines that you can reach, and make the plan again from those directories or new surveys of them")
-            .help("only for a machine that is destroyed, or that you have switched off for good, give its replica's number to --gone");
+            .help("only for a machine that is destroyed, or that you have switched off for good, give its member's number to --gone");
     }
     let name = |it: ReplicaId| match incarnation == kept {
         true => it.to_string(),
         false => format!("{it}@{incarnation}"),
     };
-    explain(error).help(format!(
+    failure.help(format!(
         "check on their machines that they have stopped and will not be started as they are, and then add --gone {}",
-        Vec::from_iter(replicas.iter().map(name)).join(",")
+        Vec::from_iter(replicas.iter().map(member).map(name)).join(",")
     ))
 }
 
