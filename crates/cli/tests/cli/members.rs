@@ -506,7 +506,7 @@ async fn retired_disks_that_know_nothing_of_their_successors_stand_for_no_seat()
     fs::remove_dir_all(&store).unwrap();
     let restore = format!("{restore} --gone file://{},0,1", store.display());
     assert!(plan_of(&cluster, &restore).contains("has added or replaced members"));
-    confirm(&cluster, &restore).assert_fails(1, "add --gone 2,3,4,5");
+    confirm(&cluster, &restore).assert_fails(1, "replicas {2, 3, 4, 5} of incarnation 0");
 }
 
 #[tokio::test]
