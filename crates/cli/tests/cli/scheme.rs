@@ -168,7 +168,7 @@ async fn a_control_records_its_certificate_and_a_retry_with_another_gets_the_fir
     assert_eq!(send(), first);
     run_as(&cluster, "operator", "account freeze 1").assert_ok();
 
-    let mut feed = cluster.client_as("certs/operator").read_log(0);
+    let mut feed = cluster.client_as("certs/operator").read_log(1); // After the entry that lists the machines.
     let mut serials = Vec::new();
     while let Some(page) = feed.next().await.unwrap() {
         let controls = page

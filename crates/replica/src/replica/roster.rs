@@ -34,6 +34,16 @@ impl Replica {
         self.cx.founding.filter(|_| has_served)
     }
 
+    /// The machine that this replica's flushed superblock has for a member, in this incarnation.
+    pub fn stored_machine(
+        &self,
+        member: mendlog_base::MemberId,
+    ) -> Option<mendlog_base::MachineId> {
+        let stored = self.replication.superblock_writer().critical()?.machines?;
+        let is_current = stored.incarnation() == self.cx.machines.incarnation();
+        stored.get(member).filter(|_| is_current)
+    }
+
     /// The members to which the host should keep links.
     pub fn contacts(&self) -> MemberSet {
         self.support.members.contacts(&self.cx)

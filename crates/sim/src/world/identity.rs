@@ -17,11 +17,12 @@ impl World {
         MachineId::of(&[&[me.0][..], &number.to_le_bytes()].concat())
     }
 
-    /// Whether every member that is up knows this member's machine, and a majority is.
+    /// Whether every member that is up has stored this member's machine, and a majority is up.
     pub fn is_bound(&self, me: MemberId) -> bool {
         let id = Some(self.machine_id(me));
-        let statuses: Vec<_> = self.machines.iter().filter_map(|it| it.status()).collect();
-        statuses.len() >= self.setup.quorum() && statuses.iter().all(|it| it.machines.get(me) == id)
+        let processes = self.machines.iter().filter_map(|it| it.process.as_ref());
+        let mut stored = processes.map(|it| it.replica.stored_machine(me));
+        stored.clone().count() >= self.setup.quorum() && stored.all(|it| it == id)
     }
 
     /// Cuts a member's power, and copies its data and its state directory to another machine.
