@@ -351,7 +351,7 @@ cases:
     steps:
       - {pay: {debit: 1, credit: 2, amount: 1}, save: kept}
       - restore: $kept.position
-      - {feed: {after: $kept.position}, save: after}
+      - {as: bank-2, feed: {after: $kept.position}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
       - as: bank-1
         pay_concurrently:

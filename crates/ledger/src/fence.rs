@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use mendlog_base::Timestamp;
 
-use crate::{Caller, Limit, Limits, Request, Restores, Step, Transfer};
+use crate::{Caller, Limit, Limits, MAX_DATE_LEAD, Request, Restores, Step, Transfer};
 
 /// A date further ahead of the clock than this shows nothing, since it may have been as far ahead when
 /// the transfer was first sent.
@@ -69,7 +69,10 @@ impl Restores {
         let is_new = |transfer: &Transfer| {
             let named_date = transfer.created_at.filter(|_| transfer.named_by_date);
             let date = transfer.id.date().or(named_date);
-            match date.filter(|&it| it <= now + TOLERATED_LEAD) {
+            // Any such date was too far ahead for the old ledger to run the transfer.
+            let is_beyond_doubt =
+                |date| fence.opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
+            match date.filter(|&it| it <= now + TOLERATED_LEAD || is_beyond_doubt(it)) {
                 Some(date) => fence.opened_at.is_some_and(|it| date + ID_DATE_GRAIN > it),
                 None => has_reconciled,
             }
@@ -181,6 +184,7 @@ mod tests {
             (dated(OPENED), [true, true]),
             (dated(OPENED - 1), [false, false]),
             (dated(NOW + 2), [false, true]),
+            (dated(OPENED + 3601), [true, true]),
             ([random(); 2], [false, true]),
         ];
         for (transfers, [alone, with_word]) in cases {

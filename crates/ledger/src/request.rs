@@ -248,6 +248,11 @@ impl Request {
         self.first_hold_step() == Some(crate::HoldStep::Place)
     }
 
+    /// Whether the request opens a restored ledger.
+    pub fn has_opening(&self) -> bool {
+        self.controls().any(|it| matches!(it, Control::Open { .. }))
+    }
+
     /// Whether any of the request's transfers is a return.
     #[inline]
     pub fn has_returns(&self) -> bool {

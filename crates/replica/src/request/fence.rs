@@ -18,7 +18,7 @@ use crate::{Rejection, Unavailability};
 pub(crate) struct Claim {
     /// The incarnation that it names.
     pub incarnation: Option<u64>,
-    /// The wall clock when it arrived.
+    /// The latest that the time can have been when it arrived. This replica's own clock may be slow.
     pub arrived_at: Timestamp,
 }
 

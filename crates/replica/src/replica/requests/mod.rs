@@ -162,9 +162,12 @@ impl Requests {
                 && support.permits.forwarding.is_ok()
                 && !support.cluster.lags(cx)
         });
+        let may_have_fence = cx.founding.is_none_or(|it| it.generation() > 0);
+        let latest = may_have_fence.then(|| support.cluster.latest_time(cx, replication.log()));
+        let own = support.cluster.clocks().own_wall();
         let claim = Claim {
             incarnation,
-            arrived_at: support.cluster.clocks().own_wall(),
+            arrived_at: latest.flatten().map_or(own, |it| it.max(own)),
         };
         let (write, node) = ((request, claim), replication.node_mut());
         if let Some(retry) = self.frontend.write(cx, source, write, state_machine, node) {

@@ -1,7 +1,7 @@
 //! Chooses each batch's timestamp, and says which requests cannot be decided while the clocks
 //! disagree. See `docs/design/time.md`.
 
-use mendlog_base::{Instant, Timestamp};
+use mendlog_base::{Instant, Level, Timestamp};
 use mendlog_ledger::{Control, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Request};
 
 use super::{PrimaryState, Taken};
@@ -118,6 +118,9 @@ impl Stamper {
         let latest_date = stats.window.latest_date(self.time);
         let possible = primary.time.possible;
         let allowable = possible.map(|it| (it + MAX_DATE_LEAD).min(self.time + MAX_ALLOWED_LEAD));
+        // A fence with too early a date would let through the transfers that were refused after it.
+        let dates_a_fence =
+            stats.level >= Level::V6 && primary.state_machine.restores().is_closed();
         let mut kept = Taken::default();
         for (origin, request) in origins.into_iter().zip(requests) {
             let dates = request
@@ -131,6 +134,7 @@ impl Stamper {
             let date = dates.chain(in_ids).max();
             let is_early = date > Some(latest_date);
             let is_refused = request.has_holds()
+                || dates_a_fence && request.has_opening()
                 || doubted.covers_a_firm_hold(&request)
                 || doubted.covers_a_deadline(&request, primary.state_machine)
                 || is_early && date > allowable;
