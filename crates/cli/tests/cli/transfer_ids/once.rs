@@ -169,6 +169,7 @@ async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
 #[tokio::test]
 async fn the_commands_say_what_became_of_a_payment_from_before_the_window() {
     let cluster = forgetting_dated_ids().await;
+    choose_id_with_date(&cluster, Some(1)).await;
     let [payer, payee, _] = banks(&cluster);
     let (held, retried, reused) = (
         hold(1, 2, 100),

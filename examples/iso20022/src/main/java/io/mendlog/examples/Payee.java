@@ -6,6 +6,7 @@ import io.mendlog.client.Client;
 import io.mendlog.client.Entry;
 import io.mendlog.client.Feed;
 import io.mendlog.client.Hold;
+import io.mendlog.client.MendlogException;
 import io.mendlog.client.Sender;
 import io.mendlog.client.Transfer;
 import java.io.IOException;
