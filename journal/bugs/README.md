@@ -816,3 +816,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S120](S120.md) | One token of a restore with all history makes two ledgers | fixed |
 | [S124](S124.md) | A copy of directories that were restored with all history serves too | fixed |
 | [S125](S125.md) | `--gone` for a dead member speaks for its successor | fixed |
+| [S109](S109.md) | The runbook promises the replacement of a serving member of three | fixed |
+| [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |
