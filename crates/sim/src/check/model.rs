@@ -744,6 +744,11 @@ impl Model {
         let transfers = operations.iter().filter_map(Operation::as_transfer);
         let new = Vec::from_iter(transfers.filter(would_be_kept));
         let added = new.len() as u64;
+        // Counting the caller's own takes long, and cannot matter while all callers' together fit.
+        let lowest = limit(Limit::UndatedIds).min(limit(Limit::TotalUndatedIds));
+        if self.kept.len() as u64 + added <= lowest {
+            return false;
+        }
         let own = added + self.kept.values().filter(|&&it| it == caller).count() as u64;
         let lines = new.iter().filter(|it| is_imported_line(it)).count() as u64
             + self.imported.get(&caller).unwrap_or(&0);
