@@ -41,10 +41,11 @@ pub async fn balance(cluster: &Cluster, account: u64) -> i64 {
     account.unwrap().unwrap().balance
 }
 
-/// The same at level 5, where every sender has chosen that a random ID with a date is forgotten.
+/// The same at level 5, where the operator and bank 1 have chosen that a random ID with a date is forgotten.
 async fn forgetting_dated_ids() -> Cluster {
     let cluster = at_level(5).await;
     choose_id_with_date(&cluster, None).await;
+    choose_id_with_date(&cluster, Some(1)).await;
     cluster
 }
 
@@ -84,6 +85,38 @@ async fn a_forgotten_id_is_neither_paid_again_by_a_proposal_nor_hidden_by_anothe
         let shown = run_as(&cluster, holder, &format!("lookup {} --json", payers.id)).assert_ok();
         assert!(shown.contains(r#""amount":70000"#), "{holder}: {shown}");
     }
+}
+
+/// Whether a library's approval at `level` pays an ID that was forgotten at level 5.
+async fn approval_pays_a_forgotten_id(level: u8) -> bool {
+    let mut cluster = forgetting_dated_ids().await;
+    let payment = pay(1, 2, 5).with_id(Uuid::new_v4());
+    let [payer, _, _] = banks(&cluster);
+    payer.pay(dated_now(&payment)).await.unwrap();
+    forget(&cluster).await;
+    if level > 5 {
+        raise(&mut cluster, level).await;
+    }
+
+    let [alice, bob] =
+        ["alice", "bob"].map(|it| cluster.client_as(&format!("certs/operator-{it}")));
+    let proposed = alice.propose(Change::Transfers(vec![payment])).await;
+    assert_eq!(proposed.unwrap().outcomes, [Outcome::Proposed]);
+    let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
+    let _ = bob.approve(&proposal).await.unwrap();
+    balance(&cluster, 2).await != 5
+}
+
+#[tokio::test]
+async fn a_librarys_approval_pays_no_forgotten_id_at_level_6() {
+    assert!(!approval_pays_a_forgotten_id(6).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the approval paid it again")]
+async fn known_bug_s62_a_librarys_approval_pays_no_forgotten_id_at_level_5() {
+    let was_paid = approval_pays_a_forgotten_id(5).await;
+    assert!(!was_paid, "the approval paid it again");
 }
 
 pub fn dated_now(transfer: &Transfer) -> Transfer {
