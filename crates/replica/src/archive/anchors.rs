@@ -292,8 +292,14 @@ impl Anchors {
         let new = Vec::from_iter(machines.iter().filter(is_new).copied());
         record.machines.extend(new);
         record.machines.sort();
+        // If a plan has given up every store and left the third anchor, the new stores join it.
+        let has_no_store = record.anchors.iter().all(|it| !it.is_store);
         let founders = self.slots.iter().filter(|it| {
-            record.anchors.is_empty() && it.answer(cx.now).is_some() && !facts.is_lost(it.url())
+            let is_wanted = match record.anchors.is_empty() {
+                true => !facts.is_lost(it.url()),
+                false => has_no_store && it.is_store,
+            };
+            is_wanted && it.answer(cx.now).is_some()
         });
         let added = founders
             .map(|it| (it.url().to_owned(), it.is_store))
