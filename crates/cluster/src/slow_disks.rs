@@ -159,6 +159,13 @@ impl SlowDisks {
         })
     }
 
+    /// Whether the cluster is waiting for a write of this replica's that is long overdue.
+    pub fn is_own_write_awaited(&self, cx: &Context, peers: &Peers) -> bool {
+        let limit = |pace: DiskPace| cx.tuning.ack_trouble_delay().max(pace.usual() * 2);
+        let overdue = self.select(cx, |pace| pace.pending() > limit(pace));
+        overdue.contains(cx.me) && self.busy(cx, peers).are_needed
+    }
+
     /// Says whose disks a view change is waiting for, if it cannot do without them.
     pub fn why_no_view(&self, cx: &Context, peers: &Peers) -> Option<String> {
         if !self.busy(cx, peers).are_needed {

@@ -79,6 +79,12 @@ impl Replica {
                 });
             }
             None if self.support.cluster.active().is_some()
+                && (self.support.cluster.slow_disks())
+                    .is_own_write_awaited(&self.cx, self.support.cluster.peers()) =>
+            {
+                return Some(DISK_STALLED.into());
+            }
+            None if self.support.cluster.active().is_some()
                 && self.support.permits.payments == Err(Blocked::Closed) =>
             {
                 CLOSED.into()
