@@ -12,6 +12,7 @@ setup:
 
 outcomes_without_a_case:
   unspecified: It marks a placeholder, and is never a write's outcome.
+  hold_id_in_use: Its case needed level 4, which no replica serves.
 
 cases:
   - name: a payment is made, found and shown on a statement
@@ -349,9 +350,9 @@ cases:
 
   - name: after a restore, a transfer that may be older than it runs only if it names the incarnation
     steps:
-      - {pay: {debit: 1, credit: 2, amount: 1}, save: kept}
+      - {pay: {debit: 1, credit: 4, amount: 1}, save: kept}
       - restore: $kept.position
-      - {as: bank-2, feed: {after: $kept.position}, save: after}
+      - {as: bank-2, feed: {}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
       - as: bank-1
         pay_concurrently:
@@ -359,13 +360,13 @@ cases:
           - {debit: 1, credit: 2, amount: 2}
           - &random {id: $id-a, debit: 1, credit: 2, amount: 100}
         expect: [{error: {matching: precondition|unknown}}, {error: null}, {error: {matching: precondition|unknown}}]
-      - {accounts: [2], expect: [{balance: 3}]}
+      - {accounts: [2], expect: [{balance: 2}]}
       - apply_controls: [{kind: set_limit, bank: 1, limit: reconciled, value: $after.incarnation}]
       - {as: bank-1, pay: *random}
       - {as: bank-1, pay: *queued, expect: {error: precondition}, eventually: true}
       - {as: bank-1, in_incarnation: $after.incarnation}
       - {as: bank-1, pay: *queued}
-      - {accounts: [2], expect: [{balance: 113}]}
+      - {accounts: [2], expect: [{balance: 112}]}
 
   - name: a write whose answer is lost is sent again under the same number
     replicas: 3

@@ -474,6 +474,8 @@ class Gateways(unittest.TestCase):
         self.settle()
         self.command.restore(self.last_position())
         self.settle()
+        incarnation = (payer.home / "cursor").read_text().split()[-1]
+        self.command("operator", f"limits set --bank 1 --reconciled {incarnation}")
         self.payee.stop()
         payer.stop()
         kept = self.last_position()
