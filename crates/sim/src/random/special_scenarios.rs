@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use mendlog_base::ReplicaSet;
 use mendlog_ledger::{AccountId, Operation};
-use mendlog_replica::{Call, Rejection, Role, Status};
+use mendlog_replica::{Call, Rejection, Role, Status, Unavailability};
 use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
 
@@ -115,14 +115,16 @@ impl Nemesis {
             2 => cluster.all(),
             _ => Vec::new(),
         };
-        if !restarted.is_empty() {
+        let has_restarted = !restarted.is_empty();
+        if has_restarted {
             cluster
                 .crash(restarted.clone())
                 .start(restarted)
                 .run_for(seconds(3));
         }
         let request = cluster.request(transfer(1, 2, 1));
-        let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
+        let frontend = self.rng.of(&cluster.all());
+        let mut response = cluster.ask(frontend, Call::Write(request.clone()));
 
         // Skip the check if the entry is not really lost. A replica may have had the block in its
         // cache and repaired the disks from there, or the block may have been pruned and so be in
@@ -130,6 +132,15 @@ impl Nemesis {
         let losses = cluster.world.losses(&block, everyone);
         if losses.is_empty() || position <= cluster.world.truth.pruned() {
             return;
+        }
+        // A replica that has just read its disk is given time to supply the entry. Until then the write
+        // is refused as unavailable, and afterwards the loss must be named.
+        let is_unread = Err(Rejection::Unavailable(Unavailability::UnreadDisk));
+        for _ in 0..10 {
+            if has_restarted && response == is_unread {
+                let again = Call::Write(request.clone());
+                response = cluster.run_for(seconds(1)).ask(frontend, again);
+            }
         }
         let refused =
             response == Err(Rejection::DataLoss) && !cluster.status(scrubber).trouble.is_empty();
