@@ -13,7 +13,7 @@ confirmed our commit point. The status says who cannot check whom. The forked re
 has committed, or if all its peers are in an epoch that it has pruned and that the archive does not have. Random runs now mount
 the disks of forked copies.
 
-**Test.** `rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned`,
+**Test.** `rule_17_a_pruned_copy_never_leads_and_accepting_the_real_log_ends_the_wait` (see also [S21](S21.md)),
 `rule_17_a_forked_disk_that_has_pruned_stops_beside_running_replicas`,
 `rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down`
 

@@ -806,6 +806,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | fixed |
 | [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |
 | [S20](S20.md) | Old machines start without a payment just as they reach its holders | fixed |
+| [S21](S21.md) | A cold start still waits after a copy's pruned disk has stopped | open |
 | [Y1](Y1.md) | A copy serves if its file system has no birth times | fixed |
 | [Y2](Y2.md) | New pod addresses stop a cold start | fixed |
 | [Z2](Z2.md) | `member replace` beside two failed disks stops the cluster | fixed |

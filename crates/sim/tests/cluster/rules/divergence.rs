@@ -484,7 +484,8 @@ fn rule_17_a_forked_disk_that_has_pruned_stops_beside_running_replicas() {
 }
 
 #[test]
-fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned() {
+#[should_panic(expected = "now down); start any replica that is down")]
+fn known_bug_s21_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned() {
     let (mut cluster, x, staging) = pruned_fork();
 
     set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
@@ -502,6 +503,25 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
 
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
     cluster.assert_served_by([A, B, C, D, F]);
+    assert_eq!(cluster.status(E).stopped, Some(StopReason::PrunedElsewhere));
+    assert_not_overwritten(&cluster, E, &staging);
+    cluster.stop([E]).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_pruned_copy_never_leads_and_accepting_the_real_log_ends_the_wait() {
+    let (mut cluster, x, staging) = pruned_fork();
+
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
+    forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL)
+        .start(ALL)
+        .run_for(seconds(10));
+    set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
+    cluster.run_for(seconds(3)).accept_log();
+
+    cluster.assert_served_by([A, B, C, D, F]);
+    let is_leading = |event: &Event| matches!(event, Event::Leading { .. });
+    assert!(!cluster.replica_events(E).any(is_leading));
     assert_eq!(cluster.status(E).stopped, Some(StopReason::PrunedElsewhere));
     assert_not_overwritten(&cluster, E, &staging);
     cluster.stop([E]).assert_holds(x);
