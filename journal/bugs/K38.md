@@ -13,6 +13,6 @@ Putting off the loss itself was rejected, since writes would go on past an entry
 
 **Test.** `an_entry_is_not_called_lost_while_its_holder_waits_for_its_superblock`
 
-The random runs demanded `DATA_LOSS` three seconds after a restart, and two seeds failed. If a replica was restarted, they now accept `UNAVAILABLE` for up to ten more seconds, and then demand it.
+The random runs demanded `DATA_LOSS` three seconds after a restart, and two seeds failed. They now accept that one reason for `UNAVAILABLE` for up to ten more seconds, and then demand it. A first version allowed this only after the scenario's own restart, and missed one by an earlier fault.
 
 **Cost.** A real loss reads as `UNAVAILABLE` for as long as some replica cannot read its disk. The status names both.

@@ -115,8 +115,7 @@ impl Nemesis {
             2 => cluster.all(),
             _ => Vec::new(),
         };
-        let has_restarted = !restarted.is_empty();
-        if has_restarted {
+        if !restarted.is_empty() {
             cluster
                 .crash(restarted.clone())
                 .start(restarted)
@@ -133,11 +132,11 @@ impl Nemesis {
         if losses.is_empty() || position <= cluster.world.truth.pruned() {
             return;
         }
-        // A replica that has just read its disk is given time to supply the entry. Until then the write
+        // A replica that has lately read its disk is given time to supply the entry. Until then the write
         // is refused as unavailable, and afterwards the loss must be named.
         let is_unread = Err(Rejection::Unavailable(Unavailability::UnreadDisk));
         for _ in 0..10 {
-            if has_restarted && response == is_unread {
+            if response == is_unread {
                 let again = Call::Write(request.clone());
                 response = cluster.run_for(seconds(1)).ask(frontend, again);
             }
