@@ -554,6 +554,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [T12](T12.md) | Nothing checks or mends the notes | fixed |
 | [S121](S121.md) | Dropping a store strands the third anchor | fixed |
 | [S122](S122.md) | A cluster that has lost both stores and kept its third anchor cannot start | fixed |
+| [S31](S31.md) | The simulated operator gives a store another ledger's identity | fixed |
 | [S71](S71.md) | A replica can panic when it gives up loading a damaged snapshot | fixed |
 | [S70](S70.md) | Two crashes can destroy both copies of a note | fixed |
 | [Z4](Z4.md) | `scrub` passes a note that cannot be read | fixed |

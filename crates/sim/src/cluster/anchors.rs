@@ -130,28 +130,28 @@ impl Cluster {
         false
     }
 
-    /// Gives each store that has lost its identity a new one, as `mendlog archive identify` does.
+    /// Gives each store that has lost its identity a new one. As with `mendlog archive identify`, the
+    /// store's own objects say which ledger it holds. One that has none gets the cluster's, which a
+    /// replica on another ledger's disk cannot tell.
     fn identify_stores(&self) {
-        let founding = self
-            .running()
-            .iter()
-            .find_map(|it| self.status(it.0).founding);
+        let own = self.running().minus(self.world.those(|it| it.foreign));
+        let founding = own.iter().find_map(|it| self.status(it.0).founding);
         let cluster = self.world.setup.cluster();
-        let identity = Identity {
-            ledger: founding.expect("a start waits").ledger,
-            bucket: BucketId(self.world.now().as_nanos() as u64),
-            cluster: cluster.name,
-            replicas: cluster.replicas,
-            geometry: cluster.geometry,
-        };
         for bucket in &self.world.buckets {
-            let mut service = bucket.service();
-            let is_unreadable = service.unreadable.remove("mendlog-identity");
-            if is_unreadable
-                || Identity::ledger_of_objects(&*bucket.objects).is_ok_and(|it| it.is_some())
-            {
-                _ = identity.claim(&*bucket.objects);
-            }
+            let is_unreadable = bucket.service().unreadable.remove("mendlog-identity");
+            let held = Identity::ledger_of_objects(&*bucket.objects).ok().flatten();
+            let Some(ledger) = held.or(founding.filter(|_| is_unreadable).map(|it| it.ledger))
+            else {
+                continue;
+            };
+            let identity = Identity {
+                ledger,
+                bucket: BucketId(self.world.now().as_nanos() as u64),
+                cluster: cluster.name.clone(),
+                replicas: cluster.replicas,
+                geometry: cluster.geometry,
+            };
+            _ = identity.claim(&*bucket.objects);
         }
     }
 }
