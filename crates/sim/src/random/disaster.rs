@@ -329,6 +329,10 @@ impl Nemesis {
             }
             cluster.assert_served_by(numbers(members)).world.now() - began
         };
+        if is_whole && !needs_others && plan.report().leaves_closed {
+            // The ledger cannot be opened while the clocks disagree.
+            self.correct_too_many_wrong_clocks(cluster);
+        }
         let mut took = (is_whole && !needs_others).then(|| serve(cluster));
         cluster.run_for(seconds(1));
         for (replica, held) in left_out

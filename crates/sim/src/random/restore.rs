@@ -71,7 +71,9 @@ impl Nemesis {
                 cluster.start(cluster.all()).run_for(seconds(1));
                 self.replace_foreign_disks(&mut cluster.world, everyone);
             }
-            cluster.start(cluster.all()).open(&plan);
+            // The ledger cannot be opened while the clocks disagree.
+            self.correct_too_many_wrong_clocks(cluster.start(cluster.all()));
+            cluster.open(&plan);
         }
         if is_whole && is_blind && self.halts_once_healed(cluster) {
             mend_buckets(&mut cluster.world);

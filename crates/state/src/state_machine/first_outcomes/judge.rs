@@ -89,6 +89,12 @@ impl Asked<'_> {
         uses.any(|it| it.outcome == Outcome::Accepted && it.transfer.debit == self.transfer.debit)
     }
 
+    /// Whether the same transfer was accepted.
+    pub fn was_paid(&self) -> bool {
+        let mut uses = self.uses.iter();
+        uses.any(|it| it.is_same && it.outcome == Outcome::Accepted)
+    }
+
     /// The uses that were not too old. That refusal says nothing about the uses before it, and nor, to
     /// the operator, does another leg of the payment.
     pub fn decided(&self) -> impl Iterator<Item = &Use> {

@@ -44,7 +44,7 @@ impl StateMachine {
                     wanted.partition(|it| is_unverifiable(it.1));
                 for (doubt, wanted) in [
                     (Doubt::UntilOwnerIsFound, others),
-                    (Doubt::OnlyInUse, unverifiable),
+                    (Doubt::OnlyIfInUse, unverifiable),
                 ] {
                     if !wanted.is_empty() {
                         search.find(caller, doubt, wanted.into_iter().map(|it| it.0).collect())?;

@@ -30,9 +30,9 @@ const PREFETCHED_LOOK_UPS: usize = 32;
 pub(super) enum Doubt {
     /// The ledger has refused the transfer, and only the entry that it did so for is wanted.
     UntilOwnerIsFound,
-    /// The ledger cannot verify the ID. Every new payment of such a sender gets that outcome, so
-    /// the archive is not searched.
-    OnlyInUse,
+    /// The ledger cannot verify the ID. Every new payment of such a sender gets that outcome, so the
+    /// archive is searched only if the index has a use, which could hide a forgotten payment.
+    OnlyIfInUse,
     /// The ledger may accept the transfer. A refusal is not enough to stop at, since it may be the
     /// late retry of a payment.
     UntilPaid { trusts_dates: bool },
@@ -48,14 +48,13 @@ impl Doubt {
     /// Whether the uses found so far leave the archive to be searched.
     fn remains(self, asked: &Asked, forgotten: &Forgotten) -> bool {
         match self {
-            Self::OnlyInUse => false,
+            Self::OnlyIfInUse => !asked.uses.is_empty() && !asked.was_paid(),
             Self::UntilPaid { .. } => !asked.has_paid_leg(),
             Self::UntilOwnerIsFound => {
                 let transfer = &asked.transfer;
-                // Below level 5, the other sender's refusal left the caller free to pay.
-                let may_have_paid_after = !asked.is_duplicate
-                    && !asked.has_paid_leg()
-                    && !asked.decided().any(|it| it.sender == Some(asked.caller));
+                // Below level 5, the other sender's use left the caller free to pay, before it or after.
+                let may_have_paid_too =
+                    !asked.was_paid() && !asked.decided().any(|it| it.sender == Some(asked.caller));
                 // The transfer may have run and been forgotten before its ID came with another date.
                 let may_have_run_before = forgotten.random.is_some()
                     && transfer.created_at.is_some_and(|it| it <= forgotten.until)
@@ -63,7 +62,7 @@ impl Doubt {
                         it.transfer.created_at == transfer.created_at
                             || it.is_same && it.outcome == Outcome::Accepted
                     });
-                asked.may_never_have_run() || may_have_paid_after || may_have_run_before
+                asked.may_never_have_run() || may_have_paid_too || may_have_run_before
             }
         }
     }
