@@ -10,8 +10,9 @@
 
 **Fix.** None in the product. The changelog has the step: upgrade the operator's clients and commands before the raise. An old client that is kept still answers wrongly, and nothing stops it, since its look-up is the same as a new one's.
 
-**Why no replica can refuse it.** The operator repeats the refused leg of a UETR whose other leg was paid. In one history its client is 0.4.0's, and in the other 0.5.0's. Both send the same write and then the same
+**Why no replica refuses it.** The operator repeats the refused leg of a UETR whose other leg was paid. In one history its client is 0.4.0's, and in the other 0.5.0's. Both send the same write and then the same
 look-up, with the same fields and headers: the two releases' sources were compared, in all three languages. The answer that 0.5.0's needs is the one that misleads 0.4.0's, and a refusal would take 0.5.0's right answer away.
+An independent tester would pay that price from level 6, so that nobody gets a wrong answer. That was not built.
 Clients of this release make no such look-up, since [the write's answer](../first-outcomes.md) has the first outcome.
 
 **Test.** `the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on` shows the answers after that step. None runs an old client.
