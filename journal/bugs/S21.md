@@ -2,7 +2,8 @@
 
 **Status:** open
 
-**Found by** a scripted simulation that passed at 24aac7d3. Which later commit moved it is not known.
+**Found by** a scripted simulation. It passes at the parent of 6a218109 (anchors), and fails at that commit. The slow-disk back-off was
+a wrong guess: the test passes with it. How anchors change the order of events has not been traced.
 
 **How it shows.** Five real disks and one pruned disk of a copy start while the archive is down. When the archive is back, the copy
 stops with `PrunedElsewhere`. The five still refuse writes until the operator runs `accept-log`. Nothing is lost.
