@@ -7,6 +7,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | Date | Page | Covers |
 |---|---|---|
 | 2027-01-10 | [Version 4 IDs through many windows](2027-01-10-uetrs.md) | A part of `make soak-uetrs`: 14.7 million payments from 900 banks |
+| 2027-01-10 | [A review of the changed tests](2027-01-10-review-of-changed-tests.md) | Which checkers, expected failures and deleted tests of level 6 are as strict as before, by reading |
 | 2027-01-09 | [The last checks](2027-01-09-last-checks.md) | The lab, the audit, old formats and seeds, after the last fixes |
 | 2027-01-09 | [The cost of the fixes](2027-01-09-cost.md) | The audit's loads on 0.4.0 and on 804a1340, in turns |
 | 2027-01-09 | [Final checks](2027-01-09-final-checks.md) | What was run at the end of the round of fixes, and what failed |
