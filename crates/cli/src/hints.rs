@@ -63,6 +63,7 @@ mod tests {
                     | Rejection::LevelNotOffered(_)
                     | Rejection::LevelTooLow(_)
                     | Rejection::NotAnchored
+                    | Rejection::Fenced(_)
                     | Rejection::ForgedReturn
             );
             let is_recognized = super::is_from_replica(&rejection.to_string());

@@ -132,11 +132,17 @@ async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
         let transfers: Vec<_> = (1..=count)
             .map(|n| Transfer::new(AccountId(payer), SHOP, payer * n))
             .collect();
-        let first = client
-            .submit(transfers.clone())
-            .await
-            .unwrap()
-            .first_position;
+        let first = match client.submit(transfers.clone()).await {
+            // A payer whose transfers were never refused sends them again, past a restore's fence.
+            Err(fenced) if fenced.to_string().contains("naming the incarnation") => {
+                let incarnation = client.incarnation().await.unwrap();
+                assert_ne!(incarnation, 0, "fenced with no restore: {fenced}");
+                let again = client.in_incarnation(incarnation);
+                again.submit(transfers.clone()).await
+            }
+            answer => answer,
+        };
+        let first = first.unwrap().first_position;
         assert!(
             paid.last_key_value().is_none_or(|(&last, _)| last < first),
             "the log went backward"

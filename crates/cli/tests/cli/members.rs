@@ -389,6 +389,11 @@ async fn a_member_whose_number_is_beyond_every_place_takes_a_seat() {
     pay(&cluster).await;
 
     cluster.kill([2, 3, 4, 5, 17]);
+    for member in [3, 4, 5, 17] {
+        let file = format!("--founding-file certs/replica-{member}.founding");
+        let flags = format!("--data {member} --replica {member} {file}");
+        crate::seals::seal_with(&cluster, &flags);
+    }
     let plan = plan(&cluster, "recover --data 3 4 5 17");
     assert_eq!(plan["witnesses"], json!([2, 3, 4, 5]));
 }

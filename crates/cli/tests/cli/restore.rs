@@ -173,11 +173,15 @@ async fn a_restore_notices_a_running_cluster_that_cannot_write_to_the_store() {
 async fn a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty() {
     let mut cluster = cut_off_from_its_archive(Cluster::certified(1)).await;
 
-    confirm_restore(&cluster, "").assert_fails(1, "unless what listens at");
+    std::fs::create_dir(cluster.root().join("new-state")).unwrap();
+    let machine = "--founding-file new-state/founding";
+
+    confirm_restore(&cluster, machine).assert_fails(1, "unless what listens at");
 
     restart_empty(&mut cluster).await;
-    confirm_restore(&cluster, OPERATOR).assert_fails(1, "have stopped");
-    confirm_restore(&cluster, &format!("{OPERATOR} --gone 0")).assert_ok();
+    let flags = format!("{machine} {OPERATOR}");
+    confirm_restore(&cluster, &flags).assert_fails(1, "have stopped");
+    confirm_restore(&cluster, &format!("{flags} --gone 0")).assert_ok();
 }
 
 #[tokio::test]
