@@ -203,6 +203,10 @@ class Gateways(unittest.TestCase):
         self.assertIn("already used", self.why_bad(payee, returned.replace(b"<MsgId>", b"<MsgId>2")))
         self.assertEqual(self.balance(2), 500)
 
+        self.settle()
+        incarnation = (payer.home / "cursor").read_text().split()[-1]
+        self.command("operator", f"limits set --bank 1 --reconciled {incarnation}")
+
         # The bank goes round its gateway. The second result must not take the name of the first.
         self.hold_directly(reused, 7, message("pacs.008", reused, 7))
         self.assertEqual(self.result(reused), "ACSC")

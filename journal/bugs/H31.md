@@ -8,4 +8,4 @@
 
 **Fix.** A held look-up is now refused with the reason for the hold: `DATA_LOSS`, or else `UNAVAILABLE`.
 
-**Test.** `a_retry_is_told_of_a_lost_entry_after_a_cold_start_and_not_of_an_overload`
+**Test.** `a_retry_behind_a_lost_entry_is_not_told_of_an_overload_after_a_cold_start`

@@ -274,7 +274,7 @@ fn an_entry_is_called_lost_at_once_if_all_say_so_and_after_a_second_round_if_onl
 }
 
 #[test]
-fn a_retry_is_told_of_a_lost_entry_after_a_cold_start_and_not_of_an_overload() {
+fn a_retry_behind_a_lost_entry_is_not_told_of_an_overload_after_a_cold_start() {
     let mut cluster = Cluster::with(Setup::of(6).tiny());
     let request = cluster.request(transfer(1, 2, 1));
     let primary = cluster.primary();
@@ -289,10 +289,11 @@ fn a_retry_is_told_of_a_lost_entry_after_a_cold_start_and_not_of_an_overload() {
 
     cluster.start(ALL).run_for(seconds(5));
 
-    assert_eq!(
-        cluster.ask(A, Call::Write(request)),
-        Err(Rejection::DataLoss)
-    );
+    // The retry's own entry is intact, so only a new write is told of the loss.
+    let reloading = Rejection::Unavailable(mendlog_replica::Unavailability::Reloading);
+    assert_eq!(cluster.ask(A, Call::Write(request)), Err(reloading));
+    let new = cluster.request(transfer(1, 2, 1));
+    assert_eq!(cluster.ask(A, Call::Write(new)), Err(Rejection::DataLoss));
 }
 
 #[test]
