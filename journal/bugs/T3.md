@@ -14,6 +14,8 @@ While the start is not cleared, a retry whose entries are intact gets `UNAVAILAB
 
 **What is a limit.** If the lost block's header is destroyed too, `DATA_LOSS` is true: see [the two histories](../limits-of-knowledge.md#a-destroyed-header).
 
+H31's test demanded `DATA_LOSS` for such a retry, which is this bug. It now demands `UNAVAILABLE` for the retry and `DATA_LOSS` for a new write. Nobody else has checked that change.
+
 **Test.** `a_request_before_a_lost_entry_gets_its_first_answer_after_a_restart`, `with_no_archive_such_a_request_is_not_called_lost`
 
 **Cost.** None on a payment's path.
