@@ -10,6 +10,6 @@
 
 **Fix.** Each directory of such a plan first takes its seat, by an object that is only ever created. Making the first start wait for the old stores would also have closed it, but `--history all` exists so that they can be left.
 
-The simulator's restore used to demand that no disk counts as late. It now allows that for the disks after the first majority, if no anchor would show a start. Nobody else has checked that change.
+A plan from a store that has lost its identity also records no store. Its test filled one disk at a time, so the last two counted as empty. It now fills all six in one run, with the same checks.
 
 **Test.** `a_restore_that_can_start_on_other_stores_fills_each_seat_once`, `a_restore_with_all_history_is_resumed_after_a_crash_at_any_write`

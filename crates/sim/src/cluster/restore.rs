@@ -120,12 +120,10 @@ impl Cluster {
         for replica in self.all() {
             let sources = if replica == 0 { &sources } else { &others };
             let installed = self.carry_out_restore(&plan, sources, [replica], History::Recent);
-            let mut installed = installed.expect("the plan could not be carried out");
-            // If no anchor would show a start, a majority's disks may have served before the rest were filled.
-            if plan.can_start_unseen() && usize::from(replica) > self.all().len() / 2 {
-                installed.late.retain(|it| it.0 != replica);
-            }
-            assert_eq!(installed, Installed::default());
+            assert_eq!(
+                installed.expect("the plan could not be carried out"),
+                Installed::default()
+            );
         }
         self.accept_restore(&plan, self.world.setup.everyone(), salvaged);
         plan

@@ -935,7 +935,15 @@ fn the_only_store_is_restored_from_after_losing_its_identity_or_its_origin() {
         }
 
         assert_eq!(cluster.verify_archive(0), []);
-        let plan = cluster.restore(&Settings::default(), &[]);
+        // Such a plan records no store, so disks that a later run filled would count as empty.
+        let sources = cluster.restore_sources([]);
+        let mut plan =
+            Plan::new(&sources, &Settings::default(), &Sequential).expect("a plan can be made");
+        cluster.confirm(&mut plan, &sources).unwrap();
+        let installed = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
+        assert_eq!(installed.unwrap(), Default::default());
+        let everyone = cluster.world.setup.everyone();
+        cluster.accept_restore(&plan, everyone, &[]);
         assert_goes_on(&mut cluster, &plan);
         cluster.assert_holds(paid[0]).assert_holds(paid[29]);
     }
