@@ -11,7 +11,7 @@ All on an idle 32-core machine, from a fresh checkout of the same tests, once ea
 | 16 codegen units, on machines of eight cores or more | The build takes 128 s |
 | Clippy beside the build, in its own directory | Its 108 s are hidden |
 | Every part side by side, under `make --jobs`, with Python's tests in four processes | 14 min 12 s in all, for 285 minutes of processor time |
-| The two longest simulator tests on several threads | See below |
+| The two longest simulator tests on several threads | 7 min 47 s, on another such machine and with the tests of level 6, so not like for like |
 
 After the third change the simulator's tests took 703 s, and everything else had ended after 320. Two tests that loop over thousands of cases on one thread ran alone at the end.
 They now use a pool. The processor time sets a floor of about nine minutes.

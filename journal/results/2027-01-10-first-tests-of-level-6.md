@@ -28,7 +28,7 @@ Not followed up: `archive verify` calls a 403 on one prefix damage; repeats coun
 | S123 | A successor cannot have the dead member's address | Only the runbook is mended |
 | S126, S127 | A third anchor whose puts hang delays a start by 60 s; `dev` says that it is ready on 0.5.0's data, and never pays | **Open** |
 
-Copies, old disks, mirrors and sealed machines never served. A start with a site and its store down needed no operator.
+The scripts of S120, S121, S124 and S125 passed on 55d69fa9. Copies, old disks, mirrors and sealed machines never served. A start with a site and its store down needed no operator.
 **Not explained:** all six were killed just after a very fast upgrade, as the raise began, and in one try of three the start still waited with all six up.
 
 ## Leads from the simulator, none diagnosed

@@ -17,12 +17,7 @@ fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
             )
         })
     };
-    // Few threads, since the other tests run meanwhile.
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(8)
-        .build()
-        .unwrap();
-    pool.install(|| seeds.into_par_iter().map(run).collect())
+    seeds.into_par_iter().map(run).collect()
 }
 
 #[test]
@@ -43,7 +38,11 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
     );
 
     let mut coverage = Coverage::default();
-    runs.iter().for_each(|run| coverage.add(&run.coverage));
+    // Only the seeds that draw every feature have machine IDs, and so copies on other machines.
+    let full = run(Setup::FIRST_FULL_SEED..Setup::FIRST_FULL_SEED + 16, 6);
+    for run in runs.iter().chain(&full) {
+        coverage.add(&run.coverage);
+    }
     let missed: Vec<_> = coverage.faults().filter(|&(_, count)| count == 0).collect();
     assert!(missed.is_empty(), "never injected: {missed:?}");
     for mark in [
