@@ -254,6 +254,12 @@ impl Reference {
         self.length.into()
     }
 
+    /// Returns the text's UTF-8.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.size()]
+    }
+
     /// Returns the text.
     #[inline]
     pub fn as_str(&self) -> &str {

@@ -2,7 +2,8 @@
 //!
 //! One core prepares a batch and another applies it, so every cache line of it is a miss for the
 //! one thread that all payments wait for. A prepared transfer therefore has only what the rules
-//! read, with its accounts' slots, in half the space of an [`Operation`].
+//! read, with its accounts' slots, in half the space of an [`Operation`]. The batch keeps the rest
+//! beside it, so the stages after applying need not decode the log again.
 
 use std::num::NonZeroU64;
 
@@ -10,7 +11,10 @@ use mendlog_base::Timestamp;
 use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::prefetch_beyond;
 
-use crate::{Account, AccountId, Control, Operation, Original, Transfer, TransferId, TransferKind};
+use crate::{
+    Account, AccountId, Control, Operation, Original, Reason, Reference, Transfer, TransferId,
+    TransferKind,
+};
 
 /// The operations of one batch.
 #[derive(Debug, Default)]
@@ -18,6 +22,12 @@ pub struct PreparedBatch {
     pub(crate) operations: Vec<Prepared>,
     pub(crate) controls: Vec<Control>,
     pub(crate) originals: Vec<Original>,
+    /// The reason of each return, in the order of `originals`.
+    return_reasons: Vec<Reason>,
+    /// The transfers' references, one after another.
+    references: Vec<u8>,
+    /// Where each operation's reference ends in `references`.
+    reference_ends: Vec<u32>,
     /// Whether any operation opens an account, or is only proposed.
     has_others: bool,
 }
@@ -48,7 +58,8 @@ pub struct PreparedTransfer {
     pub debit: AccountId,
     /// The account that is paid.
     pub credit: AccountId,
-    pub(crate) amount: u64,
+    /// See [`Transfer::amount`].
+    pub amount: u64,
     created_at: Option<NonZeroU64>,
     /// Where the debit and credit accounts probably are. The ledger searches again if a slot has
     /// another account, so a hint affects only speed, however old or wrong it is.
@@ -57,7 +68,8 @@ pub struct PreparedTransfer {
     /// reason, which is 0 for none.
     pub(crate) detail: u32,
     pub(crate) kind: Kind,
-    pub(crate) linked: bool,
+    /// See [`Transfer::linked`].
+    pub linked: bool,
     pub(crate) naming: Naming,
     /// Whether an operator sent it over TLS.
     pub(crate) has_author: bool,
@@ -129,8 +141,38 @@ impl PreparedTransfer {
 
     /// See [`Transfer::created_at`].
     #[inline]
-    pub(crate) fn created_at(&self) -> Option<Timestamp> {
+    pub fn created_at(&self) -> Option<Timestamp> {
         self.created_at.map(|nanos| Timestamp(nanos.get()))
+    }
+
+    /// See [`Transfer::named_by_date`].
+    #[inline]
+    pub fn named_by_date(&self) -> bool {
+        self.naming == Naming::ByDate
+    }
+
+    /// See [`Transfer::id_checked`].
+    #[inline]
+    pub fn id_checked(&self) -> bool {
+        self.naming == Naming::Checked
+    }
+
+    /// Returns the whole transfer, given the parts that its batch keeps.
+    #[inline]
+    pub fn whole(&self, kind: TransferKind, reference: &[u8]) -> Transfer {
+        let text = str::from_utf8(reference).ok().and_then(Reference::new);
+        Transfer {
+            id: self.id,
+            kind,
+            debit: self.debit,
+            credit: self.credit,
+            amount: self.amount,
+            linked: self.linked,
+            reference: text.expect("the batch has checked its references"),
+            created_at: self.created_at(),
+            named_by_date: self.named_by_date(),
+            id_checked: self.id_checked(),
+        }
     }
 }
 
@@ -139,6 +181,7 @@ impl PreparedBatch {
     pub fn with_capacity(count: usize) -> Self {
         Self {
             operations: Vec::with_capacity(count),
+            reference_ends: Vec::with_capacity(count),
             ..Self::default()
         }
     }
@@ -156,6 +199,40 @@ impl PreparedBatch {
             &Prepared::Control(index) => Some(&self.controls[index]),
             _ => None,
         }
+    }
+
+    /// Returns the kind of one of the batch's transfers, with its fields.
+    #[inline(always)]
+    pub fn kind_of(&self, transfer: &PreparedTransfer) -> TransferKind {
+        let &PreparedTransfer { hold, detail, .. } = transfer;
+        match transfer.kind {
+            Kind::Immediate => TransferKind::Immediate,
+            Kind::Funding => TransferKind::Funding,
+            Kind::Hold => TransferKind::Hold {
+                timeout_seconds: detail,
+            },
+            Kind::FirmHold => TransferKind::FirmHold {
+                timeout_seconds: detail,
+            },
+            Kind::Return => TransferKind::Return {
+                original: self.originals[detail as usize],
+                reason: self.return_reasons[detail as usize],
+            },
+            Kind::Post => TransferKind::Post { hold },
+            Kind::Void => TransferKind::Void {
+                hold,
+                reason: Reason(detail.to_le_bytes()),
+            },
+            Kind::Expire => TransferKind::Expire { hold },
+            Kind::Note => TransferKind::Note,
+        }
+    }
+
+    /// Returns the UTF-8 of the reference of the operation with this index.
+    #[inline(always)]
+    pub fn reference(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |it| self.reference_ends[it]);
+        &self.references[start as usize..self.reference_ends[index] as usize]
     }
 
     /// Whether every operation is a transfer.
@@ -178,6 +255,7 @@ impl PreparedBatch {
                 self.controls.push(*control);
             }
         }
+        self.reference_ends.push(self.references.len() as u32);
     }
 
     /// Records that an operator sent these operations over TLS.
@@ -193,6 +271,7 @@ impl PreparedBatch {
     pub fn push_proposed(&mut self) {
         self.has_others = true;
         self.operations.push(Prepared::Proposed);
+        self.reference_ends.push(self.references.len() as u32);
     }
 
     #[inline]
@@ -206,11 +285,13 @@ impl PreparedBatch {
             TransferKind::Void { reason, .. } => (Kind::Void, u32::from_le_bytes(reason.0)),
             TransferKind::Expire { .. } => (Kind::Expire, 0),
             TransferKind::Note => (Kind::Note, 0),
-            TransferKind::Return { original, .. } => {
+            TransferKind::Return { original, reason } => {
+                self.return_reasons.push(*reason);
                 self.originals.push(*original);
                 (Kind::Return, self.originals.len() as u32 - 1)
             }
         };
+        (self.references).extend_from_slice(transfer.reference.as_bytes());
         prefetch_beyond(&self.operations);
         self.operations.push(Prepared::Transfer(PreparedTransfer {
             id: transfer.id,
@@ -240,7 +321,7 @@ mod tests {
     use mendlog_base::Position;
 
     use super::*;
-    use crate::{BankId, Caller, Currency, EntryContext, Ledger, Lookahead, Outcome, Reference};
+    use crate::{BankId, Caller, Currency, EntryContext, Ledger, Lookahead, Outcome};
 
     #[test]
     fn a_transfer_moves_money_between_its_own_accounts_whatever_its_hints_say() {

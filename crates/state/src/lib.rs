@@ -15,12 +15,14 @@
 #![warn(missing_docs)]
 
 mod annotations;
+mod applied_batch;
 mod archive_marks;
 mod bank_index;
 mod catalog;
 mod checkpoint;
 mod client_table;
 mod cycles;
+mod decode;
 mod early_claims;
 mod entry;
 mod epoch;

@@ -12,15 +12,12 @@ use std::sync::Arc;
 use mendlog_base::{Head, Level};
 use mendlog_ledger::MacKey;
 use mendlog_receipt::{CompactRange, Frontier, Subtree, TreeHash};
-use mendlog_store::Batch;
 
 use super::segment::STORED_LEVEL;
 use super::{ReceiptSecret, TreeHead, TreeStart, TreeState};
-use crate::Entry;
+use crate::applied_batch::AppliedBatch;
 use crate::leaf::LeafHasher;
 use crate::open_segment::OpenSegment;
-use crate::outcome::OutcomeRecord;
-use crate::payload::visit_whole;
 use crate::work::STEP_BLOCKS;
 
 /// A task starts once this many blocks are queued, or sooner if a tree head is wanted or a segment
@@ -39,7 +36,7 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// One item of work for the hasher.
 enum Step {
     /// Add a batch, which is part of this segment.
-    Batch(Batch, Vec<OutcomeRecord>, Arc<OpenSegment>),
+    Batch(Arc<AppliedBatch>, Arc<OpenSegment>),
     /// Produce a [`TreeHead`] to be signed.
     Sign,
     /// The segment with this number has ended.
@@ -49,14 +46,9 @@ enum Step {
 impl Step {
     /// Gives `leaves` each entry that this step adds to the tree.
     fn push_entries(&self, leaves: &mut LeafHasher) {
-        let Self::Batch(batch, records, _) = self else {
-            return;
-        };
-        let mut records = records.iter();
-        visit_whole(batch.blocks(), |payload, attachment| {
-            let outcome = records.next().and_then(|record| record.outcome());
-            leaves.push(&Entry::whole(payload, attachment, outcome));
-        });
+        if let Self::Batch(applied, _) = self {
+            applied.visit(|view| leaves.push(&view.into_entry()));
+        }
     }
 }
 
@@ -170,8 +162,7 @@ impl TreeQueue {
     pub fn push(
         &mut self,
         parent: Head,
-        batch: &Batch,
-        records: Vec<OutcomeRecord>,
+        applied: Arc<AppliedBatch>,
         segment: &Arc<OpenSegment>,
         key: MacKey,
         level: Level,
@@ -184,10 +175,10 @@ impl TreeQueue {
         if level >= Level::FINALITY {
             start.masked_from.get_or_insert(parent.position + 1);
         }
-        self.blocks += batch.blocks().len();
-        self.steps
-            .push_back(Step::Batch(batch.clone(), records, segment.clone()));
-        if is_signing_point(parent, batch.head()) {
+        let head = applied.batch().head();
+        self.blocks += applied.batch().blocks().len();
+        self.steps.push_back(Step::Batch(applied, segment.clone()));
+        if is_signing_point(parent, head) {
             self.request_head();
         }
     }
@@ -224,7 +215,7 @@ impl TreeQueue {
             && let Some(step) = self.steps.pop_front()
         {
             match &step {
-                Step::Batch(batch, ..) => self.blocks -= batch.blocks().len(),
+                Step::Batch(applied, _) => self.blocks -= applied.batch().blocks().len(),
                 Step::Sign | Step::EndSegment(_) => self.urgent -= 1,
             }
             steps.push(step);
@@ -326,7 +317,8 @@ impl Task {
         // that ends the segment would come between them.
         let are_batches = |a: &Step, b: &Step| matches!((a, b), (Step::Batch(..), Step::Batch(..)));
         let hash = |steps: &[Step]| match &steps[0] {
-            Step::Batch(batch, _, segment) => {
+            Step::Batch(applied, segment) => {
+                let batch = applied.batch();
                 steps.iter().for_each(|step| step.push_entries(&mut leaves));
                 let first = batch.stamp().first - self.start.first;
                 let mut nodes = StoredNodes::default();

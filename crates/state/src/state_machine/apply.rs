@@ -15,7 +15,6 @@ use mendlog_ledger::{
 use mendlog_store::Damage;
 use parking_lot::{Mutex, RwLockWriteGuard};
 
-use super::decode::Decoded;
 use super::id_window::WindowUse;
 use super::late_claims::LateClaims;
 use super::resolve::IdSearchResult;
@@ -23,7 +22,9 @@ use super::results::{RequestResult, Results};
 use super::shared_ids::{self, SharedIds};
 use super::{Shared, State};
 use super::{account_table, id_window};
+use crate::applied_batch::AppliedBatch;
 use crate::catalog::Catalog;
+use crate::decode::Decoded;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::{Published, Resolved, StateMachine};
@@ -130,7 +131,7 @@ impl Writer {
     fn execute(
         &self,
         catalog: &Catalog,
-        decoded: &Decoded,
+        decoded: &Arc<Decoded>,
         mut search_result: IdSearchResult,
         locks: Option<(RwLockWriteGuard<State>, RwLockWriteGuard<Clients>)>,
     ) -> Vec<RequestResult> {
@@ -167,18 +168,12 @@ impl Writer {
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
         open.append_cycles(&state.ledger.take_closed_cycles());
+        let applied = AppliedBatch::new(decoded.clone(), results.records, results.recipients);
         if state.level >= Level::RECEIPTS
             && let Some(key) = state.ledger.key()
         {
             let tree = &mut self.shared.maintenance.lock().tree;
-            tree.push(
-                parent,
-                &decoded.batch,
-                results.records,
-                open,
-                key,
-                state.level,
-            );
+            tree.push(parent, Arc::new(applied), open, key, state.level);
         }
         self.shared.change_trackers.note_changes(&decoded.prepared);
         state.position = head.position;

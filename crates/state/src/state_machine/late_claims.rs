@@ -13,9 +13,9 @@ use std::sync::Arc;
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{Caller, Ledger, Prepared};
 
-use super::decode::{Decoded, Group};
 use super::resolve::IdSearchResult;
 use super::unshared_ids::UnsharedIds;
+use crate::decode::{Decoded, Group};
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 

@@ -19,7 +19,6 @@ mod apply;
 mod attachments;
 mod balances;
 mod deadlines;
-mod decode;
 mod duplicates;
 mod first_outcomes;
 mod forged_returns;

@@ -19,18 +19,18 @@ use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
 
 use super::Shared;
-use super::decode::{Decoded, Group};
 use super::shared_ids::{SharedIds, taken_before_raise};
 use super::unshared_ids::UnsharedIds;
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
+use crate::decode::{Decoded, Group};
 use crate::id_hashes::{LANES, hash_ids};
 use crate::index::Key;
 
 /// A decoded batch whose IDs have already been looked up on disk.
 pub struct Resolved {
-    pub(crate) decoded: Decoded,
+    pub(crate) decoded: Arc<Decoded>,
     pub(crate) search_result: IdSearchResult,
 }
 
@@ -90,7 +90,7 @@ impl StateMachine {
     /// Decodes a batch and looks its IDs up on disk. Resolving changes nothing, so it can run for
     /// many batches at once, well ahead of `apply`, and even for a batch that is never committed.
     pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
-        let decoded = Decoded::new(batch, &self.shared.accounts);
+        let decoded = Arc::new(Decoded::new(batch, &self.shared.accounts));
         let search_result = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
         Ok(Resolved {
             decoded,
@@ -101,7 +101,7 @@ impl StateMachine {
     /// Like [`resolve`](Self::resolve), but returns `None` instead of reading the disk or waiting
     /// for `apply`.
     pub fn try_resolve(&self, batch: Batch) -> Option<Resolved> {
-        let decoded = Decoded::new(batch, &self.shared.accounts);
+        let decoded = Arc::new(Decoded::new(batch, &self.shared.accounts));
         let catalog = self.catalog();
         let look_up = |keys: &[Key]| {
             catalog

@@ -5,10 +5,10 @@ use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Few, Position};
 use mendlog_ledger::{AccountId, Applied, Link, Outcome, Prepared, Side, StatementLink};
 
-use super::decode::{Decoded, Group};
 use crate::annotations::{AnnotationKey, Annotations, Closing};
 use crate::bank_index::Recipients;
 use crate::catalog::Catalog;
+use crate::decode::{Decoded, Group};
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 

@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{BankId, Caller, Ledger, Prepared, PreparedTransfer};
 
-use super::decode::{Decoded, Group};
 use crate::catalog::Catalog;
+use crate::decode::{Decoded, Group};
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;

@@ -15,10 +15,10 @@ use mendlog_base::Position;
 use mendlog_ledger::{Caller, Ledger, TransferId};
 use mendlog_store::Damage;
 
-use super::decode::{Decoded, Group};
 use super::shared_ids::{is_banks, sharing};
 use crate::StateMachine;
 use crate::catalog::Catalog;
+use crate::decode::{Decoded, Group};
 use crate::index::{AnyBankKey, Key};
 use crate::reader::LogReader;
 

@@ -1,4 +1,4 @@
-//! Decodes a batch into its requests and their operations.
+//! Decodes a batch into its requests and their operations, once for all the stages that read it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,6 +26,9 @@ pub(crate) struct Decoded {
     pub joint: BTreeMap<Position, JointRequest>,
     /// The first positions of the requests of transfers that an operator sent over TLS.
     pub authored: BTreeSet<Position>,
+    /// The positions, in order, of the entries that have more than `prepared` and `groups` keep: all
+    /// but the transfers that have no author and no annex.
+    pub unusual: Vec<Position>,
 }
 
 /// A group of operations that are applied together: one client request, or one entry that the
@@ -50,6 +53,7 @@ impl Decoded {
         let mut key_seed = None;
         let mut authored = BTreeSet::new();
         let mut joint = BTreeMap::new();
+        let mut unusual = Vec::new();
         prefetched(batch.blocks())
             .flat_map(payloads)
             .for_each(|payload| {
@@ -94,6 +98,13 @@ impl Decoded {
                             prepared.push(operation);
                         }
                         group.operations.end += 1;
+                        if operation.as_transfer().is_none()
+                            || !payload.author.is_empty()
+                            || !payload.long_reference.is_empty()
+                            || payload.piece.end() > 0
+                        {
+                            unusual.push(payload.position);
+                        }
                     }
                     _ => {
                         group = None;
@@ -120,7 +131,14 @@ impl Decoded {
             key_seed,
             joint,
             authored,
+            unusual,
         }
+    }
+
+    /// Whether no entry is malformed, so that an entry's offset is the index of its operation.
+    pub fn is_well_formed(&self) -> bool {
+        let grouped = self.groups.iter().map(|it| it.operations.len());
+        grouped.sum::<usize>() == self.entries()
     }
 
     /// Marks each group that has the same request ID as an earlier one in this batch.
