@@ -28,7 +28,6 @@ pub(crate) struct AppliedBatch {
 }
 
 /// One entry of an [`AppliedBatch`].
-#[expect(clippy::large_enum_variant, reason = "it is only passed on the stack")]
 pub(crate) enum EntryView<'a> {
     /// A transfer that ran, and has no author and no annex.
     Transfer(TransferView<'a>),
