@@ -245,7 +245,7 @@ impl Traffic {
         let reason = Reason::NONE;
         let (kind, amount) = match self.rng.u8(..20) {
             ..2 => (TransferKind::Void { hold, reason }, amount),
-            ..5 => (TransferKind::Post { hold }, self.rng.u64(1..=amount)),
+            2..5 => (TransferKind::Post { hold }, self.rng.u64(1..=amount)),
             _ => (TransferKind::Post { hold }, amount),
         };
         self.with_new_id(transfer(hold, kind, debit, credit, amount))
