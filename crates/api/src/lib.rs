@@ -2,10 +2,11 @@
 //! `proto/mendlog/v1/ledger.proto`. The server and the client both depend on this crate.
 //!
 //! The code is generated at build time. Each message `M` has an owned struct and an `MView` that
-//! borrows from the encoded bytes, and supports proto3 JSON through `serde`. Two modules are
-//! written by hand. [`id`] is the syntax of UUIDs, which the proto carries as text, and `json`
+//! borrows from the encoded bytes, and supports proto3 JSON through `serde`. A few modules are
+//! written by hand. [`id`] has the two forms of a UUID, [`compact`] reads compact feeds, and `json`
 //! refuses amounts with a decimal point.
 
+pub mod compact;
 pub mod id;
 mod json;
 mod unknown_fields;

@@ -24,9 +24,7 @@ const TOP_BITS: u64 = 0x8080_8080_8080_8080;
 #[inline(always)]
 pub fn put_branchless(out: &mut Vec<u8>, number: u64) {
     let last = (number | 1).ilog2() as usize / 7;
-    let mut word = number & 0x0fff_ffff | (number >> 28) << 32;
-    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-    word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let mut word = spread(number);
     if last >= 8 {
         // The ninth byte's top bit is the number's, which is also whether a tenth byte follows.
         let end = out.len() + last + 1;
@@ -38,6 +36,29 @@ pub fn put_branchless(out: &mut Vec<u8>, number: u64) {
     let end = out.len() + last + 1;
     out.extend_from_slice(&word.to_le_bytes());
     out.truncate(end);
+}
+
+/// Writes the encoding of `number` at the start of `out`, and returns its length. Like
+/// [`put_branchless`], it may overwrite bytes beyond that.
+#[inline(always)]
+pub fn write(out: &mut [u8; MAX_SIZE], number: u64) -> usize {
+    let last = (number | 1).ilog2() as usize / 7;
+    let goes_on = if last >= 8 {
+        out[8..].copy_from_slice(&[(number >> 56) as u8, 1]);
+        TOP_BITS
+    } else {
+        TOP_BITS & ((1 << (8 * last)) - 1)
+    };
+    out[..8].copy_from_slice(&(spread(number) | goes_on).to_le_bytes());
+    last + 1
+}
+
+/// Puts the lowest 56 bits of `number` in the low seven bits of each byte.
+#[inline(always)]
+fn spread(number: u64) -> u64 {
+    let mut word = number & 0x0fff_ffff | (number >> 28) << 32;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1
 }
 
 /// Does the same as [`take`], with no branch on the count of bytes.
@@ -117,6 +138,9 @@ mod tests {
                 put_branchless(&mut branchless, number);
             }
             assert_eq!(plain, branchless);
+            let mut written = [0; MAX_SIZE];
+            let length = write(&mut written, number);
+            assert_eq!(written[..length].repeat(3), plain);
             for place in 0..plain.len() {
                 for byte in [0, 1, 0x7f, 0x80, 0xff] {
                     let mut changed = [&plain[..], &[byte; 8]].concat();

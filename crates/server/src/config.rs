@@ -457,7 +457,7 @@ pub const PAGES_PER_TURN: usize = 4;
 
 /// A page with more entries than this is encoded on the offload thread. Encoding them takes about as
 /// long as waking that thread.
-pub const OFFLOAD_PAGE_ENTRIES: usize = 32;
+pub const OFFLOAD_PAGE_ENTRIES: usize = 512;
 
 /// How many feeds are woken in each [`FEED_TICK`]. This allows about 4,500 pages a second, which
 /// takes less than a tenth of a core.

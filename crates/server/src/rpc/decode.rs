@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
+use mendlog_api::id::Flaw as IdFlaw;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, Annex, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Original,
@@ -48,13 +49,33 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
 pub struct Transfers {
     pub request: Request,
     incarnation: Option<u64>,
+    has_binary_client_id: bool,
+}
+
+/// A write's ID, and the form in which its response must repeat the client ID.
+#[derive(Clone, Copy)]
+pub struct WriteName {
+    pub id: RequestId,
+    pub is_binary: bool,
+}
+
+impl From<RequestId> for WriteName {
+    fn from(id: RequestId) -> Self {
+        Self {
+            id,
+            is_binary: false,
+        }
+    }
 }
 
 impl Transfers {
-    /// The request's ID, and the call that makes it.
+    /// The request's name, and the call that makes it.
     #[inline]
-    pub fn into_call(self) -> (RequestId, Call) {
-        let id = self.request.id();
+    pub fn into_call(self) -> (WriteName, Call) {
+        let id = WriteName {
+            id: self.request.id(),
+            is_binary: self.has_binary_client_id,
+        };
         match self.incarnation {
             None => (id, Call::Write(self.request)),
             Some(named) => (id, Call::WriteInIncarnation(self.request, named)),
@@ -73,7 +94,11 @@ pub struct Origin {
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(origin: Origin, request: &api::CreateTransfersRequestView) -> Result<Transfers> {
     check_known(request)?;
-    let id = request_id(origin.caller, request.client_id, request.request_number)?;
+    let id = RequestId {
+        caller: origin.caller,
+        client: client_id(request.client_id, request.client_id_bytes)?,
+        number: request.request_number,
+    };
     let transfers = write_transfers(id, &request.transfers, request.long_references)?;
     if origin.may_be_outdated && !request.long_references {
         outdated_import::check(&transfers)?;
@@ -81,6 +106,7 @@ pub fn transfers(origin: Origin, request: &api::CreateTransfersRequestView) -> R
     Ok(Transfers {
         request: transfers,
         incarnation: request.incarnation,
+        has_binary_client_id: request.client_id.is_empty(),
     })
 }
 
@@ -257,14 +283,23 @@ fn write(id: RequestId, operations: &[Operation]) -> Result<Request> {
 
 /// Decodes the ID of a write.
 pub fn request_id(caller: Caller, client: &str, number: u64) -> Result<RequestId> {
-    let client = api::id::parse(client).ok_or_else(|| {
-        ConnectError::invalid_argument("client_id must be a UUID, with its hyphens")
-    })?;
     Ok(RequestId {
         caller,
-        client: ClientId(client),
+        client: client_id(client, &[])?,
         number,
     })
+}
+
+#[inline]
+fn client_id(text: &str, bytes: &[u8]) -> Result<ClientId> {
+    let id = api::id::from_either(text, bytes).map_err(|flaw| {
+        ConnectError::invalid_argument(match flaw {
+            IdFlaw::Text => "client_id must be a UUID, with its hyphens",
+            IdFlaw::Length => "client_id_bytes must have 16 bytes",
+            IdFlaw::Mismatch => "client_id_bytes must be the same UUID as client_id",
+        })
+    })?;
+    Ok(ClientId(id))
 }
 
 fn list<T, U>(
@@ -300,9 +335,15 @@ fn account(account: &api::AccountView) -> std::result::Result<Operation, Flaw> {
 }
 
 fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw> {
+    let kind = kind(transfer)?;
+    let id = api::id::from_either(transfer.id, transfer.id_bytes).map_err(|flaw| match flaw {
+        IdFlaw::Text => ".id must be a UUID, with its hyphens",
+        IdFlaw::Length => ".id_bytes must have 16 bytes",
+        IdFlaw::Mismatch => ".id_bytes must be the same UUID as id",
+    })?;
     Ok(Operation::Transfer(Transfer {
-        kind: kind(transfer)?,
-        id: TransferId(api::id::parse(transfer.id).ok_or(".id must be a UUID, with its hyphens")?),
+        kind,
+        id: TransferId(id),
         debit: AccountId(transfer.debit_account),
         credit: AccountId(transfer.credit_account),
         amount: transfer.amount,
@@ -318,9 +359,12 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
 fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw> {
     use api::TransferKind::*;
     let hold = || {
-        api::id::parse(transfer.hold_id)
-            .map(TransferId)
-            .ok_or(".hold_id must be the UUID of the hold to close")
+        let id = api::id::from_either(transfer.hold_id, transfer.hold_id_bytes);
+        id.map(TransferId).map_err(|flaw| match flaw {
+            IdFlaw::Text => ".hold_id must be the UUID of the hold to close",
+            IdFlaw::Length => ".hold_id_bytes must have 16 bytes",
+            IdFlaw::Mismatch => ".hold_id_bytes must be the same UUID as hold_id",
+        })
     };
     let reason = Reason::new(transfer.reason)
         .ok_or(".reason must be up to four capital letters or digits, such as AC04")?;
@@ -354,6 +398,8 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
     };
     if kind.closes().is_none() && !transfer.hold_id.is_empty() {
         Err(".hold_id must be set only on a post or a void")
+    } else if kind.closes().is_none() && !transfer.hold_id_bytes.is_empty() {
+        Err(".hold_id_bytes must be set only on a post or a void")
     } else if transfer.funding && !matches!(kind, TransferKind::Funding) {
         Err(".funding must be set only on an immediate transfer")
     } else if transfer.firm && !kind.is_firm() {

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use mendlog_ledger::{
     AccountState, Author, Credentials, Holder, MAX_PROPOSALS, PlacedHold, Proposal, Request,
-    RequestId,
 };
 use mendlog_replica::{Call, CallToken, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
@@ -23,6 +22,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::answer_queue::AnswerQueue;
 use super::coalesce::Coalescer;
+use super::decode::WriteName;
 use super::waiters::{Waiters, table_of};
 use super::{CallerContext, Shared};
 use crate::config::ABANDONED_READ_CHECK_PERIOD;
@@ -66,7 +66,7 @@ pub enum ReplyTo {
     /// To the task of a unary call.
     Call(oneshot::Sender<Answered>),
     /// To a `StreamTransfers` stream, tagged with the request's ID.
-    Stream(RequestId, Weak<AnswerQueue<(RequestId, Answered)>>),
+    Stream(WriteName, Weak<AnswerQueue<(WriteName, Answered)>>),
 }
 
 /// What a dispatcher keeps for a call until the replica replies. It stays on the client thread.

@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use buffa::{EnumValue, Message, SizeCache};
+use buffa::EnumValue;
 use connectrpc::{ConnectError, ErrorCode, PreEncoded};
 use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_ledger::{
-    Account, AccountState, Caller, Horizon, Operation, Original, Outcome, RequestId, Step,
-    Transfer, TransferId, TransferKind,
+    Account, AccountState, Caller, Horizon, Operation, Original, Outcome, Step, Transfer,
+    TransferId, TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
-use mendlog_state::feed::Page;
+use mendlog_state::feed::{Page, PageEncoder};
 use mendlog_state::{Entry, FirstUse, Repeat};
+
+use super::decode::WriteName;
 
 /// The gRPC error for a call that the replica rejected.
 pub fn refusal(refusal: Rejection) -> ConnectError {
@@ -41,18 +43,24 @@ pub fn mismatch() -> ConnectError {
     ConnectError::internal("the replica's reply does not fit the call")
 }
 
-/// The response to the write request `id`.
+/// The response to a write request.
 pub fn written(
-    id: RequestId,
+    name: impl Into<WriteName>,
     reply: Result<Reply, Rejection>,
 ) -> Result<api::WriteResponse, ConnectError> {
+    let WriteName { id, is_binary } = name.into();
+    let (client_id, client_id_bytes) = match is_binary {
+        true => (String::new(), id.client.0.to_be_bytes().to_vec()),
+        false => (api::id::format(id.client.0), Vec::new()),
+    };
     let (receipt, repeats) = match reply.map_err(refusal)? {
         Reply::Written(receipt) => (receipt, Vec::new()),
         Reply::Repeated(receipt, found) => (receipt, repeats(found)),
         _ => return Err(mismatch()),
     };
     Ok(api::WriteResponse {
-        client_id: api::id::format(id.client.0),
+        client_id,
+        client_id_bytes,
         request_number: id.number,
         first_position: receipt.first.0,
         outcomes: receipt.outcomes.iter().copied().map(outcome).collect(),
@@ -132,22 +140,11 @@ pub fn transfers(
     }
 }
 
-/// Encodes a page of a feed. Protobuf merges messages that follow each other, so each entry is
-/// written as a response of its own while it is in the processor's cache.
-pub fn page(page: Page, incarnation: u64) -> PreEncoded<api::ReadLogResponse> {
-    const USUAL_ENTRY_BYTES: usize = 144;
-    let mut bytes = Vec::with_capacity((page.entries.len() + 1) * USUAL_ENTRY_BYTES);
-    let mut sizes = SizeCache::new();
-    let mut part = api::ReadLogResponse::default();
-    for next in page.entries {
-        part.entries.push(entry(next));
-        part.encode_with_cache(&mut sizes, &mut bytes);
-        part.entries.clear();
-    }
-    part.through_position = page.through.0;
-    part.incarnation = incarnation;
-    part.encode_with_cache(&mut sizes, &mut bytes);
-    PreEncoded::from_bytes_unchecked(bytes)
+/// Encodes a page of a feed.
+pub fn page(page: &Page, incarnation: u64, is_compact: bool) -> PreEncoded<api::ReadLogResponse> {
+    let mut encoder = PageEncoder::new(is_compact);
+    page.entries.iter().for_each(|entry| encoder.push(entry));
+    PreEncoded::from_bytes_unchecked(encoder.finish(page.through, incarnation))
 }
 
 /// Encodes log entries.

@@ -46,6 +46,7 @@ pub struct Feed {
     /// The incarnation from which the consumer read the entries before the cursor. A restore of the
     /// ledger starts a new incarnation.
     incarnation: u64,
+    is_compact: bool,
     /// The feed's subscription to new entries. `None` unless the call set `follow`.
     subscription: Option<Subscription>,
     last_source: PageSource,
@@ -115,6 +116,7 @@ impl Feed {
             start: Position(request.after_position),
             times,
             incarnation: request.incarnation,
+            is_compact: request.compact,
             subscription,
             last_source,
             charge: None,
@@ -181,7 +183,8 @@ impl Feed {
     async fn encode(&self, page: Page) -> PreEncoded<api::ReadLogResponse> {
         let is_large = page.entries.len() > OFFLOAD_PAGE_ENTRIES;
         let incarnation = self.incarnation;
-        let encode = async move { encode::page(page, incarnation) };
+        let is_compact = self.is_compact;
+        let encode = async move { encode::page(&page, incarnation, is_compact) };
         if is_large {
             self.offload_thread.run(encode).await
         } else {

@@ -15,12 +15,11 @@ use std::task::{Context, Poll, ready};
 use connectrpc::{ConnectError, ErrorCode};
 use futures::{Stream, StreamExt};
 use mendlog_api as api;
-use mendlog_ledger::RequestId;
 
 use tokio::time::Sleep;
 
 use super::answer_queue::AnswerQueue;
-use super::decode::Transfers;
+use super::decode::{Transfers, WriteName};
 use super::dispatch::{Answered, Dispatcher, ReplyTo};
 use super::{CallerContext, encode};
 use crate::config::{
@@ -35,7 +34,7 @@ pub struct TransferStream<Requests> {
     requests: Option<Requests>,
     /// The bytes of memory quota that are reserved for the stream's unanswered requests.
     in_flight: usize,
-    answers: Arc<AnswerQueue<(RequestId, Answered)>>,
+    answers: Arc<AnswerQueue<(WriteName, Answered)>>,
     /// The first error, and the timer for the other requests' grace period.
     failure: Option<(ConnectError, Pin<Box<Sleep>>)>,
 }
@@ -125,9 +124,9 @@ impl<Requests: Stream<Item = Result<Transfers, ConnectError>> + Unpin> Stream
 
 /// Adds the request's number to an error's message, so that the client knows which of the stream's
 /// requests failed.
-fn with_request_number(id: RequestId, mut error: ConnectError) -> ConnectError {
+fn with_request_number(name: WriteName, mut error: ConnectError) -> ConnectError {
     error.message = error
         .message
-        .map(|message| format!("request {}: {message}", id.number));
+        .map(|message| format!("request {}: {message}", name.id.number));
     error
 }

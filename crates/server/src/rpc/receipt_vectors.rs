@@ -1046,6 +1046,61 @@ fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
 }
 
 #[test]
+fn a_page_of_either_form_has_the_entries_that_other_calls_show() {
+    use mendlog_api::entry::Operation::{Note, Transfer};
+
+    let mut entries = entries();
+    entries[1].annex = mendlog_ledger::Annex::new(&"€".repeat(35), &[0xab; 4096]).into();
+    for (index, entry) in entries.iter_mut().enumerate() {
+        entry.position = Position(entry.position.0 + (index * index) as u64);
+        entry.time = Timestamp(1 << 60 | (index as u64 / 3));
+        if let Some(request) = &mut entry.request {
+            request.client = ClientId(1 + index as u128 / 4);
+        }
+        if index % 3 == 2 {
+            entry.redact_for(Caller::Bank(BankId(2)));
+        }
+    }
+    let expected = mendlog_api::ReadLogResponse {
+        entries: encode::entries(entries.clone()),
+        through_position: 9000,
+        incarnation: 7,
+        ..Default::default()
+    };
+    let encoded = |is_compact| {
+        let mut encoder = mendlog_state::feed::PageEncoder::new(is_compact);
+        entries.iter().for_each(|entry| encoder.push(entry));
+        encoder.finish(Position(9000), 7)
+    };
+    let decode = |bytes: &[u8]| mendlog_api::ReadLogResponse::decode_from_slice(bytes).unwrap();
+    assert_eq!(decode(&encoded(false)), expected);
+
+    let bytes = encoded(true);
+    let view: mendlog_api::ReadLogResponseView =
+        buffa::DecodeOptions::new().decode_view(&bytes).unwrap();
+    let mut reader = mendlog_api::compact::PageReader::default();
+    let mut page = decode(&bytes);
+    let spell = |bytes: &mut Vec<u8>| {
+        let id = mendlog_api::id::from_bytes(&std::mem::take(bytes));
+        id.map(mendlog_api::id::format).unwrap_or_default()
+    };
+    for (entry, view) in page.entries.iter_mut().zip(view.entries.iter()) {
+        let heading = reader.read(view).unwrap();
+        entry.position = heading.position;
+        entry.time = heading.time;
+        entry.client_id = (heading.client_id.map(mendlog_api::id::format)).unwrap_or_default();
+        entry.client_id_bytes.clear();
+        entry.position_step = 0;
+        entry.time_step = 0;
+        if let Some(Transfer(transfer) | Note(transfer)) = &mut entry.operation {
+            transfer.id = spell(&mut transfer.id_bytes);
+            transfer.hold_id = spell(&mut transfer.hold_id_bytes);
+        }
+    }
+    assert_eq!(page, expected);
+}
+
+#[test]
 fn a_leaf_has_an_attachment_only_if_its_transfer_was_accepted() {
     let mut encoder = LeafEncoder::new(&SECRET, Some(Position(1)));
     let reference = "€".repeat(35);

@@ -10,13 +10,16 @@
 //!   subscribers to share.
 //! - [`Cursor`] is one consumer's position. It reads each page from either the tail or history,
 //!   without gaps between pages.
+//! - [`PageEncoder`] writes a page for the API.
 //!
 //! `docs/design/feeds.md` describes the design.
 
 mod cursor;
+mod encoder;
 mod tail;
 
 pub use cursor::Cursor;
+pub use encoder::PageEncoder;
 pub use tail::{Pushed, Tail, TailChunk};
 
 pub use crate::feed_pages::{Page, WINDOW_POSITIONS};

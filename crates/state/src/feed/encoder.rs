@@ -1,0 +1,105 @@
+//! Encodes a page of a feed as the API's `ReadLogResponse`.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{ClientId, RequestId};
+
+use crate::Entry;
+use crate::protobuf::{ENTRY_ROOM, IdForm, Message};
+
+/// Writes one page, an entry at a time.
+pub struct PageEncoder {
+    /// The page so far, and then room to write in.
+    buffer: Vec<u8>,
+    length: usize,
+    heading: HeadingEncoder,
+}
+
+/// Writes the fields that come before an entry's outcome.
+struct HeadingEncoder {
+    ids: IdForm,
+    /// In a compact page, the last entry's position and time, and the last client that was named.
+    previous: Option<(Position, Timestamp)>,
+    client: ClientId,
+}
+
+impl HeadingEncoder {
+    #[inline(always)]
+    fn write(
+        &mut self,
+        message: &mut Message,
+        position: Position,
+        time: Timestamp,
+        request: Option<&RequestId>,
+    ) {
+        let is_compact = self.ids == IdForm::Bytes;
+        match self.previous {
+            Some((last, last_time)) if last < position && last_time <= time => {
+                message.number(13, position - last);
+                message.number(14, time.0 - last_time.0);
+            }
+            _ => {
+                message.number(1, position.0);
+                message.number(2, time.0);
+            }
+        }
+        self.previous = is_compact.then_some((position, time));
+        // The client ID is nil if it was redacted because another bank sent the entry.
+        if let Some(request) = request.filter(|it| it.client.0 != 0) {
+            if !is_compact || request.client != self.client {
+                message.id(self.ids, [3, 12], request.client.0);
+            }
+            self.client = request.client;
+            message.number(4, request.number);
+        }
+    }
+}
+
+impl PageEncoder {
+    /// Begins a page. `is_compact` is `ReadLogRequest`'s `compact`.
+    pub fn new(is_compact: bool) -> Self {
+        Self {
+            buffer: Vec::new(),
+            length: 0,
+            heading: HeadingEncoder {
+                ids: if is_compact {
+                    IdForm::Bytes
+                } else {
+                    IdForm::Text
+                },
+                previous: None,
+                client: ClientId(0),
+            },
+        }
+    }
+
+    /// Appends an entry, which must have been redacted for its reader.
+    pub fn push(&mut self, entry: &Entry) {
+        let mut message = Message::new(room(&mut self.buffer, self.length, ENTRY_ROOM));
+        message.nested(1, |m| {
+            self.heading
+                .write(m, entry.position, entry.time, entry.request.as_ref());
+            let outcome = entry.result.as_ref().map(|result| result.1);
+            m.body(entry, outcome, entry.attachment(), self.heading.ids);
+            m.number(11, entry.annex.omitted() as u64);
+        });
+        self.length += message.length();
+    }
+
+    /// Ends the page, and returns its bytes.
+    pub fn finish(mut self, through: Position, incarnation: u64) -> Vec<u8> {
+        let mut message = Message::new(room(&mut self.buffer, self.length, 32));
+        message.number(2, through.0);
+        message.number(3, incarnation);
+        let length = self.length + message.length();
+        self.buffer[..length].to_vec()
+    }
+}
+
+/// Returns at least `room` bytes of `buffer`, from `start`.
+#[inline(always)]
+fn room(buffer: &mut Vec<u8>, start: usize, room: usize) -> &mut [u8] {
+    if buffer.len() < start + room {
+        buffer.resize(start + start / 2 + room, 0);
+    }
+    &mut buffer[start..]
+}

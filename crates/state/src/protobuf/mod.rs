@@ -1,0 +1,173 @@
+//! Writes the API's `Entry` message in protobuf, for the leaves of receipts and for feeds.
+//!
+//! Protobuf libraries do not promise identical bytes from one version to the next, and every replica
+//! must produce identical leaves for ever. So this module writes the bytes itself: fields in order
+//! of number, and no field that has its default value unless the field is `optional`. With
+//! [`IdForm::Text`], the bytes of an existing kind of entry must never change.
+//!
+//! The field numbers are those of `ledger.proto`.
+
+mod control;
+mod entry;
+
+use mendlog_base::varint;
+
+/// Protobuf's wire types.
+const VARINT: u64 = 0;
+const FIXED_64: u64 = 1;
+const LENGTH_DELIMITED: u64 = 2;
+
+/// The room that a [`Message`] needs for any entry. A nested message has less than 16 KiB.
+pub(crate) const ENTRY_ROOM: usize = 17 << 10;
+
+/// The room that a [`Message`] needs for an entry whose body is [plain](Message::plain_body).
+pub(crate) const PLAIN_ENTRY_ROOM: usize = 320;
+
+/// How a transfer's IDs are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum IdForm {
+    Text,
+    Bytes,
+}
+
+/// Writes the fields of a protobuf message at the start of a buffer. It panics if the buffer is too
+/// short, and may overwrite a few bytes beyond the message.
+pub(crate) struct Message<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+}
+
+impl<'a> Message<'a> {
+    /// Begins an empty message.
+    #[inline(always)]
+    pub fn new(buffer: &'a mut [u8]) -> Self {
+        Self { buffer, length: 0 }
+    }
+
+    /// How many bytes have been written.
+    #[inline(always)]
+    pub fn length(&self) -> usize {
+        self.length
+    }
+
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        self.buffer[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
+    }
+
+    #[inline(always)]
+    fn varint(&mut self, number: u64) {
+        let room = self.buffer[self.length..].first_chunk_mut();
+        self.length += varint::write(room.expect("the buffer has room"), number);
+    }
+
+    #[inline(always)]
+    fn tag(&mut self, field: u64, wire_type: u64) {
+        match field << 3 | wire_type {
+            tag @ ..0x80 => self.put(&[tag as u8]),
+            tag => self.put(&[tag as u8 | 0x80, (tag >> 7) as u8]),
+        }
+    }
+
+    #[inline(always)]
+    fn optional(&mut self, field: u64, number: Option<u64>) {
+        if let Some(number) = number {
+            self.tag(field, VARINT);
+            self.varint(number);
+        }
+    }
+
+    /// Appends a number, unless it is 0.
+    #[inline(always)]
+    pub fn number(&mut self, field: u64, number: impl Into<u64>) {
+        self.optional(field, Some(number.into()).filter(|&number| number != 0));
+    }
+
+    #[inline(always)]
+    fn fixed(&mut self, field: u64, number: u64) {
+        if number != 0 {
+            self.tag(field, FIXED_64);
+            self.put(&number.to_le_bytes());
+        }
+    }
+
+    #[inline(always)]
+    fn text(&mut self, field: u64, text: &[u8]) {
+        if !text.is_empty() {
+            self.tag(field, LENGTH_DELIMITED);
+            self.varint(text.len() as u64);
+            self.put(text);
+        }
+    }
+
+    /// Appends a UUID in the first field as text, or in the second as bytes, unless it is nil.
+    #[inline(always)]
+    pub fn id(&mut self, form: IdForm, [text, bytes]: [u64; 2], id: u128) {
+        match form {
+            IdForm::Text => self.text_id(text, id),
+            IdForm::Bytes if id != 0 => self.text(bytes, &id.to_be_bytes()),
+            IdForm::Bytes => {}
+        }
+    }
+
+    #[inline(always)]
+    fn text_id(&mut self, field: u64, id: u128) {
+        if id == 0 {
+            return;
+        }
+        self.text(field, &[b'-'; 36]);
+        let text = &mut self.buffer[self.length - 36..][..36];
+        let digits = hex_digits(id);
+        text[..8].copy_from_slice(&digits[..8]);
+        text[9..13].copy_from_slice(&digits[8..12]);
+        text[14..18].copy_from_slice(&digits[12..16]);
+        text[19..23].copy_from_slice(&digits[16..20]);
+        text[24..].copy_from_slice(&digits[20..]);
+    }
+
+    /// Appends a nested message, whose fields `write` appends.
+    #[inline(always)]
+    pub fn nested(&mut self, field: u64, write: impl FnOnce(&mut Self)) {
+        let start = self.begin_nested(field);
+        write(self);
+        self.end_nested(start);
+    }
+
+    /// Begins a nested message, and returns where its fields start.
+    #[inline(always)]
+    pub fn begin_nested(&mut self, field: u64) -> usize {
+        self.tag(field, LENGTH_DELIMITED);
+        // Reserve one byte for the length. A message of 128 bytes or more needs a second byte,
+        // which is inserted afterwards.
+        self.length += 1;
+        self.length
+    }
+
+    /// Ends the nested message whose fields began at `start`.
+    #[inline(always)]
+    pub fn end_nested(&mut self, start: usize) {
+        let length = self.length - start;
+        self.buffer[start - 1] = length as u8;
+        if length >= 0x80 {
+            assert!(length < 1 << 14, "the length fits in two bytes");
+            self.buffer.copy_within(start..self.length, start + 1);
+            self.buffer[start - 1] |= 0x80;
+            self.buffer[start] = (length >> 7) as u8;
+            self.length += 1;
+        }
+    }
+}
+
+/// The lower-case digits of `id`. It is written so that the compiler vectorizes it.
+#[inline(always)]
+fn hex_digits(id: u128) -> [u8; 32] {
+    let mut digits = [0; 32];
+    for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(id.to_be_bytes()) {
+        *pair = [byte >> 4, byte & 0xf];
+    }
+    for digit in &mut digits {
+        *digit += if *digit > 9 { b'a' - 10 } else { b'0' };
+    }
+    digits
+}
