@@ -217,7 +217,7 @@ impl<'a> Driver<'a> {
         let args = self.shared.args;
         let choice = WeightedIndex::new(senders.iter().map(|sender| sender.share))
             .expect("shares are positive");
-        let requests_a_second = choice.total_weight() * rate as f64 / f64::from(args.batch);
+        let requests_a_second = choice.total_weight() * rate as f64 / args.batch.mean();
         let mut random: SmallRng = rand::make_rng();
         let gap = |random: &mut SmallRng| {
             Duration::from_secs_f64((random.sample::<f64, _>(Exp1) / requests_a_second).min(1e9))
@@ -229,14 +229,14 @@ impl<'a> Driver<'a> {
             let now = self.start.elapsed();
             while due <= now && due < args.duration {
                 let sender = &senders[random.sample(&choice)];
+                let size = args.batch.draw(&mut random);
                 if self.backlog.get() < MAX_BACKLOG && now - due < args.cluster.deadline {
-                    self.backlog
-                        .update(|backlog| backlog + usize::from(args.batch));
-                    in_flight.push(self.request(sender, due));
+                    self.backlog.update(|backlog| backlog + size);
+                    in_flight.push(self.request(sender, due, size));
                 } else {
                     self.tally
                         .borrow_mut()
-                        .shed(due, args.batch.into(), args.cluster.deadline);
+                        .shed(due, size as u64, args.cluster.deadline);
                 }
                 due += gap(&mut random);
             }
@@ -244,7 +244,7 @@ impl<'a> Driver<'a> {
             loop {
                 tokio::select! {
                     biased;
-                    Some(()) = in_flight.next() => self.backlog.update(|backlog| backlog - usize::from(args.batch)),
+                    Some(size) = in_flight.next() => self.backlog.update(|backlog| backlog - size),
                     () = &mut ticked => break,
                 }
             }
@@ -257,12 +257,13 @@ impl<'a> Driver<'a> {
         let slots = senders
             .iter()
             .flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
+        let size = || args.batch.draw(&mut rand::rng());
         let keep_sending = async |sender| {
             // Treat the first requests as due at time zero. All `--in-flight` of them are then
             // sent, however long it takes to create them.
-            self.request(sender, Duration::ZERO).await;
+            self.request(sender, Duration::ZERO, size()).await;
             while self.start.elapsed() < args.duration {
-                self.request(sender, self.start.elapsed()).await;
+                self.request(sender, self.start.elapsed(), size()).await;
             }
         };
         slots
@@ -272,9 +273,9 @@ impl<'a> Driver<'a> {
             .await;
     }
 
-    async fn request(&self, sender: &Sender, due: Duration) {
+    /// Sends a request of `size` transfers, records what became of it, and returns `size`.
+    async fn request(&self, sender: &Sender, due: Duration, size: usize) -> usize {
         let args = self.shared.args;
-        let size = usize::from(args.batch);
         let transfers = self.workload.borrow_mut().request(
             size,
             sender.bank,
@@ -292,6 +293,7 @@ impl<'a> Driver<'a> {
         } else {
             tally.failed(due, now, size as u64, args.cluster.deadline);
         }
+        size
     }
 
     /// Sends `transfers`, and records their outcomes. Returns whether they were answered.

@@ -14,6 +14,7 @@ mod expected_balances;
 mod followers;
 mod readers;
 mod report;
+mod sizes;
 mod tally;
 mod workload;
 
@@ -29,6 +30,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use self::expected_balances::ExpectedBalances;
 use self::followers::Followers;
 use self::report::Report;
+use self::sizes::Sizes;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::Format;
@@ -54,9 +56,10 @@ pub struct Args {
     /// How long to measure
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_span)]
     duration: Duration,
-    /// Transfers in each request
-    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=10_000))]
-    batch: u16,
+    /// Transfers in each request, or several sizes with their shares of the requests, such as
+    /// 1:70,50:30
+    #[arg(long, default_value = "1")]
+    batch: Sizes,
     /// Clients, each with a connection of its own
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..))]
     clients: u16,
@@ -70,6 +73,9 @@ pub struct Args {
     /// Give transfers random (version 4) IDs with no date, instead of version 7 IDs
     #[arg(long)]
     random_ids: bool,
+    /// Give transfers random IDs that are named by their date, as a bank sends UETRs
+    #[arg(long, conflicts_with = "random_ids")]
+    uetrs: bool,
     /// Accounts to open and use
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(2..))]
     accounts: u32,

@@ -21,6 +21,7 @@ const BUSY_WARNING_PERCENT: u8 = 80;
 pub struct Report {
     offered_rate: Option<u64>,
     clients: u16,
+    /// The mean size of a request, rounded.
     batch: u16,
     accounts: u32,
     first_account: u64,
@@ -192,7 +193,7 @@ impl Report {
         Self {
             offered_rate: args.rate,
             clients: args.clients,
-            batch: args.batch,
+            batch: args.batch.mean().round() as u16,
             accounts: args.accounts,
             first_account: expected.first_account,
             seconds,

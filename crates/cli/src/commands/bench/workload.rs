@@ -31,6 +31,7 @@ pub struct Workload<'a> {
     holds: f64,
     payee_posts: bool,
     random_ids: bool,
+    uetrs: bool,
     attachment: Vec<u8>,
 }
 
@@ -47,6 +48,7 @@ impl<'a> Workload<'a> {
             holds: args.holds,
             payee_posts: args.payee_posts,
             random_ids: args.random_ids,
+            uetrs: args.uetrs,
             attachment: rand::random_iter()
                 .take(args.attachment_bytes.into())
                 .collect(),
@@ -74,10 +76,11 @@ impl<'a> Workload<'a> {
                 transfer.attachment = self.attachment.clone();
             }
         }
-        if self.random_ids {
+        if self.random_ids || self.uetrs {
             for transfer in &mut transfers {
                 transfer.id = uuid::Builder::from_random_bytes(self.random.random()).into_uuid();
-                transfer.created_at = None;
+                transfer.created_at = transfer.created_at.filter(|_| self.uetrs);
+                transfer.named_by_date = self.uetrs;
             }
         }
         transfers

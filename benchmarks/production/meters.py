@@ -1,0 +1,86 @@
+"""Reads, from outside the replicas, what each has used: processor time, its disk and its links."""
+
+import re
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from scheme import CLIENT_PORT, LINK_PORT, STORE_PORT, Scheme
+from volumes import run
+
+
+@dataclass
+class Thread:
+    """A thread's name without its number, and the nanoseconds for which it has run and waited for a core."""
+
+    name: str
+    ran: int
+    queued: int
+
+
+@dataclass
+class Reading:
+    """One replica's counters at one moment."""
+
+    metrics: dict[str, float]
+    threads: dict[str, Thread]
+    user_ticks: int
+    kernel_ticks: int
+    written: int
+    read: int
+
+
+@dataclass
+class Sample:
+    """The counters of the replicas that are up, and the machine's own ticks by kind."""
+
+    time: float
+    replicas: dict[int, Reading]
+    ticks: list[int]
+
+
+def threads(pid: int) -> dict[str, Thread]:
+    found = {}
+    for task in Path(f"/proc/{pid}/task").glob("*"):
+        try:
+            ran, queued, _ = map(int, (task / "schedstat").read_text().split())
+            found[task.name] = Thread(re.sub(r"[-\d]*\n", "", (task / "comm").read_text()), ran, queued)
+        except OSError:
+            continue  # The thread has just ended.
+    return found
+
+
+def read_replica(scheme: Scheme, replica: int) -> Reading:
+    pid = scheme.running[replica].pid
+    user, kernel = map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
+    if scheme.volumes:
+        written, read = scheme.volumes[replica].traffic()
+    else:
+        io = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+        written, read = int(io["write_bytes"]), int(io["read_bytes"])
+    return Reading(scheme.metrics(replica), threads(pid), user, kernel, written, read)
+
+
+def sample(scheme: Scheme) -> Sample:
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    return Sample(time.monotonic(), {replica: read_replica(scheme, replica) for replica in scheme.running}, ticks)
+
+
+def link_bytes(scheme: Scheme) -> Counter[str]:
+    """The bytes that the open connections have carried, for each direction of each kind of link."""
+    total: Counter[str] = Counter()
+    for digits, details in re.findall(r":(\d+)\s*\n(.*)", run("ss", "-tinH", "dst", scheme.host)):
+        port = int(digits)
+        counts = {name: int(count) for name, count in re.findall(r"bytes_(\w+):(\d+)", details)}
+        if port // 100 == LINK_PORT // 100:
+            caller, callee = (f"site {replica // 2}" for replica in divmod(port - LINK_PORT, 10))
+        elif port // 100 == CLIENT_PORT // 100:
+            caller, callee = "banks", "replicas"
+        elif port == STORE_PORT:
+            caller, callee = "replicas", "store"
+        else:
+            continue
+        total[f"{caller} to {callee}"] += counts.get("sent", 0)
+        total[f"{callee} to {caller}"] += counts.get("received", 0)
+    return total

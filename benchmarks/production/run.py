@@ -1,0 +1,161 @@
+#!/usr/bin/env python3
+"""Runs the main job as a real scheme would, checks every answer, and prints where the time went.
+
+Six replicas have TLS, an S3 archive in a slow store, and default settings. Their three sites are 20 ms apart, and one
+is down. 900 uneven banks send UETRs, mostly as holds and their posts, and follow their feeds.
+It exits with 1 if an answer was wrong or could not be checked.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+import meters
+import report
+from scheme import CLIENT_PORT, REPLICAS, Scheme
+from volumes import Volume
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+RELEASE = REPOSITORY / "target/release"
+BUILD = "cargo build --release --locked --package mendlog --bins --example surroundings"
+ID_FLAGS = {"uetr": ["--uetrs"], "undated": ["--random-ids"], "ordered": []}
+# The load runs for this long before its costs are counted. Its waits count from the start.
+SETTLING_SECONDS = 2
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--rate", type=int, default=1_000_000, help="entries a second")
+    add("--seconds", type=int, default=140, help="how long the load lasts")
+    add("--accounts", type=int, default=10_000_000, help="accounts, dealt out evenly among the banks")
+    add("--banks", type=int, default=900, help="banks, each with a connection and a feed")
+    add("--batch", default="1:50,8:30,50:17,400:3", help="sizes of requests, with their shares")
+    add("--ids", choices=ID_FLAGS, default="uetr", help="the kind of transfer ID")
+    add("--no-feeds", action="store_true", help="no bank follows its feed")
+    add("--near", action="store_true", help="send every call to the primary's site")
+    add("--site-returns-at", type=int, metavar="SECOND", help="start the lost site again under the load")
+    add("--primary-fails-at", type=int, metavar="SECOND", help="begin with all sites up, and then lose the primary's")
+    add("--round-trip-ms", type=int, default=20, help="between sites")
+    add("--put-ms", type=int, default=150, help="how long the store takes for a put")
+    add("--get-ms", type=int, default=30, help="how long the store takes for a get")
+    add("--disk", type=int, nargs=2, metavar=("WRITE", "READ"), help="give each replica a volume of these MB/s (root)")
+    add("--data", type=Path, default=REPOSITORY / "target", help="where the replicas' data goes without --disk")
+    add("--geometry", default="standard", help="as for `mendlog format`")
+    add("--start-flag", action="append", default=[], metavar="FLAG", help="give this to every replica")
+    add("--threads", type=int, default=8, help="threads that make the load")
+    add("--binary", type=Path, help="the replicas' program, if not this checkout's")
+    add("--load-binary", type=Path, default=RELEASE / "mendlog", help="the program that makes the load")
+    add("--surroundings", type=Path, default=RELEASE / "examples/surroundings", help="the store and the links")
+    add("--no-build", action="store_true", help=f"do not run `{BUILD}` first")
+    add("--timeline", action="store_true", help="also print a line for each second")
+    add("--profile", type=Path, metavar="DIR", help="record the primary and a distant backup there, with perf")
+    arguments = parser.parse_args()
+    if arguments.seconds < SETTLING_SECONDS + 3:
+        parser.error(f"--seconds must be at least {SETTLING_SECONDS + 3}")
+    return arguments
+
+
+def start_load(scheme: Scheme, arguments: argparse.Namespace, doors: list[int]) -> subprocess.Popen[bytes]:
+    """Starts `mendlog bench`, and returns once it is sending payments."""
+    load = scheme.spawn(
+        "load",
+        *(arguments.load_binary, "bench", "--json", *scheme.tls("operator"), f"--bank-certs={scheme.root}/certs"),
+        "--addresses=" + ",".join(f"{scheme.host}:{CLIENT_PORT + replica}" for replica in doors),
+        *(f"--rate={arguments.rate}", f"--duration={arguments.seconds}s", f"--batch={arguments.batch}"),
+        *(f"--banks={arguments.banks}", f"--clients={arguments.banks}", "--client-skew=1.3"),
+        *(f"--accounts={arguments.accounts}", "--account-skew=1", "--holds=0.75", *ID_FLAGS[arguments.ids]),
+        *([] if arguments.no_feeds else [f"--followers={arguments.banks}"]),
+        *(f"--threads={arguments.threads}", "--deadline=60s"),
+    )
+    scheme.until(lambda: load.poll() is not None or scheme.metrics(doors[0]).get("open_holds"))
+    if load.poll() is not None:
+        raise ChildProcessError("the load did not start")
+    return load
+
+
+def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
+    """Runs the load, and prints the report. Returns whether every answer was right."""
+    scheme.until(lambda: scheme.primary() is not None)
+    primary = scheme.primary() or 0
+    lost = (primary // 2 + 2) % 3
+    if arguments.primary_fails_at is None:
+        scheme.kill_site(lost)
+    load = start_load(scheme, arguments, [it for it in scheme.running if not arguments.near or it // 2 == primary // 2])
+
+    began = time.monotonic()
+    samples = []
+    links: list[Counter[str]] = []
+    for second in range(arguments.seconds):
+        time.sleep(max(began + second - time.monotonic(), 0))
+        scheme.expect_alive()
+        samples.append(meters.sample(scheme))
+        if second in (SETTLING_SECONDS, arguments.seconds - 1):
+            links.append(meters.link_bytes(scheme))
+        if second == SETTLING_SECONDS and arguments.profile:
+            profile(scheme, primary, arguments.profile, arguments.seconds - 1 - second)
+        if second == arguments.primary_fails_at:
+            lost = (scheme.primary() or 0) // 2
+            scheme.kill_site(lost)
+        if second == arguments.site_returns_at:
+            for replica in (2 * lost, 2 * lost + 1):
+                scheme.start(replica)
+    primary = scheme.primary() or 0
+
+    status = load.wait()
+    results = json.loads((scheme.root / "load.out").read_text())
+    if arguments.timeline:
+        report.print_timeline(samples, results)
+    report.print_replicas(samples[SETTLING_SECONDS:], primary)
+    report.print_summary(samples[SETTLING_SECONDS:], links[1] - links[0], results)
+    return status == 0
+
+
+def profile(scheme: Scheme, primary: int, directory: Path, seconds: int) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    distant = next(replica for replica in scheme.running if replica // 2 != primary // 2)
+    for name, replica in (("primary", primary), ("backup", distant)):
+        target = [f"--output={directory}/{name}.perf", f"--pid={scheme.running[replica].pid}"]
+        scheme.spawn("perf", "perf", "record", "--freq=999", "--event=cpu-clock", *target, "--", "sleep", seconds)
+
+
+def print_logs(root: Path) -> None:
+    for log in sorted(root.glob("*.log")):
+        print(f"{log.name}:", *log.read_text().splitlines()[-8:], sep="\n  ", file=sys.stderr)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if not arguments.no_build:
+        subprocess.run(BUILD.split(), cwd=REPOSITORY, check=True)
+    for name in [name for name in os.environ if name.startswith("MENDLOG_")]:
+        del os.environ[name]
+    with ExitStack() as cleanup:
+        directory = tempfile.TemporaryDirectory(prefix="production-", dir=arguments.data)
+        root = Path(cleanup.enter_context(directory)).resolve()
+        scheme = Scheme(cleanup, root, arguments.binary or RELEASE / "mendlog", arguments.banks, arguments.start_flag)
+        is_right = False
+        try:
+            for replica in REPLICAS if arguments.disk else ():
+                scheme.volumes[replica] = Volume(cleanup, root / str(replica))
+                scheme.volumes[replica].limit(*arguments.disk)
+            scheme.surround(arguments.surroundings, arguments.round_trip_ms, arguments.get_ms, arguments.put_ms)
+            scheme.found(arguments.geometry)
+            is_right = measure(scheme, arguments)
+        finally:
+            if not is_right:
+                print_logs(root)
+    return 0 if is_right else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,118 @@
+"""Six replicas with TLS and an S3 archive, in three distant sites, all on this machine's loopback."""
+
+import http.client
+import os
+import re
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from volumes import Volume, run
+
+REPLICAS = range(6)
+CLIENT_PORT, PEER_PORT, HTTP_PORT, LINK_PORT, STORE_PORT = 7400, 7500, 7600, 7700, 7800
+
+
+@dataclass
+class Scheme:
+    """The cluster and its surroundings. `cleanup` ends every process, and the files are under `root`."""
+
+    cleanup: ExitStack
+    root: Path
+    binary: Path
+    banks: int
+    start_flags: list[str]
+    host: str = f"127.202.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+    volumes: dict[int, Volume] = field(default_factory=dict)
+    running: dict[int, subprocess.Popen[bytes]] = field(default_factory=dict)
+
+    def spawn(self, name: str, *words: object) -> subprocess.Popen[bytes]:
+        """Starts a process, whose output goes to files of that name."""
+        with (self.root / f"{name}.out").open("ab") as output, (self.root / f"{name}.log").open("ab") as errors:
+            child = subprocess.Popen(list(map(str, words)), stdin=subprocess.PIPE, stdout=output, stderr=errors)
+        self.cleanup.callback(child.wait)
+        self.cleanup.callback(child.kill)
+        return child
+
+    def surround(self, program: Path, round_trip_ms: int, get_ms: int, put_ms: int) -> None:
+        """Starts the store, and the links between sites."""
+        distant = [(one, other) for one in REPLICAS for other in REPLICAS if one // 2 != other // 2]
+        links = [end for one, other in distant for end in (self.route(one, other), self.route(other, other))]
+        delays = [f"--round-trip-ms={round_trip_ms}", f"--get-ms={get_ms}", f"--put-ms={put_ms}"]
+        self.spawn("surroundings", program, f"--store={self.host}:{STORE_PORT}", *delays, *links)
+        self.until(lambda: "ready" in (self.root / "surroundings.out").read_text())
+        (self.root / "keys").write_text("aws_access_key_id=bench\naws_secret_access_key=bench\n")
+
+    def found(self, geometry: str) -> None:
+        """Formats and starts every replica, and waits until they all serve."""
+        names = ["--cluster=bench", "--replicas=6", f"--hosts={self.host}", f"--banks=1-{self.banks}"]
+        run(self.binary, "certs", f"--dir={self.root}/certs", *names)
+        self.start_flags.append(f"--geometry={geometry}")
+        for replica in REPLICAS:
+            run(self.binary, "format", *self.identity(replica), "--replicas=6", f"--geometry={geometry}")
+        for replica in REPLICAS:
+            self.start(replica)
+        self.until(lambda: all(self.metrics(replica).get("ready") for replica in REPLICAS))
+
+    def start(self, replica: int) -> None:
+        volume = self.volumes.get(replica)
+        join = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', volume.group] if volume else []
+        self.running[replica] = self.spawn(
+            f"replica-{replica}",
+            *(*join, self.binary, "start", *self.identity(replica), *self.tls(f"replica-{replica}")),
+            "--peers=" + ",".join(self.route(replica, peer) for peer in REPLICAS),
+            *(f"--listen={self.host}:{CLIENT_PORT + replica}", f"--http={self.host}:{HTTP_PORT + replica}"),
+            f"--archive=s3://ledger/bench?endpoint=http://{self.host}:{STORE_PORT}&credentials={self.root}/keys",
+            *self.start_flags,
+        )
+
+    def kill_site(self, site: int) -> None:
+        for replica in (2 * site, 2 * site + 1):
+            process = self.running.pop(replica)
+            process.kill()
+            process.wait()
+
+    def primary(self) -> int | None:
+        return next((it for it in self.running if self.metrics(it).get('role{role="primary"}')), None)
+
+    def route(self, caller: int, peer: int) -> str:
+        """The address at which one replica reaches another."""
+        is_near = caller // 2 == peer // 2
+        return f"{self.host}:{PEER_PORT + peer if is_near else LINK_PORT + 10 * caller + peer}"
+
+    def identity(self, replica: int) -> list[str]:
+        home = self.volumes[replica].path if self.volumes else self.root / str(replica)
+        return [f"--data={home}/data", "--cluster=bench", f"--replica={replica}"]
+
+    def tls(self, holder: str) -> list[str]:
+        certs = self.root / "certs"
+        return [f"--tls-ca={certs}/ca.pem", f"--tls-cert={certs}/{holder}.pem", f"--tls-key={certs}/{holder}.key"]
+
+    def metrics(self, replica: int) -> dict[str, float]:
+        """A replica's metrics, without their common prefix and labels. It is empty if the replica does not answer."""
+        connection = http.client.HTTPConnection(self.host, HTTP_PORT + replica, timeout=1)
+        try:
+            connection.request("GET", "/metrics")
+            page = connection.getresponse().read().decode()
+        except (OSError, http.client.HTTPException):
+            return {}
+        finally:
+            connection.close()
+        page = re.sub(r'cluster="bench",replica="\d",?', "", page).replace("{}", "")
+        return {name: float(value) for name, value in re.findall(r"^mendlog_(.*) (\S+)$", page, re.MULTILINE)}
+
+    def until(self, condition: Callable[[], object], seconds: float = 300) -> None:
+        deadline = time.monotonic() + seconds
+        while not condition():
+            self.expect_alive()
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"still waiting after {seconds} s")
+            time.sleep(0.05)
+
+    def expect_alive(self) -> None:
+        for replica, process in self.running.items():
+            if process.poll() is not None:
+                raise ChildProcessError(f"replica {replica} exited with {process.returncode}")
