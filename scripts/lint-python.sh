@@ -9,4 +9,5 @@ venv=$PWD/target/lint
 "$venv/bin/pip" install --quiet --disable-pip-version-check --constraint clients/python/test-constraints.txt ruff==0.17.9 mypy==2.5.0
 
 "$venv/bin/ruff" check --no-cache
-"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" benchmarks/production/*.py testing/gray/*.py testing/scale/*.py examples/iso20022/{demo,local_scheme}.py scripts/planted-bugs.py
+"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" testing/gray/*.py testing/scale/*.py examples/iso20022/{demo,local_scheme}.py scripts/planted-bugs.py
+"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" benchmarks/production/*.py

@@ -64,6 +64,24 @@ async fn a_closed_loop_counts_just_what_is_in_the_log_and_can_use_its_accounts_a
 }
 
 #[tokio::test]
+async fn uetrs_in_requests_of_mixed_sizes_are_sent_at_the_rate_and_named_by_their_dates() {
+    let cluster = Cluster::of(1).await;
+    let line = "bench --rate 2000 --duration 2s --batch 1:3,9:1 --uetrs --clients 2 --accounts 10";
+
+    let report = json_of(&cluster, line);
+
+    let answered = report["answered"].as_u64().unwrap();
+    assert!((3000..5000).contains(&answered), "{report}");
+    assert_eq!((&report["batch"], &report["wrong"]), (&3.into(), &0.into()));
+    let log = crate::archive::read_log(&cluster.client(), 0)
+        .await
+        .unwrap();
+    let transfers = log.iter().filter_map(|entry| entry.transfer());
+    let uetrs = transfers.filter(|it| it.named_by_date && it.id.get_version_num() == 4);
+    assert_eq!(uetrs.count() as u64, answered);
+}
+
+#[tokio::test]
 async fn a_stream_with_more_under_way_than_a_replica_takes_at_once_has_each_answered_and_logged_once()
  {
     let cluster = Cluster::of(1).await;

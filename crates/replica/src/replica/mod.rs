@@ -25,6 +25,7 @@ mod life_cycle;
 mod moving;
 mod open;
 mod opening_peers;
+pub mod progress;
 mod replication;
 mod requests;
 mod roster;

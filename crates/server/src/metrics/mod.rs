@@ -8,6 +8,7 @@ mod events;
 mod feeds;
 mod growth;
 mod queues;
+mod stages;
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -29,6 +30,8 @@ use feeds::FeedMetrics;
 pub use feeds::PageSource;
 use growth::Growth;
 pub use queues::{QueueMeter, QueueName, Queues};
+pub use stages::StageTimer;
+use stages::Stages;
 
 /// Everything that one replica's server measures. All its threads share one.
 pub struct Metrics {
@@ -40,6 +43,8 @@ pub struct Metrics {
     pub feeds: FeedMetrics,
     /// The depth and delay of the server's queues.
     pub queues: Queues,
+    /// How long batches take to pass each stage.
+    pub stages: Stages,
     /// Connections to either port that failed their handshake.
     pub refused_connections: AtomicU64,
     /// The growth of the data on the disk.
@@ -56,6 +61,7 @@ impl Default for Metrics {
             callers: Callers::default(),
             feeds: FeedMetrics::default(),
             queues: Queues::default(),
+            stages: Stages::default(),
             refused_connections: AtomicU64::new(0),
             growth: Mutex::default(),
             events: Mutex::default(),

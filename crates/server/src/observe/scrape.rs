@@ -163,6 +163,7 @@ pub fn scrape(monitor: &Monitor, status: &Status, banks: BankLabels) -> String {
     banks::headroom(&mut page, status, banks);
     banks::undated_ids(&mut page, status, banks);
     monitor.metrics.calls.register(&mut page.0);
+    monitor.metrics.stages.register(&mut page.0);
     monitor.metrics.feeds.register(&mut page.0);
 
     let mut text = String::new();

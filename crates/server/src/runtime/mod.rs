@@ -26,7 +26,7 @@ use crate::config::MAX_CALL_DELAY;
 use crate::disk::Writer;
 use crate::inbox::{Handle, Input};
 use crate::logged_denials::LoggedDenials;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, StageTimer};
 use crate::net::peers::Links;
 use crate::net::security::Security;
 use crate::rpc::{BUFFERED_CALLS, Replies};
@@ -49,6 +49,7 @@ pub struct Driver {
     writer: Writer,
     events: EventLog,
     inline_jobs: InlineJobs,
+    stages: StageTimer,
 
     retiring: Option<oneshot::Sender<()>>,
 }
@@ -74,6 +75,7 @@ impl Driver {
             replies,
             events: EventLog::new(metrics.clone()),
             inline_jobs: InlineJobs::default(),
+            stages: metrics.stages.timer(),
 
             retiring: None,
         })
@@ -119,6 +121,7 @@ impl Driver {
                 self.inbox.publish_denials(logged.clone());
             }
             self.perform(now, &mut effects);
+            self.stages.observe(now.instant, self.replica.progress());
             if self.replica.watermark().get() != watermark {
                 watermark = self.replica.watermark().get();
                 self.inbox.publish_watermark(watermark);
