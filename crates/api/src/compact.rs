@@ -33,8 +33,8 @@ impl PageReader {
             self.position = self.position.checked_add(entry.position_step)?;
             self.time = self.time.checked_add(entry.time_step)?;
         }
-        if !entry.client_id.is_empty() || !entry.client_id_bytes.is_empty() {
-            self.client_id = Some(id::from_either(entry.client_id, entry.client_id_bytes).ok()?);
+        if !entry.client_id.is_empty() || !entry.binary_client_id.is_empty() {
+            self.client_id = Some(id::from_either(entry.client_id, entry.binary_client_id).ok()?);
         }
         let client_id = match entry.request_number {
             0 => None,

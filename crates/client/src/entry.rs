@@ -6,10 +6,10 @@ use std::fmt;
 use std::ops::Range;
 
 use mendlog_api as api;
+use mendlog_api::compact::PageReader;
 use serde::Serialize;
 use uuid::Uuid;
 
-use crate::transfer::id_from_wire;
 use crate::{Account, Control, Transfer, TransferKind};
 
 /// How many of the longest attachments one answer can have.
@@ -392,6 +392,11 @@ impl Entry {
     }
 
     pub(crate) fn from_wire(wire: &api::EntryView) -> Option<Self> {
+        Self::next_from_wire(wire, &mut PageReader::default())
+    }
+
+    fn next_from_wire(wire: &api::EntryView, page: &mut PageReader) -> Option<Self> {
+        let heading = page.read(wire)?;
         let operation = match &wire.operation {
             None => None,
             Some(api::entry::OperationView::Account(account)) => {
@@ -409,10 +414,10 @@ impl Entry {
         let name = |text: &str| (!text.is_empty()).then(|| text.to_owned());
         let outcome = wire.outcome.as_known();
         Some(Self {
-            position: wire.position,
-            time: wire.time,
+            position: heading.position,
+            time: heading.time,
             sender_bank: Some(wire.sender_bank).filter(|&bank| bank != 0),
-            client_id: id_from_wire(wire.client_id)?,
+            client_id: Uuid::from_u128(heading.client_id.unwrap_or(0)),
             request_number: wire.request_number,
             certificate_serial: wire.certificate_serial.to_owned(),
             operator_name: name(wire.operator_name),
@@ -425,7 +430,12 @@ impl Entry {
     }
 
     pub(crate) fn all_from_wire(wire: &[api::EntryView]) -> Option<Vec<Self>> {
-        wire.iter().map(Self::from_wire).collect()
+        let mut page = PageReader::default();
+        let mut entries = Vec::with_capacity(wire.len());
+        for entry in wire {
+            entries.push(Self::next_from_wire(entry, &mut page)?);
+        }
+        Some(entries)
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::link::{Failure, Link};
 use crate::route::{AnswerLatency, Retries, Route};
-use crate::transfer::nanos_since_1970;
+use crate::transfer::{IdForm, nanos_since_1970};
 use crate::{Entry, Error, Result};
 
 /// How long a feed may be silent before its replica is probed with a read.
@@ -209,7 +209,9 @@ impl Feed {
         let (_, stream) = match &mut self.open {
             Some(open) => open,
             closed => {
+                let services = link.open().await?;
                 let request = api::ReadLogRequest {
+                    compact: services.id_form() == IdForm::Bytes,
                     after_position: self.after,
                     incarnation: self.incarnation,
                     limit: self.remaining.unwrap_or(0),
@@ -220,10 +222,7 @@ impl Feed {
                     last_position: self.last.unwrap_or(0),
                     ..Default::default()
                 };
-                closed.insert((
-                    link.clone(),
-                    link.open().await?.ledger.read_log(request).await?,
-                ))
+                closed.insert((link.clone(), services.ledger.read_log(request).await?))
             }
         };
         if let Some(message) = stream.message().await? {

@@ -16,6 +16,7 @@
 mod incarnation;
 
 use std::error::Error as StdError;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -37,7 +38,7 @@ use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 pub(crate) use self::incarnation::Incarnation;
-use crate::transfer::id_to_wire;
+use crate::transfer::{IdForm, id_to_wire};
 use crate::{Error, Result, Tls};
 
 /// How often an idle connection is pinged. An unanswered ping closes the connection, which also
@@ -64,6 +65,9 @@ const MAX_ANSWER_BYTES: usize = 64 << 20;
 /// The most memory for one decoded response, in bytes. A full message of small entries takes many
 /// times its encoded size once decoded.
 const DECODED_LIMIT: usize = 256 << 20;
+
+/// From this level, every replica takes binary IDs and sends compact feeds.
+const BINARY_IDS_LEVEL: u32 = 6;
 
 /// A replica's `host:port`.
 #[derive(Clone, Debug)]
@@ -297,6 +301,8 @@ pub(crate) struct Services {
     pub certificate: Option<Vec<u8>>,
     /// The `trouble` text of the replica's last status.
     trouble: Mutex<String>,
+    /// The ledger's level in that status.
+    level: AtomicU32,
 }
 
 impl Services {
@@ -324,6 +330,7 @@ impl Services {
                 transport,
                 certificate,
                 trouble: Mutex::default(),
+                level: AtomicU32::new(0),
             };
             services.check_status().await?;
             Ok(Arc::new(services))
@@ -331,6 +338,15 @@ impl Services {
         timeout(limit, dial)
             .await
             .unwrap_or(Err(Failure::Silent(limit)))
+    }
+
+    /// The best form of IDs that the replica understands. The ledger's level decides, and not the
+    /// replica's release, because a proxy may pass each call to a different replica.
+    pub fn id_form(&self) -> IdForm {
+        match self.level.load(Relaxed) {
+            ..BINARY_IDS_LEVEL => IdForm::Text,
+            _ => IdForm::Bytes,
+        }
     }
 
     /// Whether the replica answers a status call, with a role other than `Recovering`.
@@ -355,6 +371,7 @@ impl Services {
     async fn role(&self) -> Result<Option<Role>, Failure> {
         let status = self.replica.get_status(GetStatusRequest::default()).await?;
         status.view().trouble.clone_into(&mut self.trouble.lock());
+        self.level.store(status.view().level, Relaxed);
         Ok(status.view().role.as_known())
     }
 }

@@ -19,10 +19,14 @@ use tokio::sync::mpsc;
 
 use crate::link::{Services, Transport};
 use crate::request::Request;
+use crate::transfer::IdForm;
 
 /// The request body of a stream. Sending never blocks. The buffer stays bounded because the batcher
 /// limits the number of requests in flight.
-pub(crate) struct Outbox(mpsc::UnboundedSender<Bytes>);
+pub(crate) struct Outbox {
+    pieces: mpsc::UnboundedSender<Bytes>,
+    id_form: IdForm,
+}
 
 /// The receiving half of a stream.
 pub(crate) type Answers = BidiRecvHalf<Incoming, WriteResponseView<'static>>;
@@ -43,7 +47,11 @@ pub(crate) async fn open(services: &Services) -> Result<(Outbox, Answers), Conne
     let stream = LedgerServiceClient::new(transport, services.ledger.config().clone())
         .stream_transfers()
         .await?;
-    Ok((Outbox(sender), stream.into_split().1))
+    let outbox = Outbox {
+        pieces: sender,
+        id_form: services.id_form(),
+    };
+    Ok((outbox, stream.into_split().1))
 }
 
 impl Outbox {
@@ -52,12 +60,12 @@ impl Outbox {
         let mut piece = Vec::new();
         for request in requests {
             piece.extend_from_slice(
-                &Envelope::data(request.transfers_to_wire().encode_to_bytes()).encode(),
+                &Envelope::data(request.transfers_to_wire(self.id_form).encode_to_bytes()).encode(),
             );
         }
         if !piece.is_empty() {
             // Ignore the error: if the stream has ended, its receiving half reports why.
-            let _ = self.0.send(piece.into());
+            let _ = self.pieces.send(piece.into());
         }
     }
 }

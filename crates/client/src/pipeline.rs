@@ -268,7 +268,7 @@ async fn hedge_transfers(route: &Route, slow: &Arc<Link>, request: Arc<Request>)
     let copy = |rival: Arc<Services>| async move {
         rival
             .ledger
-            .create_transfers(request.transfers_to_wire())
+            .create_transfers(request.transfers_to_wire(rival.id_form()))
             .await?;
         Ok(())
     };

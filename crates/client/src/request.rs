@@ -9,7 +9,7 @@ use mendlog_api as api;
 
 use uuid::Uuid;
 
-use crate::transfer::id_to_wire;
+use crate::transfer::{IdForm, id_to_wire};
 use crate::{Account, Change, Control, Proposal, Receipts, Transfer};
 
 /// Assigns a client's request numbers. The client ID is random, so an ID and number are never
@@ -103,14 +103,16 @@ impl Request {
     }
 
     /// Encodes a request of transfers. Panics for any other kind.
-    pub fn transfers_to_wire(&self) -> api::CreateTransfersRequest {
+    pub fn transfers_to_wire(&self, form: IdForm) -> api::CreateTransfersRequest {
         let Items::Transfers(transfers) = &self.items else {
             unreachable!("only transfers are streamed");
         };
+        let (client_id, binary_client_id) = form.encode(self.client_id);
         api::CreateTransfersRequest {
-            client_id: id_to_wire(self.client_id),
+            client_id,
+            binary_client_id,
             request_number: self.number,
-            transfers: transfers.iter().map(Transfer::to_wire).collect(),
+            transfers: transfers.iter().map(|it| it.to_wire_as(form)).collect(),
             long_references: true,
             incarnation: self.incarnation,
             ..Default::default()

@@ -447,7 +447,7 @@ impl Route {
                 Items::Transfers(_) => {
                     services
                         .ledger
-                        .create_transfers(request.transfers_to_wire())
+                        .create_transfers(request.transfers_to_wire(services.id_form()))
                         .await?
                 }
                 Items::Proposal(change) => {

@@ -317,6 +317,13 @@ impl Transfer {
     }
 
     pub(crate) fn to_wire(&self) -> api::Transfer {
+        self.to_wire_as(IdForm::Text)
+    }
+
+    pub(crate) fn to_wire_as(&self, form: IdForm) -> api::Transfer {
+        let (id, binary_id) = form.encode(self.id);
+        let hold = self.kind.hold_id().map(|id| form.encode(id));
+        let (hold_id, binary_hold_id) = hold.unwrap_or_default();
         let (kind, timeout_seconds) = match self.kind {
             TransferKind::Immediate => (api::TransferKind::Immediate, 0),
             TransferKind::Hold { timeout_seconds } => (api::TransferKind::Hold, timeout_seconds),
@@ -336,12 +343,14 @@ impl Transfer {
             | TransferKind::Note => Default::default(),
         };
         api::Transfer {
-            id: id_to_wire(self.id),
+            id,
+            binary_id,
             kind: kind.into(),
             debit_account: self.debit.0,
             credit_account: self.credit.0,
             amount: self.amount,
-            hold_id: self.kind.hold_id().map(id_to_wire).unwrap_or_default(),
+            hold_id,
+            binary_hold_id,
             timeout_seconds,
             linked: self.linked,
             firm: self.firm,
@@ -358,7 +367,7 @@ impl Transfer {
     }
 
     pub(crate) fn from_wire(wire: &api::TransferView) -> Option<Self> {
-        let hold_id = id_from_wire(wire.hold_id)?;
+        let hold_id = id_from_either(wire.hold_id, wire.binary_hold_id)?;
         let kind = match wire.kind.as_known()? {
             api::TransferKind::Immediate => TransferKind::Immediate,
             api::TransferKind::Hold => TransferKind::Hold {
@@ -373,7 +382,7 @@ impl Transfer {
             },
         };
         Some(Self {
-            id: id_from_wire(wire.id)?,
+            id: id_from_either(wire.id, wire.binary_id)?,
             kind,
             debit: AccountId(wire.debit_account),
             credit: AccountId(wire.credit_account),
@@ -423,6 +432,30 @@ pub(crate) fn nanos_since_1970(time: SystemTime) -> u64 {
 
 pub(crate) fn id_to_wire(id: Uuid) -> String {
     api::id::format(id.as_u128())
+}
+
+/// How the IDs of a request of transfers are sent.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum IdForm {
+    Text,
+    Bytes,
+}
+
+impl IdForm {
+    /// The values of an ID's text field and of its binary field.
+    pub fn encode(self, id: Uuid) -> (String, Vec<u8>) {
+        match self {
+            Self::Text => (id_to_wire(id), Vec::new()),
+            Self::Bytes => (String::new(), id.into_bytes().into()),
+        }
+    }
+}
+
+fn id_from_either(text: &str, bytes: &[u8]) -> Option<Uuid> {
+    match bytes {
+        [] => id_from_wire(text),
+        _ => Uuid::from_slice(bytes).ok(),
+    }
 }
 
 /// Parses an ID from a message. An empty string is the nil UUID.

@@ -11,6 +11,7 @@ from uuid import uuid4
 
 import grpc
 
+from mendlog._compact import expand
 from mendlog._errors import StaleCursor
 from mendlog._route import LEDGER, Attempts, Route, Silent, Untrusted, status_of
 from mendlog._threads import BackgroundReader
@@ -44,6 +45,7 @@ def _pages(route: Route, request: api.ReadLogRequest) -> Generator[api.ReadLogRe
     """The feed's messages. After a failure it resumes from the cursor in `request`, which the caller moves."""
     attempts = Attempts(route)
     first_failure: float | None = None
+    request.compact = True
     while True:
         link = route.link
         try:
@@ -68,7 +70,8 @@ def _pages(route: Route, request: api.ReadLogRequest) -> Generator[api.ReadLogRe
                     attempts.restart()
                 if (message := messages.take()) is None:
                     break
-                yield api.ReadLogResponse.FromString(message)
+                page = api.ReadLogResponse.FromString(message)
+                yield expand(page) if request.compact else page
                 attempts.restart()
                 first_failure = None
             if not request.follow:
@@ -79,6 +82,10 @@ def _pages(route: Route, request: api.ReadLogRequest) -> Generator[api.ReadLogRe
         finally:
             stream.cancel()
             messages.close()
+        if code == grpc.StatusCode.INVALID_ARGUMENT and request.compact:
+            # Release 0.5 does not know that field.
+            request.compact = False
+            continue
         if code == grpc.StatusCode.FAILED_PRECONDITION:
             raise StaleCursor(details)
         # A healthy replica can refuse the feed slowly, as when its archive hangs. Only a feed that follows the log

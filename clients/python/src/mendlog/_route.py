@@ -18,6 +18,7 @@ import grpc
 from google.protobuf.message import Message
 from grpc import StatusCode
 
+from mendlog._compact import BINARY_IDS_LEVEL, with_binary_ids
 from mendlog._errors import Denied, Error, Invalid, NotFound, Precondition, Unavailable
 from mendlog._hedge import HedgeBudget
 from mendlog._tls import Credentials, Tls
@@ -87,6 +88,7 @@ class Link:
         self.has_answered = False
         # The problem that the replica reported in its last status, if any.
         self.trouble = ""
+        self.takes_binary_ids = False
         # Use a private pool. In gRPC's shared one, a new channel would inherit an old one's reconnection
         # back-off.
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", MAX_ANSWER_BYTES)]
@@ -123,7 +125,14 @@ class Link:
             "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
         )
         self.trouble = status.trouble
+        self.takes_binary_ids = status.level >= BINARY_IDS_LEVEL
         return status
+
+    def encode(self, request: Message) -> bytes:
+        """A write's bytes, in the shortest form that the replica understands."""
+        if self.takes_binary_ids and isinstance(request, api.CreateTransfersRequest):
+            request = with_binary_ids(request)
+        return request.SerializeToString()
 
     def is_serving(self, timeout: float) -> bool:
         """Whether the replica is a primary or a backup, and reports no problem."""
@@ -250,7 +259,7 @@ class Hedge:
             rival.check_status(MAX_QUEUED)
             if ended.done():
                 return
-            copy = rival.send(self._method, self._request.SerializeToString(), MAX_ATTEMPT_TIMEOUT)
+            copy = rival.send(self._method, rival.encode(self._request), MAX_ATTEMPT_TIMEOUT)
             ended.add_done_callback(lambda _: copy.cancel())
             answer = copy.result()
             if not wait([ended], self._route.attempt_timeout * HEDGE_LEAD).done:
@@ -292,7 +301,7 @@ class Attempts:
                 link.check_status(self.timeout())
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
-                    encoded = request.SerializeToString()
+                    encoded = link.encode(request)
                     hedge = Hedge(self.route, link, LEDGER + method, request, self.least_timeout)
                     answered = answer.FromString(link.write(LEDGER + method, encoded, self.timeout(), self.due, hedge))
                 else:
@@ -321,6 +330,9 @@ class Attempts:
 
     def failed(self, link: Link, code: StatusCode, details: str | None) -> None:
         """Handles a failure by switching replicas or backing off. Raises if retrying is useless."""
+        if code == StatusCode.INVALID_ARGUMENT and link.takes_binary_ids:
+            # gRPC reconnects unseen, so the address may now have an older release. Ask before the next call.
+            link.has_answered = False
         if code in FINAL:
             raise FINAL[code](details)
         replicas = len(self.route.addresses)

@@ -96,7 +96,7 @@ pub fn transfers(origin: Origin, request: &api::CreateTransfersRequestView) -> R
     check_known(request)?;
     let id = RequestId {
         caller: origin.caller,
-        client: client_id(request.client_id, request.client_id_bytes)?,
+        client: client_id(request.client_id, request.binary_client_id)?,
         number: request.request_number,
     };
     let transfers = write_transfers(id, &request.transfers, request.long_references)?;
@@ -295,8 +295,8 @@ fn client_id(text: &str, bytes: &[u8]) -> Result<ClientId> {
     let id = api::id::from_either(text, bytes).map_err(|flaw| {
         ConnectError::invalid_argument(match flaw {
             IdFlaw::Text => "client_id must be a UUID, with its hyphens",
-            IdFlaw::Length => "client_id_bytes must have 16 bytes",
-            IdFlaw::Mismatch => "client_id_bytes must be the same UUID as client_id",
+            IdFlaw::Length => "binary_client_id must have 16 bytes",
+            IdFlaw::Mismatch => "binary_client_id must be the same UUID as client_id",
         })
     })?;
     Ok(ClientId(id))
@@ -336,10 +336,10 @@ fn account(account: &api::AccountView) -> std::result::Result<Operation, Flaw> {
 
 fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw> {
     let kind = kind(transfer)?;
-    let id = api::id::from_either(transfer.id, transfer.id_bytes).map_err(|flaw| match flaw {
+    let id = api::id::from_either(transfer.id, transfer.binary_id).map_err(|flaw| match flaw {
         IdFlaw::Text => ".id must be a UUID, with its hyphens",
-        IdFlaw::Length => ".id_bytes must have 16 bytes",
-        IdFlaw::Mismatch => ".id_bytes must be the same UUID as id",
+        IdFlaw::Length => ".binary_id must have 16 bytes",
+        IdFlaw::Mismatch => ".binary_id must be the same UUID as id",
     })?;
     Ok(Operation::Transfer(Transfer {
         kind,
@@ -359,11 +359,11 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
 fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw> {
     use api::TransferKind::*;
     let hold = || {
-        let id = api::id::from_either(transfer.hold_id, transfer.hold_id_bytes);
+        let id = api::id::from_either(transfer.hold_id, transfer.binary_hold_id);
         id.map(TransferId).map_err(|flaw| match flaw {
             IdFlaw::Text => ".hold_id must be the UUID of the hold to close",
-            IdFlaw::Length => ".hold_id_bytes must have 16 bytes",
-            IdFlaw::Mismatch => ".hold_id_bytes must be the same UUID as hold_id",
+            IdFlaw::Length => ".binary_hold_id must have 16 bytes",
+            IdFlaw::Mismatch => ".binary_hold_id must be the same UUID as hold_id",
         })
     };
     let reason = Reason::new(transfer.reason)
@@ -398,8 +398,8 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
     };
     if kind.closes().is_none() && !transfer.hold_id.is_empty() {
         Err(".hold_id must be set only on a post or a void")
-    } else if kind.closes().is_none() && !transfer.hold_id_bytes.is_empty() {
-        Err(".hold_id_bytes must be set only on a post or a void")
+    } else if kind.closes().is_none() && !transfer.binary_hold_id.is_empty() {
+        Err(".binary_hold_id must be set only on a post or a void")
     } else if transfer.funding && !matches!(kind, TransferKind::Funding) {
         Err(".funding must be set only on an immediate transfer")
     } else if transfer.firm && !kind.is_firm() {

@@ -49,7 +49,7 @@ pub fn written(
     reply: Result<Reply, Rejection>,
 ) -> Result<api::WriteResponse, ConnectError> {
     let WriteName { id, is_binary } = name.into();
-    let (client_id, client_id_bytes) = match is_binary {
+    let (client_id, binary_client_id) = match is_binary {
         true => (String::new(), id.client.0.to_be_bytes().to_vec()),
         false => (api::id::format(id.client.0), Vec::new()),
     };
@@ -60,7 +60,7 @@ pub fn written(
     };
     Ok(api::WriteResponse {
         client_id,
-        client_id_bytes,
+        binary_client_id,
         request_number: id.number,
         first_position: receipt.first.0,
         outcomes: receipt.outcomes.iter().copied().map(outcome).collect(),

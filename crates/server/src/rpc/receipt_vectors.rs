@@ -1089,12 +1089,12 @@ fn a_page_of_either_form_has_the_entries_that_other_calls_show() {
         entry.position = heading.position;
         entry.time = heading.time;
         entry.client_id = (heading.client_id.map(mendlog_api::id::format)).unwrap_or_default();
-        entry.client_id_bytes.clear();
+        entry.binary_client_id.clear();
         entry.position_step = 0;
         entry.time_step = 0;
         if let Some(Transfer(transfer) | Note(transfer)) = &mut entry.operation {
-            transfer.id = spell(&mut transfer.id_bytes);
-            transfer.hold_id = spell(&mut transfer.hold_id_bytes);
+            transfer.id = spell(&mut transfer.binary_id);
+            transfer.hold_id = spell(&mut transfer.binary_hold_id);
         }
     }
     assert_eq!(page, expected);

@@ -154,6 +154,7 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   private volatile Cursor cursor;
   private volatile boolean hasEnded;
   private Subscription subscription;
+  private boolean isCompact = true;
 
   Feed(Route route, long deadline, Query query) {
     this.route = route;
@@ -198,6 +199,9 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
             event instanceof Failure given
                 ? given
                 : Failure.of(Status.UNAVAILABLE.withDescription("it ended the feed"));
+        if (failure.status().getCode() == Status.Code.INVALID_ARGUMENT && stopBeingCompact()) {
+          continue;
+        }
         if (failure.status().getCode() == Status.Code.FAILED_PRECONDITION) {
           throw new MendlogException.StaleCursor(failure.describe());
         }
@@ -244,7 +248,7 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   }
 
   private Page take(Subscription stream, ReadLogResponse message) {
-    List<Entry> entries = Wire.map(message.getEntriesList(), Wire::decode);
+    List<Entry> entries = Wire.map(Compact.entries(message), Wire::decode);
     long last = entries.isEmpty() ? cursor.position : entries.get(entries.size() - 1).position();
     cursor = new Cursor(Math.max(last, message.getThroughPosition()), message.getIncarnation());
     stream.call.request(1);
@@ -256,9 +260,16 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
     if (subscription == null && !hasEnded) {
       var resumed =
           request.toBuilder().setAfterPosition(cursor.position).setIncarnation(cursor.incarnation);
-      subscription = new Subscription(route.link(), resumed.build());
+      subscription = new Subscription(route.link(), resumed.setCompact(isCompact).build());
     }
     return subscription;
+  }
+
+  /** Release 0.5 refuses a call with {@code compact}. Returns whether the feed was setting it. */
+  private synchronized boolean stopBeingCompact() {
+    boolean wasCompact = isCompact;
+    isCompact = false;
+    return wasCompact;
   }
 
   private synchronized void unsubscribe() {

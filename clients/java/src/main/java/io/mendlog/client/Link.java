@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.mendlog.v1.CreateTransfersRequest;
 import io.mendlog.v1.GetStatusRequest;
 import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
@@ -31,6 +32,7 @@ final class Link {
   /** The problem that the replica reported in its last status, if any. */
   private volatile String trouble = "";
 
+  private volatile boolean takesBinaryIds;
   private CompletableFuture<?> opening;
 
   Link(String address, ManagedChannel channel) {
@@ -72,6 +74,7 @@ final class Link {
         .thenApply(
             status -> {
               trouble = status.getTrouble();
+              takesBinaryIds = status.getLevel() >= Compact.BINARY_IDS_LEVEL;
               return status;
             });
   }
@@ -100,6 +103,10 @@ final class Link {
 
           @Override
           public void onClose(Status status, Metadata trailers) {
+            if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
+              // gRPC reconnects unseen, so the address may now have an older release.
+              takesBinaryIds = false;
+            }
             if (!status.isOk()) {
               answer.completeExceptionally(status.asException());
             } else if (received == null) {
@@ -110,7 +117,7 @@ final class Link {
             }
           }
         };
-    start(call, request, listener);
+    start(call, shortest(request), listener);
     answer.whenComplete(
         (ignored, error) -> {
           if (answer.isCancelled()) {
@@ -118,6 +125,14 @@ final class Link {
           }
         });
     return answer;
+  }
+
+  /** The request, in the shortest form that the replica understands. */
+  @SuppressWarnings("unchecked")
+  private <Q> Q shortest(Q request) {
+    return takesBinaryIds && request instanceof CreateTransfersRequest transfers
+        ? (Q) Compact.withBinaryIds(transfers)
+        : request;
   }
 
   /**

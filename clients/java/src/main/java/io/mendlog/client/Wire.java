@@ -96,10 +96,6 @@ final class Wire {
     return when(nanos != 0, () -> time(nanos));
   }
 
-  private static Optional<UUID> optionalId(String text) {
-    return when(!text.isEmpty(), () -> UUID.fromString(text));
-  }
-
   private static <T> Optional<T> when(boolean isPresent, Supplier<T> value) {
     return isPresent ? Optional.of(value.get()) : Optional.empty();
   }
@@ -236,12 +232,12 @@ final class Wire {
 
   static Transfer decode(io.mendlog.v1.Transfer wire) {
     return new Transfer(
-        optionalId(wire.getId()).orElse(NIL),
+        Compact.id(wire.getId(), wire.getBinaryId()).orElse(NIL),
         KINDS.decode(wire.getKind()),
         wire.getDebitAccount(),
         wire.getCreditAccount(),
         wire.getAmount(),
-        optionalId(wire.getHoldId()),
+        Compact.id(wire.getHoldId(), wire.getBinaryHoldId()),
         when(wire.getTimeoutSeconds() != 0, () -> Duration.ofSeconds(wire.getTimeoutSeconds())),
         wire.getFirm(),
         wire.getFunding(),
@@ -255,7 +251,7 @@ final class Wire {
   }
 
   static Returnable.Original decode(io.mendlog.v1.Original wire) {
-    UUID id = optionalId(wire.getId()).orElse(NIL);
+    UUID id = wire.getId().isEmpty() ? NIL : UUID.fromString(wire.getId());
     return new Returnable.Original(
         id, wire.getPosition(), time(wire.getTime()), wire.getAmount(), wire.getSeal());
   }
@@ -343,7 +339,7 @@ final class Wire {
         wire.getPosition(),
         time(wire.getTime()),
         optional(wire.getSenderBank() != 0, wire.getSenderBank()),
-        optionalId(wire.getClientId()),
+        Compact.id(wire.getClientId(), wire.getBinaryClientId()),
         wire.getRequestNumber(),
         when(wire.getOutcomeValue() != 0, () -> decode(wire.getOutcome())),
         when(wire.hasAccount(), () -> decode(wire.getAccount())),
