@@ -335,22 +335,22 @@ cases:
   - name: IDs are the same whether they travel as text, below level 6, or as bytes
     level: 5
     steps:
-      - {as: bank-1, submit: [&as-text {id: $id-a, kind: hold, timeout_seconds: 600, debit: 1, credit: 3, amount: 5}], save: held}
+      - {as: bank-1, submit: [&as-text {id: $id-a, hold_seconds: 600, debit: 1, credit: 3, amount: 5}], save: held}
       - raise_level: 6
       - {as: later, connect: {holder: bank-1}}
       - {as: later, accounts: [1], eventually: true}
       - {as: later, submit: [*as-text], expect: [{outcome: accepted, earlier: true, position: $held.0.position}]}
-      - {as: bank-3, pay: {id: $id-b, kind: post, hold_id: $id-a, debit: 1, credit: 3, amount: 5}, eventually: true}
+      - {as: bank-3, pay: {id: $id-b, post: *as-text, amount: 5}, eventually: true}
       - {as: later, submit: [{id: $id-c, debit: 1, credit: 3, amount: 1}, {id: $id-d, debit: 1, credit: 3, amount: 2}], save: paid}
-      - {as: later, transfers: [$id-c, $id-d], save: found}
+      - {as: later, transfers: {ids: [$id-c, $id-d]}, save: found}
       - as: later
         feed: {after: $held.0.position}
         expect:
           entries:
             - {transfer: {id: $id-a}, outcome: duplicate_id}
             - {transfer: {id: $id-b, hold_id: $id-a}, outcome: accepted, request_number: 0}
-            - $found.0
-            - $found.1
+            - $found.entries.0
+            - $found.entries.1
 
   - name: a cursor from beyond a restore is refused
     steps:
