@@ -13,7 +13,7 @@ use mendlog_base::{Position, Timestamp};
 
 use crate::bank_map::BankMap;
 use crate::id_budget::Growth;
-use crate::{AccountId, Caller, PreparedTransfer, TransferId};
+use crate::{AccountId, Caller, PreparedTransfer, SpentNames, TransferId};
 
 /// How many imported lines count as one undated ID. Files are far larger than a sender's other
 /// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
@@ -56,6 +56,8 @@ pub(crate) struct SenderIds {
     /// From level 6, the time of the first of those entries, if it was before that level. The sender
     /// did not ask for such an ID to be forgotten.
     pub forgettable_since: Option<Timestamp>,
+    /// From level 6, the names that duplicates have spent among its IDs.
+    pub spent: SpentNames,
 }
 
 impl SenderIds {

@@ -71,7 +71,7 @@ pub use incarnation::IncarnationFlags;
 pub use kept_refusals::Withheld;
 pub use ledger::{
     Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
-    UndatedIds, UnusedIds, account_table_page, parts,
+    SpentNames, TransferName, UndatedIds, UnusedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};

@@ -135,7 +135,7 @@ impl PreparedTransfer {
 
     /// The account whose bank shares this transfer's ID from level 5, if the operator sent it for a bank.
     #[inline]
-    pub(crate) fn shared_with(&self) -> Option<AccountId> {
+    pub fn shared_with(&self) -> Option<AccountId> {
         (self.has_author && !self.closes_hold()).then_some(self.debit)
     }
 

@@ -3,11 +3,12 @@
 //! A catalog is immutable, and is replaced as a whole. A reader can keep using its catalog while
 //! segments are written and runs are compacted, so no lock is held across I/O.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Level, Position, Timestamp};
-use mendlog_ledger::Ledger;
+use mendlog_ledger::{Caller, Ledger, SpentNames};
 use mendlog_store::{Damage, Geometry, Store, Table};
 
 use crate::client_table::ClientTables;
@@ -38,6 +39,8 @@ pub(crate) struct Catalog {
     pub kept_ids: KeptIds,
     /// Which keys from before the ID window are still in use.
     pub kept_keys: KeptKeys,
+    /// Bounds on the names that duplicates had spent when the horizon last moved.
+    pub spent_names: Arc<BTreeMap<Caller, SpentNames>>,
     /// The ledger's level.
     pub level: Level,
     /// How many epochs left the ID window below level 6: see [`kept_runs`](index::schedule::kept_runs).
@@ -232,6 +235,7 @@ impl Catalog {
             carried: ledger.carried_ids(),
             too_old: horizon.time,
         };
+        self.spent_names = Arc::new(ledger.spent_names());
         self.note_kept_parts();
     }
 
@@ -279,6 +283,26 @@ impl Catalog {
         let mut found = index::look_up_cached(store, self.live_runs(), keys)?;
         self.look_up_unwritten(keys, &mut found);
         Some(found)
+    }
+
+    /// Like [`look_up_finished`](Self::look_up_finished), but finds only the transfer IDs that are kept for
+    /// good, whether or not they have left the ID window.
+    pub fn look_up_lasting(
+        &self,
+        store: &Store,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Position>>, Damage> {
+        let in_window = self.window().runs.iter();
+        let in_window =
+            in_window.filter_map(|it| it.kept_part(&self.kept_keys, Position(0), Position::LIMIT));
+        let in_window = Vec::from_iter(in_window);
+        let mut found = index::look_up(store, self.kept().chain(&in_window), keys)?;
+        for segment in self.finished() {
+            segment
+                .flush()
+                .look_up_kept(&self.kept_keys, self.geometry, keys, &mut found);
+        }
+        Ok(found)
     }
 
     fn look_up_unwritten(&self, keys: &[Key], found: &mut [Option<Position>]) {

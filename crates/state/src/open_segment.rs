@@ -222,6 +222,12 @@ impl OpenSegment {
         }
     }
 
+    /// The position that `key` has in this segment, and whether it is marked as kept for good.
+    pub fn owner_of(&self, key: Key) -> Option<(Position, bool)> {
+        let keys = self.keys.read();
+        keys.get(key).map(|at| (at, keys.is_kept(key, at)))
+    }
+
     /// Appends to `found` the positions of this segment's keys that match any of `wanted`.
     pub fn look_up_any_bank(&self, wanted: &[AnyBankKey], found: &mut Vec<Position>) {
         for wanted in wanted.chunks(KEYS_PER_TURN) {

@@ -75,6 +75,16 @@ impl OutcomeRecord {
         self.0[2] = refusal as u8;
     }
 
+    /// From level 6, whether the entry is a duplicate that the ledger has no means to refuse for ever.
+    pub fn is_provisional(self) -> bool {
+        self.0[0] == REFUSED && self.0[3] == 1
+    }
+
+    /// Sets [`Self::is_provisional`] in the record of a duplicate.
+    pub fn set_provisional(&mut self) {
+        self.0[3] = 1;
+    }
+
     /// Returns the previous transfer on the statement of the account on `side`.
     pub fn previous(self, side: Side) -> Option<Link> {
         self.outcome()

@@ -7,6 +7,7 @@ mod review;
 mod rules;
 mod scheme;
 mod snapshot;
+mod spent_names;
 mod transfer_ids;
 mod unused_ids;
 
@@ -22,6 +23,7 @@ pub use self::review::JointRequest;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
+pub use self::spent_names::{SpentNames, TransferName};
 pub use self::transfer_ids::UndatedIds;
 pub use self::unused_ids::UnusedIds;
 use crate::accounts::Accounts;

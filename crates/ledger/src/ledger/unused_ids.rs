@@ -279,11 +279,17 @@ impl Ledger {
                 let last = first.position + (request.len() as u64 - 1);
                 self.id_use.marks.get_or_insert_default().unshared_through = last;
             }
-            if ids.undated > 0 {
-                let growth = &mut self.id_use.marks.get_or_insert_default().growth;
-                growth.sample(first.time, self.id_use.total);
-            }
         }
-        self.id_use.add(first.caller, first.time, ids);
+        self.count_ids(first.caller, first.time, ids);
+    }
+
+    /// Adds to a sender's IDs, and to the budget's forecast.
+    #[inline]
+    pub(super) fn count_ids(&mut self, sender: Caller, time: Timestamp, ids: NewIds) {
+        if self.level >= Level::V6 && ids.undated > 0 {
+            let growth = &mut self.id_use.marks.get_or_insert_default().growth;
+            growth.sample(time, self.id_use.total);
+        }
+        self.id_use.add(sender, time, ids);
     }
 }

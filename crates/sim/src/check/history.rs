@@ -17,7 +17,7 @@ use mendlog_state::{Answer, Entry, Found, Query, Receipt, Repeat};
 use super::fence::FenceModel;
 use super::model::Model;
 use super::receipts::SignedTrees;
-use super::{Brief, Guarantee, caps, ensure, first_uses, reads};
+use super::{Brief, Guarantee, caps, ensure, finality, first_uses, reads};
 use crate::{Coverage, Mark, Response};
 
 /// A record of all clients' calls and responses, which checks them as they arrive.
@@ -329,6 +329,8 @@ impl History {
         for (first, repeats) in self.repeats.values() {
             first_uses::check_logged(&replay.model, log, *first, repeats);
         }
+        let answers = self.repeats.values().map(|it| (it.0, &it.1[..]));
+        finality::check(&replay.model, log, answers);
         caps::check(level, log);
         self.check_proofs(log, &replay.model, coverage);
         for (feed, Page { entries, through }) in &self.feeds {

@@ -82,7 +82,13 @@ impl WindowModel {
         self.refusing_dates.insert(position, date);
     }
 
-    fn latest_date(&self, time: Timestamp) -> Timestamp {
+    /// Whether the entry at `position` cannot leave the window before `date` does.
+    pub fn will_refuse(&self, position: Position, date: Timestamp) -> bool {
+        self.refusing_dates.get(&position) >= Some(&date)
+    }
+
+    /// The latest date that a transfer which is logged at `time` may have.
+    pub fn latest_date(&self, time: Timestamp) -> Timestamp {
         self.allowed.max(time + seconds(FUTURE_SECONDS))
     }
 

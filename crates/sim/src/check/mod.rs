@@ -12,6 +12,7 @@ mod approvals;
 mod brief;
 mod caps;
 mod fence;
+mod finality;
 mod first_uses;
 mod history;
 mod id_window;

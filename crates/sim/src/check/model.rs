@@ -34,6 +34,12 @@ pub(crate) struct Model {
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The position and sender of every entry that owns its ID for good.
     pub(crate) kept: BTreeMap<Position, Caller>,
+    /// The names that duplicates have spent from level 6: a sender, a random ID, and its date or none.
+    spent: BTreeSet<(Caller, TransferId, Option<Timestamp>)>,
+    /// The position and sender of every duplicate that has spent a name with no date.
+    spent_for_good: BTreeMap<Position, Caller>,
+    /// The entries whose IDs a level below 6 lets the window forget, although they have no date in them.
+    forgettable: BTreeSet<Position>,
     /// How many of each sender's kept IDs are of version 8, and came with a date.
     imported: BTreeMap<Caller, u64>,
     /// The deadline of every hold that has ever been accepted, grouped by the hold's ID and
@@ -210,10 +216,9 @@ impl Model {
 
     /// The position of the open hold that a sender placed under an ID.
     pub(crate) fn open_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
-        let mut holds = self.money.open_holds.values();
-        let is_open = holds.any(|&(owner, hold, _)| (owner, hold.id) == (sender, id));
-        let last = self.owners(id).iter().rfind(|&&(owner, _)| owner == sender);
-        last.filter(|_| is_open).map(|&(_, position)| position)
+        let mut holds = self.money.open_holds.iter();
+        let (name, _) = holds.find(|(_, it)| (it.0, it.1.id) == (sender, id))?;
+        Some(self.placed[name])
     }
 
     /// The sender and position of every entry that used this ID and was not refused as a duplicate,
@@ -581,6 +586,15 @@ impl Model {
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
             }
         }
+        for (nth, operation) in operations.iter().enumerate() {
+            if let (&Operation::Transfer(transfer), Outcome::DuplicateId) =
+                (operation, outcomes[nth])
+                && self.level() >= Level::V6
+                && date_in(transfer.id).is_none()
+            {
+                self.spend(caller, transfer, (first + nth as u64, time));
+            }
+        }
         if self.level() >= Level::V6
             && entry.sender() == Some(Caller::Operator)
             && author.is_none()
@@ -646,7 +660,9 @@ impl Model {
         }
         if self.is_taken(caller, transfer) {
             // One that loses to the operator is still its own sender's first use of the ID.
-            if self.owners_in_use(transfer.id).all(|it| it.0 != caller) {
+            if self.owners_in_use(transfer.id).all(|it| it.0 != caller)
+                && !self.is_spent(caller, transfer)
+            {
                 self.owners
                     .entry(transfer.id)
                     .or_default()
@@ -666,10 +682,14 @@ impl Model {
                 Some(date) => {
                     self.window.rely_on(position, date);
                     if date_in(transfer.id).is_none() {
+                        self.forgettable
+                            .extend((self.level() < Level::V6).then_some(position));
                         self.old_ids.note_forgettable(self.level(), caller, time);
                     }
                 }
                 None if is_before_window && (refuses_undated || by_date) => {
+                    self.forgettable
+                        .extend((self.level() < Level::V6).then_some(position));
                     self.old_ids.note_forgettable(self.level(), caller, time)
                 }
                 None if refuses_undated => return Some(Outcome::TooManyUndatedIds),
@@ -688,13 +708,93 @@ impl Model {
     /// Whether an earlier entry makes a transfer a duplicate.
     fn is_taken(&self, caller: Caller, transfer: Transfer) -> bool {
         let raise = self.window.carried.end;
-        self.owners_in_use(transfer.id).any(|(sender, at)| {
-            sender == caller
-                || self.level() < Level::V6
-                    && sender == Caller::Operator
-                    && at < raise
-                    && transfer.kind.closes().is_none()
-        })
+        let mut owners = self.owners_in_use(transfer.id);
+        self.is_spent(caller, transfer)
+            || owners.any(|(sender, at)| {
+                sender == caller
+                    || self.level() < Level::V6
+                        && sender == Caller::Operator
+                        && at < raise
+                        && transfer.kind.closes().is_none()
+            })
+    }
+
+    /// What names a transfer beside its random ID: its date while that is in the window, and no date
+    /// unless it is named by one.
+    fn names_of(&self, transfer: Transfer) -> Vec<Option<Timestamp>> {
+        let date = transfer.created_at;
+        let date = date.filter(|&it| it > self.window.horizon.time).map(Some);
+        let undated = (!transfer.named_by_date).then_some(None);
+        Vec::from_iter(undated.into_iter().chain(date))
+    }
+
+    /// Whether a duplicate has spent any name of a transfer.
+    fn is_spent(&self, caller: Caller, transfer: Transfer) -> bool {
+        let mut names = self.names_of(transfer).into_iter();
+        names.any(|it| self.spent.contains(&(caller, transfer.id, it)))
+    }
+
+    /// Has a duplicate with a random ID spend its names, once its request has run.
+    fn spend(
+        &mut self,
+        caller: Caller,
+        transfer: Transfer,
+        (position, time): (Position, Timestamp),
+    ) {
+        let id = transfer.id;
+        let owner = self
+            .owners_in_use(id)
+            .find(|it| it.0 == caller && it.1 <= position);
+        let is_settled = match owner {
+            Some((_, at)) => self.keeps(id, at),
+            None => self.is_spent(caller, transfer),
+        };
+        if is_settled {
+            return;
+        }
+        for name in self.names_of(transfer) {
+            let may_spend = match name {
+                Some(date) => date <= self.window.latest_date(time),
+                None => self.is_closed() || !self.would_pass_limit(caller, 1, 0),
+            };
+            if !may_spend || self.spent.contains(&(caller, id, name)) {
+                continue;
+            }
+            if let Some(date) = name {
+                self.window.rely_on(position, date);
+            }
+            if owner.is_none() {
+                // The duplicate of an open hold from before the window takes the ID itself.
+                self.owners.entry(id).or_default().push((caller, position));
+                self.kept
+                    .extend(name.is_none().then_some((position, caller)));
+                return;
+            }
+            self.spent.insert((caller, id, name));
+            (self.spent_for_good).extend(name.is_none().then_some((position, caller)));
+        }
+    }
+
+    /// Whether a transfer would be a duplicate or too old, however far the ID window moved from here.
+    pub(crate) fn refuses_for_ever(&self, caller: Caller, transfer: Transfer) -> bool {
+        let id = transfer.id;
+        let date = date_in(id).into_iter().chain(transfer.created_at).min();
+        let mut own = self.owners_in_use(id).filter(|&(sender, at)| {
+            sender == caller || sender == Caller::Operator && at < self.window.carried.end
+        });
+        self.window.is_before(transfer)
+            || self.is_spent(caller, transfer)
+            || own.any(|(_, at)| {
+                self.keeps(id, at) || date.is_some_and(|it| self.window.will_refuse(at, it))
+            })
+    }
+
+    /// Whether a level below 6 gave the answer at `position`, and lets the window forget that ID's owner
+    /// without its sender having asked for that.
+    pub(crate) fn was_forgotten_by_older_rules(&self, id: TransferId, position: Position) -> bool {
+        let mut owners = self.owners(id).iter();
+        self.old_ids.raised_at.is_none_or(|it| position < it)
+            && owners.any(|it| it.1 <= position && self.forgettable.contains(&it.1))
     }
 
     /// Whether the operator owns `id` by an entry that took no bank's key. The workload never sends
@@ -743,18 +843,23 @@ impl Model {
         };
         let transfers = operations.iter().filter_map(Operation::as_transfer);
         let new = Vec::from_iter(transfers.filter(would_be_kept));
-        let added = new.len() as u64;
+        let lines = new.iter().filter(|it| is_imported_line(it)).count();
+        self.would_pass_limit(caller, new.len() as u64, lines as u64)
+    }
+
+    /// Whether `added` more undated IDs, of which `lines` are an import's, are too many from level 6.
+    fn would_pass_limit(&self, caller: Caller, added: u64, lines: u64) -> bool {
+        let limit = |limit| self.money.limit(bank_of(caller), limit);
+        let total = (self.kept.len() + self.spent_for_good.len()) as u64 + added;
         // Counting the caller's own takes long, and cannot matter while all callers' together fit.
         let lowest = limit(Limit::UndatedIds).min(limit(Limit::TotalUndatedIds));
-        if self.kept.len() as u64 + added <= lowest {
+        if total <= lowest {
             return false;
         }
-        let own = added + self.kept.values().filter(|&&it| it == caller).count() as u64;
-        let lines = new.iter().filter(|it| is_imported_line(it)).count() as u64
-            + self.imported.get(&caller).unwrap_or(&0);
+        let own = added + self.kept_by(caller);
+        let lines = lines + self.imported.get(&caller).unwrap_or(&0);
         own - lines + lines.div_ceil(100) > limit(Limit::UndatedIds)
-            || self.kept.len() as u64 + added > limit(Limit::TotalUndatedIds)
-                && own > limit(Limit::ReservedUndatedIds)
+            || total > limit(Limit::TotalUndatedIds) && own > limit(Limit::ReservedUndatedIds)
     }
 
     fn owners_in_use(&self, id: TransferId) -> impl Iterator<Item = (Caller, Position)> {
@@ -784,8 +889,14 @@ impl Model {
         self.kept.contains_key(&position) || self.window.carries(id, position)
     }
 
+    /// How many IDs and names a sender keeps for good.
+    fn kept_by(&self, sender: Caller) -> u64 {
+        let senders = self.kept.values().chain(self.spent_for_good.values());
+        senders.filter(|&&it| it == sender).count() as u64
+    }
+
     fn undated_ids(&self, sender: Caller) -> u64 {
-        let all = self.kept.values().filter(|&&it| it == sender).count() as u64;
+        let all = self.kept_by(sender);
         let imported = self.imported.get(&sender).copied().unwrap_or(0);
         all - imported + imported.div_ceil(100)
     }

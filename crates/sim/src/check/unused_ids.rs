@@ -13,6 +13,8 @@ pub(crate) struct OldIdsModel {
     forgot_early: bool,
     /// The raise to level 6, or the operator's last transfer without an author after it.
     pub unshared_through: Position,
+    /// The raise to level 6, if the ledger was founded below it.
+    pub raised_at: Option<Position>,
 }
 
 impl OldIdsModel {
@@ -36,6 +38,7 @@ impl OldIdsModel {
         }
         if from < Level::V6 && to >= Level::V6 {
             self.unshared_through = position;
+            self.raised_at = Some(position);
             if from < Level::EVIDENCE {
                 self.forgettable
                     .retain(|_, time| horizon.epochs > 0 && *time <= horizon.time);

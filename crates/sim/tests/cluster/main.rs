@@ -26,6 +26,7 @@ mod evaluation;
 mod failover;
 mod fast_clocks;
 mod feeds;
+mod final_duplicates;
 mod fixtures;
 mod flow_control;
 mod full_disks;

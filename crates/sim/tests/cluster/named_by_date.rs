@@ -4,9 +4,11 @@ use mendlog_base::Level;
 use mendlog_ledger::{Control, Limit, Operation, Outcome, SetLimit, Transfer, TransferKind};
 use mendlog_replica::{Call, Rejection};
 use mendlog_sim::{Cluster, seconds, transfer};
+use mendlog_state::FirstUse;
 
 use crate::fixtures::*;
 use crate::id_window::{dated_now, forget, named_now, outcome, with_window};
+use crate::repeats::told;
 
 pub fn set_default(cluster: &mut Cluster, limit: Limit, value: u64) -> Outcome {
     let change = SetLimit {
@@ -29,14 +31,14 @@ pub fn at_level_5() -> Cluster {
     cluster
 }
 
-fn unnamed(transfer: Transfer) -> Transfer {
+pub fn unnamed(transfer: Transfer) -> Transfer {
     Transfer {
         named_by_date: false,
         ..transfer
     }
 }
 
-fn undated(transfer: Transfer) -> Transfer {
+pub fn undated(transfer: Transfer) -> Transfer {
     Transfer {
         created_at: None,
         ..unnamed(transfer)
@@ -79,48 +81,6 @@ fn an_id_and_its_date_are_paid_once_and_the_id_alone_is_taken_for_the_window() {
 }
 
 #[test]
-#[should_panic(expected = "the refusal took the ID")]
-fn known_bug_s101_a_date_that_is_too_old_does_not_stand_in_the_way_of_a_new_one() {
-    let mut cluster = Cluster::led_by(A, with_window());
-    let late = cluster.request(named_now(&cluster, transfer(1, 2, 5)));
-    let late = *late.operations().next().unwrap().as_transfer().unwrap();
-    forget(&mut cluster);
-    let request = cluster.request(late);
-    let receipt = cluster.write(&request);
-    assert_eq!(*receipt.outcomes, [Outcome::TooOld]);
-
-    let redated = named_now(&cluster, late);
-    let redated = outcome(&mut cluster, redated);
-    assert_eq!(redated, Outcome::Accepted, "the refusal took the ID");
-
-    assert_eq!(cluster.write(&request), receipt);
-    cluster.assert_guarantees_hold();
-}
-
-#[test]
-#[should_panic(expected = "the duplicate was paid later")]
-fn known_bug_s61_a_duplicate_under_a_later_date_is_never_paid() {
-    let mut cluster = Cluster::led_by(A, with_window());
-    let refused = cluster.request(named_now(&cluster, transfer(1, 99, 5)));
-    let first = cluster.write(&refused).first;
-    let refused = *refused.operations().next().unwrap().as_transfer().unwrap();
-    let mut corrected = Transfer {
-        id: refused.id,
-        ..transfer(1, 2, 5)
-    };
-    // Send it again each time, with a new date for as long as that makes it a duplicate.
-    while cluster.status(A).id_window.horizon.position < first {
-        corrected = named_now(&cluster, corrected);
-        assert_eq!(outcome(&mut cluster, corrected), Outcome::DuplicateId);
-        cluster.commit(transfer(3, 4, 1));
-        cluster.run_for(mendlog_sim::millis(50));
-    }
-
-    let retried = outcome(&mut cluster, corrected);
-    assert_ne!(retried, Outcome::Accepted, "the duplicate was paid later");
-}
-
-#[test]
 fn a_retry_that_adds_the_date_finds_an_id_that_is_kept_for_good() {
     let mut cluster = Cluster::led_by(A, with_window());
     let dated = dated_now(&cluster, transfer(1, 2, 1));
@@ -142,6 +102,7 @@ fn a_named_hold_owns_its_id_while_it_is_open_and_is_too_old_once_it_is_posted() 
         ..transfer(1, 2, 5)
     };
     let hold = pay_named(&mut cluster, hold);
+    let placed = cluster.world.truth.commit_position();
     forget(&mut cluster);
     let redated = named_now(&cluster, hold);
     assert_eq!(outcome(&mut cluster, redated), Outcome::DuplicateId);
@@ -151,8 +112,12 @@ fn a_named_hold_owns_its_id_while_it_is_open_and_is_too_old_once_it_is_posted() 
         ..transfer(1, 2, 5)
     };
     let post = pay_named(&mut cluster, post);
-    assert_eq!(outcome(&mut cluster, hold), Outcome::TooOld);
+    // The duplicate has taken the ID for another window.
+    let retry = cluster.request(hold);
+    let first_use = told(&mut cluster, A, &retry);
+    assert_eq!(first_use, [FirstUse::Same(placed, Outcome::Accepted)]);
     forget(&mut cluster);
+    assert_eq!(outcome(&mut cluster, hold), Outcome::TooOld);
     assert_eq!(outcome(&mut cluster, post), Outcome::TooOld);
     assert_eq!(cluster.balance(2), 5);
     cluster.assert_guarantees_hold();

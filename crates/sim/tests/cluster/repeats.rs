@@ -10,7 +10,7 @@ use crate::id_window::{forget, with_window};
 use crate::pruning::cut_off_from_archive;
 
 /// Sends `request` to one replica, once, and returns what it is told of its repeats.
-fn told(cluster: &mut Cluster, replica: u8, request: &Request) -> Vec<FirstUse> {
+pub fn told(cluster: &mut Cluster, replica: u8, request: &Request) -> Vec<FirstUse> {
     let token = cluster.call(replica, Call::Write(request.clone()));
     cluster.response(token).unwrap();
     Vec::from_iter(cluster.world.history.repeats(token).iter().map(|it| it.1))

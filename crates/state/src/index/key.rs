@@ -13,7 +13,7 @@
 use std::cmp::Ordering;
 
 use mendlog_base::{Hash, Position};
-use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
+use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId, TransferName};
 
 use super::stamp::Stamp;
 
@@ -90,6 +90,17 @@ impl Key {
     /// Returns the key of an ID with which the operator debited `account` before it was open.
     pub fn early_debit(account: AccountId, id: TransferId) -> Self {
         Self::beside_banks(BankId(0), id, &account.0.to_be_bytes())
+    }
+
+    /// Returns the key of a name that a duplicate has spent among the IDs of `sender`.
+    pub fn name(sender: Caller, id: TransferId, name: TransferName) -> Self {
+        let mut suffix = [0; 17];
+        suffix[..8].copy_from_slice(&sender.number().to_be_bytes());
+        if let TransferName::Date(date) = name {
+            suffix[8] = 1;
+            suffix[9..].copy_from_slice(&date.0.to_be_bytes());
+        }
+        Self::beside_banks(BankId(0), id, &suffix)
     }
 
     /// Returns an unstamped key of the same kind as a bank's transfer ID, from a longer input.

@@ -74,7 +74,14 @@ impl Writer {
             let mut search_result = self.refresh(catalog, batch)?;
             if !shared_keys.is_empty() {
                 let owners = catalog.look_up_finished(&self.shared.store, &shared_keys)?;
-                search_result.shared_ids = SharedIds::new(shared_keys.clone(), owners);
+                let mut shared_ids = SharedIds::new(shared_keys.clone(), owners);
+                shared_ids.search_names(
+                    &self.reader,
+                    catalog,
+                    &batch.decoded,
+                    &mut search_result.names,
+                )?;
+                search_result.shared_ids = shared_ids;
             }
             Ok((catalog.clone(), search_result))
         })?;
@@ -351,6 +358,12 @@ impl Writer {
                     }
                 }
             }
+            let has_duplicates = taken.contains(&true);
+            let spend_names = |ledger: &mut Ledger, results: &mut Results| {
+                if has_duplicates {
+                    (search_result.names).spend(ledger, catalog, decoded, group, results);
+                }
+            };
             // The request that a restore logs has no seed and a public client ID, so the ledger's
             // secret key must not be derived from that request.
             let is_restore = matches!(first_control, Some(Control::Restored(_)));
@@ -369,6 +382,7 @@ impl Writer {
                 && let Some(refusal) = id.kept_refusal(ledger.restores().incarnation())
             {
                 ledger.withhold(operations, first, taken, refusal, |it| results.add(it));
+                spend_names(ledger, &mut results);
                 results.answer(group);
                 continue;
             }
@@ -378,6 +392,7 @@ impl Writer {
                 if let Some(outcome) = ledger.review(&decoded.prepared, range, first, joint, taken)
                 {
                     ledger.withhold(operations, first, taken, outcome, |it| results.add(it));
+                    spend_names(ledger, &mut results);
                     results.answer(group);
                     continue;
                 }
@@ -385,6 +400,7 @@ impl Writer {
             ledger.apply_from(batch, group.operations.start, first, taken, |applied| {
                 results.add(applied)
             });
+            spend_names(ledger, &mut results);
             let records = &mut results.records[offset..];
             search_result
                 .shared_ids

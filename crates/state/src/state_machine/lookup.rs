@@ -68,7 +68,7 @@ impl StateMachine {
             })?;
             let holds = ids.iter().map(|&id| old_holds.get(&(sender, id)).copied());
             Ok::<_, Damage>(Vec::from_iter(
-                holds.zip(found).map(|(hold, it)| it.or(hold)),
+                holds.zip(found).map(|(hold, it)| hold.or(it)),
             ))
         };
         let own = in_use(owner, ids)?;

@@ -41,6 +41,7 @@ mod segment_end;
 mod settlement;
 mod shared_ids;
 mod snapshot;
+mod spent_names;
 mod unshared_ids;
 
 use std::collections::{BTreeMap, BTreeSet};

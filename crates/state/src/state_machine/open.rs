@@ -216,6 +216,7 @@ impl Handles {
             directories,
             kept_ids: KeptIds::new(store.geometry(), horizon_epochs, kept),
             kept_keys: Default::default(),
+            spent_names: Arc::default(),
             level,
             undelayed_epochs: 0,
             kept_parts: Vec::new(),

@@ -20,6 +20,7 @@ use parking_lot::RwLockReadGuard;
 
 use super::Shared;
 use super::shared_ids::{SharedIds, taken_before_raise};
+use super::spent_names::{Among, Names};
 use super::unshared_ids::UnsharedIds;
 use crate::StateMachine;
 use crate::catalog::Catalog;
@@ -82,6 +83,8 @@ pub(crate) struct IdSearchResult {
     pub taken: Vec<bool>,
     /// Filled in just before the batch is applied, because it depends on the accounts.
     pub shared_ids: SharedIds,
+    /// The names that earlier duplicates have spent, and the owners of this batch's duplicates.
+    pub names: Names,
     /// The banks' IDs that the operator may have used without naming a bank.
     pub unshared_ids: UnsharedIds,
 }
@@ -103,10 +106,11 @@ impl StateMachine {
     pub fn try_resolve(&self, batch: Batch) -> Option<Resolved> {
         let decoded = Arc::new(Decoded::new(batch, &self.shared.accounts));
         let catalog = self.catalog();
-        let look_up = |keys: &[Key]| {
-            catalog
+        let look_up = |among, keys: &[Key]| match among {
+            Among::InUse => catalog
                 .look_up_finished_cached(&self.shared.store, keys)
-                .ok_or(())
+                .ok_or(()),
+            Among::Kept => Err(()),
         };
         let search_result = self
             .search_with(
@@ -130,7 +134,7 @@ impl StateMachine {
         catalog: &Catalog,
         decoded: &Decoded,
     ) -> Result<IdSearchResult, Damage> {
-        let look_up = |keys: &[Key]| self.look_up_unknown(catalog, keys);
+        let look_up = |among, keys: &[Key]| self.look_up_unknown(catalog, among, keys);
         let history = |id| catalog.clients.history(&self.shared.store, id);
         self.search_with(
             catalog,
@@ -149,10 +153,11 @@ impl StateMachine {
         catalog: &Catalog,
         decoded: &Decoded,
         clients: RwLockReadGuard<Clients>,
-        look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
+        look_up_among: impl Fn(Among, &[Key]) -> Result<Vec<Option<Position>>, E>,
         history: impl Fn(RequestId) -> Result<ClientHistory, E>,
         first_use_by_a_bank: impl Fn(TransferId) -> Result<Option<Position>, E>,
     ) -> Result<IdSearchResult, E> {
+        let look_up = |keys: &[Key]| look_up_among(Among::InUse, keys);
         let groups = &decoded.groups;
         let mut repeated = vec![false; decoded.groups.len()];
         // Find the requests that have already run. `apply` checks again, but checking here gets the
@@ -169,14 +174,14 @@ impl StateMachine {
                 unsure.push((nth, id, seen));
             }
         }
-        Self::mark_spilled(&unsure, &mut repeated, &look_up)?;
+        Self::mark_spilled(&unsure, &mut repeated, look_up)?;
         decoded.mark_inner_repeats(&mut repeated);
 
         // Collect the transfer IDs to look up, leaving out repeated requests. A repeated request's
         // IDs are all in the index, so looking them up could cost a disk read each.
         let claims = claims_of(decoded, &repeated);
         let mut taken = vec![false; decoded.entries()];
-        for position in taken_before_raise(catalog, decoded, &look_up)? {
+        for position in taken_before_raise(catalog, decoded, look_up)? {
             taken[decoded.offset(position)] = true;
         }
         let unshared_ids = match catalog.level >= Level::V6 {
@@ -184,7 +189,7 @@ impl StateMachine {
                 catalog,
                 decoded,
                 self.unshared_through(),
-                &look_up,
+                look_up,
                 first_use_by_a_bank,
             )?,
             false => UnsharedIds::default(),
@@ -202,9 +207,18 @@ impl StateMachine {
             claims: Arc::new(claims),
             taken,
             shared_ids: SharedIds::default(),
+            names: Names::default(),
             unshared_ids,
         };
-        search_result.drop_owned_claims(decoded, look_up)?;
+        let owned = search_result.drop_owned_claims(decoded, look_up)?;
+        let spent = (search_result.names).search_batch(catalog, decoded, &owned, &look_up_among)?;
+        if !spent.is_empty() {
+            let is_spent = |position: &Position| spent.binary_search(position).is_ok();
+            Arc::make_mut(&mut search_result.claims).retain(|it| !is_spent(&it.1));
+            for position in spent {
+                search_result.taken[decoded.offset(position)] = true;
+            }
+        }
         Ok(search_result)
     }
 
@@ -256,20 +270,24 @@ impl StateMachine {
 
 impl IdSearchResult {
     /// Looks up each key in `claims`. If a key is found, its ID is a duplicate: the key is removed
-    /// from `claims`, and its entry is marked in `taken`.
+    /// from `claims`, and its entry is marked in `taken`. Returns those entries, each with its owner.
     pub fn drop_owned_claims<E>(
         &mut self,
         decoded: &Decoded,
         look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
-    ) -> Result<(), E> {
+    ) -> Result<Vec<(Position, Position)>, E> {
+        let mut owned = Vec::new();
         let mut owners =
             look_up(&self.claims.iter().map(|&(key, _)| key).collect::<Vec<_>>())?.into_iter();
         Arc::make_mut(&mut self.claims).retain(|&(_, position)| {
-            let owned = owners.next().flatten().is_some();
-            self.taken[decoded.offset(position)] |= owned;
-            !owned
+            let Some(owner) = owners.next().flatten() else {
+                return true;
+            };
+            self.taken[decoded.offset(position)] = true;
+            owned.push((position, owner));
+            false
         });
-        Ok(())
+        Ok(owned)
     }
 }
 

@@ -15,8 +15,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{BankId, Caller, Ledger, Prepared, PreparedTransfer};
+use mendlog_ledger::{AccountId, BankId, Caller, Ledger, Prepared, PreparedTransfer};
+use mendlog_store::Damage;
 
+use super::spent_names::{Names, Use};
+use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::decode::{Decoded, Group};
 use crate::index::Key;
@@ -25,22 +28,70 @@ use crate::outcome::OutcomeRecord;
 
 /// The keys that one batch's shared IDs may need, each with its owner in the finished segments.
 #[derive(Clone, Default)]
-pub(crate) struct SharedIds(BTreeMap<Key, Option<Position>>);
+pub(crate) struct SharedIds {
+    owners: BTreeMap<Key, Option<Position>>,
+    /// The duplicates that have [spent](super::spent_names) the names of the operator's transfers among a
+    /// bank's IDs, by the transfer's position and the bank.
+    spent: BTreeMap<(Position, BankId), Position>,
+}
 
 impl SharedIds {
     /// Takes the [`possible_keys`], and their owners in the finished segments.
     pub fn new(keys: Vec<Key>, owners: Vec<Option<Position>>) -> Self {
-        Self(keys.into_iter().zip(owners).collect())
+        Self {
+            owners: keys.into_iter().zip(owners).collect(),
+            spent: BTreeMap::new(),
+        }
+    }
+
+    /// Adds to `names` what the finished segments have for the operator's transfers among the debited
+    /// banks' IDs. Applying must not have begun.
+    pub fn search_names(
+        &mut self,
+        state_machine: &StateMachine,
+        catalog: &Catalog,
+        decoded: &Decoded,
+        names: &mut Names,
+    ) -> Result<(), Damage> {
+        if catalog.level < Level::V6 {
+            return Ok(());
+        }
+        let mut sent_for = Vec::new();
+        let mut uses = Vec::new();
+        state_machine.with_ledger(|ledger| {
+            let opening = opening(decoded);
+            for group in authored(decoded) {
+                for (nth, transfer) in sharing(decoded, group).filter(|it| it.1.has_random_id()) {
+                    for bank in possible_banks(ledger, &opening, transfer.debit) {
+                        let among = Caller::Bank(bank);
+                        sent_for.push((group.first + nth as u64, bank));
+                        uses.push(Use {
+                            among,
+                            transfer,
+                            owner: self.owners[&Key::transfer(among, transfer.id)],
+                        });
+                    }
+                }
+            }
+        });
+        let look_up = |among, keys: &[Key]| state_machine.look_up_unknown(catalog, among, keys);
+        names.search(catalog, &uses, decoded.batch.stamp().time, look_up)?;
+        let spent = uses
+            .iter()
+            .map(|it| names.spent_by(catalog, it.among, it.transfer));
+        let spent = sent_for.into_iter().zip(spent);
+        self.spent = spent.filter_map(|(key, by)| Some((key, by?))).collect();
+        Ok(())
     }
 
     /// Whether the batch will claim none.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.owners.is_empty()
     }
 
     /// Whether the batch may claim `key`.
     pub fn has(&self, key: Key) -> bool {
-        self.0.contains_key(&key)
+        self.owners.contains_key(&key)
     }
 
     /// Makes the claims of the request that is about to run, and adds to its `taken` flags.
@@ -83,7 +134,8 @@ impl SharedIds {
             let position = group.first + nth as u64;
             let owner = sent_for
                 .and_then(|it| ledger.hold_owning(Caller::Bank(it), id))
-                .or_else(|| self.owner(open, shared_key));
+                .or_else(|| self.owner(open, shared_key))
+                .or_else(|| self.spent.get(&(position, sent_for?)).copied());
             if !taken[nth] {
                 // At its limit, the sender has not claimed its own key.
                 let key = match (owner, unused.refusal(nth).is_some()) {
@@ -126,7 +178,7 @@ impl SharedIds {
     fn owner(&self, open: &OpenSegment, key: Key) -> Option<Position> {
         let mut owner = [None];
         open.look_up(&[key], &mut owner);
-        self.0.get(&key).copied().flatten().or(owner[0])
+        self.owners.get(&key).copied().flatten().or(owner[0])
     }
 
     /// Adds to the `records` of an operator's request that has just run what the debited banks would
@@ -170,28 +222,47 @@ pub(super) fn is_banks(group: &&Group) -> bool {
         .is_some_and(|it| it.caller != Caller::Operator)
 }
 
+/// The requests of transfers that the operator sent over TLS.
+fn authored(decoded: &Decoded) -> impl Iterator<Item = &Group> {
+    let groups = decoded.groups.iter();
+    groups.filter(|it| decoded.authored.contains(&it.first))
+}
+
+/// The accounts that a batch tries to open, each with its bank.
+fn opening(decoded: &Decoded) -> BTreeSet<(AccountId, BankId)> {
+    let operations = decoded.prepared.operations().iter();
+    operations
+        .filter_map(|it| match it {
+            Prepared::Account(account) => Some((account.id, account.bank)),
+            _ => None,
+        })
+        .collect()
+}
+
+/// The banks that may own `account` at some point in a batch that tries to open the accounts `opening`.
+fn possible_banks(
+    ledger: &Ledger,
+    opening: &BTreeSet<(AccountId, BankId)>,
+    account: AccountId,
+) -> impl Iterator<Item = BankId> {
+    let opened = opening.range((account, BankId(0))..=(account, BankId(u32::MAX)));
+    opened.map(|&(_, bank)| bank).chain(ledger.bank_of(account))
+}
+
 /// The keys that [`SharedIds::claim`] may need for a batch that `ledger` is about to apply.
 pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) -> Vec<Key> {
     // A raise is alone in its batch, so the level cannot change before the last transfer.
     if level < Level::EVIDENCE || decoded.authored.is_empty() && !ledger.has_early_debits() {
         return Vec::new();
     }
-    let mut opening = BTreeSet::new();
-    for operation in decoded.prepared.operations() {
-        if let Prepared::Account(account) = operation {
-            opening.insert((account.id, account.bank));
-        }
-    }
-    let authored = decoded
-        .groups
-        .iter()
-        .filter(|it| decoded.authored.contains(&it.first));
+    let opening = opening(decoded);
     let mut keys = Vec::new();
     let mut unopened = BTreeSet::new();
-    for (_, &PreparedTransfer { id, debit, .. }) in authored.flat_map(|it| sharing(decoded, it)) {
+    for (_, &PreparedTransfer { id, debit, .. }) in
+        authored(decoded).flat_map(|it| sharing(decoded, it))
+    {
         keys.push(Key::transfer(Caller::Operator, id));
-        let opened = opening.range((debit, BankId(0))..=(debit, BankId(u32::MAX)));
-        for bank in opened.map(|&(_, bank)| bank).chain(ledger.bank_of(debit)) {
+        for bank in possible_banks(ledger, &opening, debit) {
             keys.extend([Key::transfer(Caller::Bank(bank), id), Key::repeat(bank, id)]);
         }
         if ledger.bank_of(debit).is_none() {

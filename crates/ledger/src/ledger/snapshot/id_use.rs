@@ -19,7 +19,7 @@ const HAS_HOLDS: u8 = 8;
 /// The header's flag which says that [`IdUse::debited_early`] comes after those holds, from level 5.
 const HAS_ACCOUNTS: u8 = 16;
 /// The header's flag which says that it ends with [`IdUse::marks`], and each sender's record with
-/// [`SenderIds::forgettable_since`], from level 6.
+/// [`SenderIds::forgettable_since`] and [`SenderIds::spent`], from level 6.
 const HAS_MARKS: u8 = 32;
 
 /// Appends all the records.
@@ -67,6 +67,8 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
         }
         if id_use.marks.is_some() {
             put_optional(out, ids.forgettable_since.map(|time| time.0));
+            put_optional(out, ids.spent.latest_date.map(|time| time.0));
+            out.push(ids.spent.has_undated.into());
         }
     }
 }
@@ -143,6 +145,8 @@ impl IdUseReader {
         }
         if id_use.marks.is_some() {
             ids.forgettable_since = take_optional(bytes)?.map(Timestamp);
+            ids.spent.latest_date = take_optional(bytes)?.map(Timestamp);
+            ids.spent.has_undated = BorshDeserialize::deserialize(bytes).ok()?;
         }
         id_use.total = id_use
             .total

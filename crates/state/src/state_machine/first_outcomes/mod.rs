@@ -39,9 +39,8 @@ impl StateMachine {
                 let mut indexes = first_use::repeats(outcomes).peekable();
                 let wanted = asked.iter_mut().zip(0..);
                 let wanted = wanted.filter(|(_, nth)| indexes.next_if_eq(nth).is_some());
-                let is_unverifiable = |nth: usize| outcomes[nth] == Outcome::IdUnverifiable;
                 let (unverifiable, others): (Vec<_>, Vec<_>) =
-                    wanted.partition(|it| is_unverifiable(it.1));
+                    wanted.partition(|it| outcomes[it.1] == Outcome::IdUnverifiable);
                 for (doubt, wanted) in [
                     (Doubt::UntilOwnerIsFound, others),
                     (Doubt::OnlyIfInUse, unverifiable),
@@ -51,13 +50,20 @@ impl StateMachine {
                     }
                 }
                 let uses = Vec::from_iter(chains(&asked).flat_map(judge::logged));
-                first_use::repeats(outcomes)
-                    .map(|nth| match uses[nth] {
-                        found @ (FirstUse::Same(..) | FirstUse::Conflict(Some(_))) => (nth, found),
-                        _ if is_unverifiable(nth) => (nth, FirstUse::Unknown),
-                        other => (nth, other),
-                    })
-                    .collect()
+                let mut repeats = Vec::new();
+                for nth in first_use::repeats(outcomes) {
+                    let told = match uses[nth] {
+                        paid @ FirstUse::Same(_, Outcome::Accepted) => paid,
+                        FirstUse::Unknown => FirstUse::Unknown,
+                        found => match self.is_final(&asked[nth], outcomes[nth], position) {
+                            Ok(true) => found,
+                            Err(damage) if question.may_wait => return Err(damage),
+                            Ok(false) | Err(_) => FirstUse::Unknown,
+                        },
+                    };
+                    repeats.push((nth, told));
+                }
+                repeats
             }
             Stage::Unsent {
                 trusts_dates,
@@ -73,6 +79,24 @@ impl StateMachine {
             unsearched,
         };
         Ok((position, found))
+    }
+
+    /// Whether the ledger will refuse a logged transfer with this outcome for ever. Only then may its sender
+    /// be told anything that lets it pay under a new ID.
+    fn is_final(
+        &self,
+        asked: &Asked,
+        outcome: Outcome,
+        position: Position,
+    ) -> Result<bool, Damage> {
+        match outcome {
+            Outcome::DuplicateId if asked.transfer.id.date().is_none() => {
+                let record = self.read(position, |it| it.record(asked.last))?;
+                Ok(!record.is_provisional())
+            }
+            Outcome::IdUnverifiable => Ok(false),
+            _ => Ok(true),
+        }
     }
 
     /// The ledger refuses only the IDs that it remembers, so this also seeks those that it has

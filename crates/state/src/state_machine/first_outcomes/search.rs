@@ -113,12 +113,19 @@ impl Search<'_> {
                 return Ok(());
             }
         };
+        if let Some(times) = forgotten.random.clone() {
+            self.find_forgotten_owners(sender, &mut wanted, times)?;
+        }
         let remains = |it: &Asked| doubt.remains(it, &forgotten);
         let old_date = |date: Option<Timestamp>| date.filter(|&it| it <= forgotten.until);
 
         let after_date = |it: &Asked| {
             let Transfer { id, created_at, .. } = it.transfer;
-            let date = old_date(id.date().into_iter().chain(created_at).min())?;
+            // An attempt that was too old may itself repeat a payment, under an earlier date.
+            let too_old = it.uses.iter().filter(|it| it.outcome == Outcome::TooOld);
+            let earlier = too_old
+                .filter_map(|earlier| earlier.transfer.created_at.filter(|_| it.is_duplicate));
+            let date = old_date(id.date().into_iter().chain(created_at).chain(earlier).min())?;
             let may_be_forgotten = id.date().is_some() || forgotten.random.is_some();
             (may_be_forgotten && remains(it)).then(|| before(date, MAX_DATE_LEAD)..=forgotten.until)
         };
@@ -164,6 +171,37 @@ impl Search<'_> {
             random: forgotten.times,
             unchecked_until: Some(unchecked_until).filter(|&it| it > Timestamp(0)),
         }))
+    }
+
+    /// Searches `times` back from its end, in growing steps, for the owners that duplicates have
+    /// [outlasted](crate::state_machine::spent_names). No date of theirs says where those are.
+    fn find_forgotten_owners(
+        &self,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+        times: RangeInclusive<Timestamp>,
+    ) -> Result<(), Damage> {
+        let mut orphans = Vec::from_iter(wanted.iter_mut().map(|it| &mut **it));
+        let mut end = *times.end();
+        let mut step = 2 * FIRST_STEP;
+        loop {
+            orphans.retain(|it| {
+                let mut uses = it.uses.iter();
+                it.is_duplicate
+                    && it.transfer.named_by_date
+                    && uses.all(|it| it.outcome == Outcome::DuplicateId)
+            });
+            if orphans.is_empty() {
+                return Ok(());
+            }
+            let start = before(end, step).max(*times.start());
+            self.find_during(sender, &mut orphans, start..=end)?;
+            if start == *times.start() {
+                return Ok(());
+            }
+            end = Timestamp(start.0 - 1);
+            step = step.saturating_mul(STEP_GROWTH);
+        }
     }
 
     /// Searches each transfer's `range` from its start, in growing steps, for as long as it has one.
