@@ -33,7 +33,7 @@ timestamp needs in any case, since it has milliseconds. The clients set the flag
 
 A duplicate takes no key, so it does not lengthen the window. If an ID comes with a second date near the window's end, that transfer is a duplicate then, and would be paid
 if it were sent yet again a little later. Each pair is still paid once. Making duplicates claim keys would put two equal keys in one run.
-We first thought that harmless. But the sender takes the duplicate for a final answer: see [S101](bugs/S101.md) and [S61](bugs/S61.md).
+We first thought that harmless. But the sender takes the duplicate for a final answer: see [S101](bugs/S101.md) and [S61](bugs/S61.md). A duplicate now [spends its own name](final-duplicates.md).
 
 ## What it costs
 

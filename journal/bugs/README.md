@@ -715,9 +715,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S104](S104.md) | Two slow clocks date a restore's fence too early | fixed |
 | [S105](S105.md) | One slow clock fences new payments after a restore | fixed |
 | [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | open |
-| [S61](S61.md) | A duplicate under a later date is paid once its owner is forgotten | open |
+| [S61](S61.md) | A duplicate under a later date is paid once its owner is forgotten | fixed |
 | [S62](S62.md) | At level 5, a library's approval pays a forgotten ID again | open |
-| [S101](S101.md) | A date that is too old makes a new date a duplicate, which is paid later | open |
+| [S101](S101.md) | A date that is too old makes a new date a duplicate, which is paid later | fixed |
 | [Z5](Z5.md) | The limit of undated IDs strikes late | fixed |
 | [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |
 | [W211](W211.md) | The Java client's payments wait behind a hold that wrong clocks refuse | fixed |

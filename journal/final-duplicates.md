@@ -1,0 +1,52 @@
+# Making a duplicate final
+
+**The problem ([S61](bugs/S61.md), [S101](bugs/S101.md)).** A random ID that is [named by its date](named-by-date.md) is forgotten after the window, and the horizon then refuses only dates up to its owner's.
+A duplicate with a later date, or none, was told of a conflict or a refusal, and its sender paid under a new ID. A queued retry of it was then paid too. A fix for one case of this had already caused another bug.
+
+**The invariant.** An answer that lets a sender pay under a new ID is final: that same transfer is never paid later, however late it is sent again. Those answers are every refusal that uses the ID, and a
+repeat of any kind but `UNKNOWN` or an accepted `SAME`. **Only the chosen design was built, and nothing was timed.**
+
+| Option | Against it |
+|---|---|
+| Answer `UNKNOWN` until the owner has left the window | A day's wait for a mistake that could be explained at once. A program that reads only `outcome` would still be misled |
+| Hold the horizon back for the duplicate's date | Any bank could lengthen the window without bound |
+| Raise that sender's own horizon to the duplicate's date | One slip would refuse all its payments in flight as too old |
+| List the names in the ledger's state | A replayed file would put a million rows in every snapshot |
+| Let the duplicate take the ID's own key again, in its own epoch | One look-up for everybody. But an undated duplicate in the owner's epoch needs two equal keys in one run, and every look-up would have to choose among owners |
+| **A key for the duplicate's name, which only some payments look for** | A second look-up for those, and one more for each undated duplicate |
+
+## How it works
+
+A duplicate *spends* its date, until the horizon passes that. If it is not named by its date it also spends the bare ID, for good, and that counts once as an undated ID. So memory has the window's bound and the budget's.
+Nothing is spent if the owner will refuse the transfer anyway, which covers every ordinary retry: the owner is kept for good, or its epoch ends after the duplicate's date.
+
+A spent name matters only after its owner has gone, and that takes a move of the horizon, which already makes every batch in flight search again. So the catalog copies each sender's latest spent date at that moment, and resolving
+reads only the catalog. A new payment is dated after that, and makes one look-up even if its bank changes the date on every retry.
+
+| Variant | What happens |
+|---|---|
+| A later date | The date is spent |
+| No date | The bare ID is spent |
+| A date without `named_by_date` | Both, since a client may fill in a fresh date |
+| The operator, for a bank | It spends and looks for names among that bank's IDs too. Its use of a UETR for another bank's leg spends nothing there, so that bank can still send the leg |
+| The owner is an open hold from before the window | The hold can close with no move of the horizon. It has no key, so the duplicate takes the ID's own key |
+| A date over an hour ahead, or no room in the budget | Nothing can be spent. The entry's record is marked, and its repeat is `UNKNOWN` unless the same transfer was paid |
+| `ID_UNVERIFIABLE` | It is not final, so its repeat too names only a payment. It had given a conflict for a paid transfer. `CheckTransfers` makes the full search |
+| A restore gives the duplicate up | It is behind [the fence](restore-fence.md), like any transfer from before the opening |
+| Level 5, with `id-with-date` | Unchanged, since that level's bytes are fixed |
+
+The answer depends on that mark, which applying sets unless it has the keys. So a case that cannot be made final gives a wait, and not a second payment.
+
+## Finding the first use
+
+A spent name can be refused when its owner is only in the archive, and no date of the duplicate says where. The search goes back from the horizon in growing steps.
+Writing the tests showed a second wrong answer in S101's history: if the attempt that was too old repeated a *paid* transfer, the new date was told that it had never run. The search now starts from that attempt's date too.
+
+## The simulator's check
+
+`check/finality.rs` takes every refusal in the log, and every repeat that a client was told. It checks that no later entry paid the same transfer, and also asks the model whether the transfer would be refused however far the window moved.
+The second part is what finds the bug, since a random run seldom repeats a transfer in the short time between its owner's leaving and its own date's. The model has no shared IDs, so only scripted tests cover the operator's legs.
+
+## What is left
+
+A retry that changes its date, and that the ledger first sees after the window, is still a new payment. Nothing bounded can tell it from one.
