@@ -704,7 +704,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W144](W144.md) | A late repeat gets the refusal of a later use of its ID | fixed |
 | [W145](W145.md) | The raise to level 5 gives the operator's transfer the bank's outcome | fixed |
 | [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
-| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | a limit of the design |
+| [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | fixed from level 6 |
 | [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
@@ -716,7 +716,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S105](S105.md) | One slow clock fences new payments after a restore | fixed |
 | [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | open |
 | [S61](S61.md) | A duplicate under a later date is paid once its owner is forgotten | fixed |
-| [S62](S62.md) | At level 5, a library's approval pays a forgotten ID again | open |
+| [S62](S62.md) | At level 5, a library's approval pays a forgotten ID again | fixed |
 | [S101](S101.md) | A date that is too old makes a new date a duplicate, which is paid later | fixed |
 | [Z5](Z5.md) | The limit of undated IDs strikes late | fixed |
 | [Z9](Z9.md) | The manual's UETR is not a valid one | fixed |
@@ -821,4 +821,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S124](S124.md) | A copy of directories that were restored with all history serves too | fixed |
 | [S125](S125.md) | `--gone` for a dead member speaks for its successor | fixed |
 | [S109](S109.md) | The runbook promises the replacement of a serving member of three | fixed |
+| [S106](S106.md) | An import reports a payable line as refused, if no source has its last run | fixed |
+| [S107](S107.md) | A payment that a restore kept is fenced, and gets no first outcome | fixed |
+| [S108](S108.md) | `limits set` and `access deny` confirm a bank that does not exist | fixed |
 | [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |

@@ -8,6 +8,6 @@
 
 **Cause.** The search that keeps an approval from paying twice makes two reads for each sender in turn, and only each read has a deadline. A search that has ended is not kept, so a retry begins again with the first sender. By reading, the denial guard and the check before `open` also chain reads.
 
-**Fix.** The search is gone. From level 6 [the ledger refuses an ID that it cannot check](../old-ids.md), whoever sends or approves it.
+**Fix.** The search is gone. From level 6 [the ledger refuses an ID that it cannot check](../old-ids.md), whoever sends or approves it. Level 5 has a new search, which keeps its progress ([S62](S62.md)).
 
 **Test.** `an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again` covers the rule that replaced it.

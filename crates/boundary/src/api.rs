@@ -235,7 +235,7 @@ pub enum Rejection {
     /// The request may be a retry from before a restore, and does not name this incarnation, which is
     /// the present one. Clients get `FAILED_PRECONDITION`. No replica sends this to another.
     #[error(
-        "nothing ran: the ledger is in incarnation {0}, which this request does not name, and a restore may have given up a refusal of one of its transfers; CheckTransfers says whether it has run; send it again, naming the incarnation, only if it was never refused"
+        "nothing ran: the ledger is in incarnation {0}, which this request does not name, and a restore may have given up a refusal of one of its transfers; send it again, naming the incarnation, only if it was never refused"
     )]
     Fenced(u64),
 }

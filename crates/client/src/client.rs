@@ -196,6 +196,16 @@ impl Client {
         .await
     }
 
+    /// When the ledger was opened after the last restore that may have given entries up, in nanoseconds since
+    /// 1970, or 0.
+    pub async fn fenced_until(&self) -> Result<u64> {
+        self.read(1, |services| async move {
+            let answer = services.ledger.get_incarnation(Default::default()).await?;
+            Ok(answer.view().fenced_until)
+        })
+        .await
+    }
+
     /// A clone whose calls have a different deadline.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self {

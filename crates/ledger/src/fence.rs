@@ -5,7 +5,8 @@
 //! arrived. Only the sender can. So a transfer that may be older than the restore runs only if its
 //! request names the new incarnation, which nothing that was queued before the restore can do.
 //!
-//! A fenced request is not logged, and so uses no ID.
+//! A fenced request is not logged, and so uses no ID. But the replica lets it through if the ledger is sure to
+//! refuse its old transfers as repeats.
 
 use std::time::Duration;
 
@@ -44,7 +45,7 @@ impl Restores {
             Some(named) => self.has_lost_nothing_since(named),
             // A restore ends every proposal, so two operators have seen this one since.
             None if request.step() != Step::Alone => return Passage::Free,
-            None => self.are_new(request, limits, now),
+            None => self.old_transfers(request, limits, now).next().is_none(),
         };
         if self.closed && request.has_transfers() {
             Passage::Closed
@@ -55,31 +56,38 @@ impl Restores {
         }
     }
 
-    /// Whether none of a request's transfers can have been refused before the fence was raised.
-    fn are_new(&self, request: &Request, limits: &Limits, now: Timestamp) -> bool {
-        let Some(fence) = self.fence else {
-            return true;
-        };
+    /// When the ledger was opened after the last restore that may have given anything up.
+    pub fn fenced_until(&self) -> Option<Timestamp> {
+        self.fence?.opened_at
+    }
+
+    /// Those of a request's transfers that can have been refused before the fence was raised.
+    pub fn old_transfers(
+        &self,
+        request: &Request,
+        limits: &Limits,
+        now: Timestamp,
+    ) -> impl Iterator<Item = Transfer> {
+        let opened_at = self.fenced_until();
         let bank = match request.id().caller {
             Caller::Bank(bank) => Some(bank),
             Caller::Operator => None,
         };
         let reconciled = limits.setting(bank, Limit::Reconciled);
         let has_reconciled = reconciled.is_some_and(|it| self.has_lost_nothing_since(it));
-        let is_new = |transfer: &Transfer| {
+        let is_new = move |transfer: &Transfer| {
             let named_date = transfer.created_at.filter(|_| transfer.named_by_date);
             let date = transfer.id.date().or(named_date);
             // Any such date was too far ahead for the old ledger to run the transfer.
-            let is_beyond_doubt =
-                |date| fence.opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
+            let is_beyond_doubt = |date| opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
             match date.filter(|&it| it <= now + TOLERATED_LEAD || is_beyond_doubt(it)) {
-                Some(date) => fence.opened_at.is_some_and(|it| date + ID_DATE_GRAIN > it),
+                Some(date) => opened_at.is_some_and(|it| date + ID_DATE_GRAIN > it),
                 None => has_reconciled,
             }
         };
-        request
-            .operations()
-            .all(|it| it.as_transfer().is_none_or(is_new))
+        let operations = self.fence.into_iter().flat_map(|_| request.operations());
+        let transfers = operations.filter_map(|it| it.as_transfer().copied());
+        transfers.filter(move |it| !is_new(it))
     }
 
     /// Whether `incarnation` is the present one, or only recoveries that gave nothing up have followed it.

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from mendlog._errors import Unavailable
+from mendlog._errors import Precondition, Unavailable
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._transfers import transfer_or_note
 from mendlog.v1 import ledger_pb2 as api
@@ -13,7 +13,15 @@ def get_transfers(route: Route, request: api.GetTransfersRequest, due: float | N
     first = Attempts(route, ITEMS_PER_ENTRY * len(request.ids))
     if due is not None:
         first.due = due
-    answer = first.call("GetTransfers", request, api.GetTransfersResponse)
+    try:
+        answer = first.call("GetTransfers", request, api.GetTransfersResponse)
+    except Precondition:
+        # A replica of 0.5.0 refuses this field, so it is set only once a replica has asked for it.
+        if not request.own_only or request.several_legs:
+            raise
+        with_legs = api.GetTransfersRequest(several_legs=True)
+        with_legs.MergeFrom(request)
+        return get_transfers(route, with_legs, first.due)
 
     # The later rounds are for IDs that several senders have used.
     for at_once in (256, 16, 1):

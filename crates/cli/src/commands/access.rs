@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use clap::Subcommand;
 use mendlog_client::{Control, MAX_ITEMS};
-use mendlog_ledger::Subject;
+use mendlog_ledger::{Holder, Subject};
 use serde::Serialize;
 
 use super::controls::Controlling;
+use super::spelling::Spelling;
 use super::status;
 use crate::connect::Cluster;
 use crate::error::Result;
@@ -30,7 +31,7 @@ Examples:
   mendlog access deny bank-17
   mendlog access deny operator-alice
   mendlog access deny \"$(openssl x509 -noout -serial -in certs/bank-17.pem)\"")]
-    Deny(Change),
+    Deny(Deny),
     /// End a denial
     #[command(after_help = "\
 First remove it from every replica's --deny-list, or that replica denies it again.
@@ -55,6 +56,14 @@ struct Change {
 }
 
 #[derive(clap::Args)]
+struct Deny {
+    #[command(flatten)]
+    change: Change,
+    #[command(flatten)]
+    spelling: Spelling,
+}
+
+#[derive(clap::Args)]
 struct List {
     #[command(flatten)]
     format: Format,
@@ -71,7 +80,17 @@ struct Denial {
 /// Runs `mendlog access`.
 pub async fn run(args: Args) -> Result {
     match args.action {
-        Action::Deny(change) => change.send(false).await,
+        Action::Deny(Deny { change, spelling }) => {
+            let banks = change.subjects.iter().filter_map(|it| match it {
+                Subject::Bank(bank) | Subject::Holder(Holder::BankReader(bank)) => Some(bank.0),
+                _ => None,
+            });
+            let cluster = &change.controlling.cluster;
+            spelling
+                .check(cluster, &Vec::from_iter(banks), None)
+                .await?;
+            change.send(false).await
+        }
         Action::Allow(change) => {
             change.send(true).await?;
             eprintln!(

@@ -6,6 +6,7 @@ use mendlog_client::{BankPosition, BankState, BankStatus, Control, Positions};
 
 use super::account::parse_bank;
 use super::controls::Controlling;
+use super::spelling::Spelling;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
@@ -82,47 +83,6 @@ struct Own {
     spelling: Spelling,
     #[command(flatten)]
     controlling: Controlling,
-}
-
-/// Guards against a mistyped bank or currency. The ledger takes a control for any bank, so it would
-/// confirm one that leaves the bank that was meant as it was.
-#[derive(clap::Args)]
-struct Spelling {
-    /// Go ahead although the bank has no such account yet
-    #[arg(long)]
-    in_advance: bool,
-}
-
-impl Spelling {
-    /// Fails unless the ledger already knows each bank, and knows it in `currency` if one is given.
-    async fn check(&self, cluster: &Cluster, banks: &[u32], currency: Option<&str>) -> Result {
-        if self.in_advance || banks.is_empty() {
-            return Ok(());
-        }
-        let client = cluster.client()?;
-        for &bank in banks {
-            // A bank that asks about another is shown nothing, and the ledger refuses its control.
-            let Some(state) = client.positions(Some(bank)).await?.banks.pop() else {
-                continue;
-            };
-            let positions = state.positions.iter();
-            let used: Vec<&str> = positions.map(|it| it.totals.currency.as_str()).collect();
-            let problem = match currency {
-                None if state.status != BankStatus::Active => continue,
-                _ if used.is_empty() => "no account".to_owned(),
-                Some(code) if !used.contains(&code) => {
-                    format!("no account in {code}, only in {}", used.join(" and "))
-                }
-                _ => continue,
-            };
-            return Err(
-                Error::new(format!("nothing was changed: bank {bank} has {problem}"))
-                    .help("correct it, or add --in-advance if the account will be opened later")
-                    .exit(Exit::NotFound),
-            );
-        }
-        Ok(())
-    }
 }
 
 /// Set or remove banks' net debit caps; only the operator may

@@ -5,6 +5,7 @@ use serde::Serialize;
 
 use super::account::parse_bank;
 use super::controls::describe;
+use super::spelling::Spelling;
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::{self, Format};
@@ -57,6 +58,8 @@ struct Set {
     target: Target,
     #[command(flatten)]
     values: Values,
+    #[command(flatten)]
+    spelling: Spelling,
     #[command(flatten)]
     proposing: Proposing,
     #[command(flatten)]
@@ -163,6 +166,7 @@ async fn set(
     Set {
         target,
         values,
+        spelling,
         proposing,
         format,
         cluster,
@@ -195,6 +199,12 @@ async fn set(
         })
     };
     let controls: Vec<Control> = named.into_iter().filter_map(control).collect();
+    // A mistyped bank's limits can still be undone.
+    if named.iter().any(|it| matches!(it.1, Some(Value(Some(_))))) {
+        spelling
+            .check(&cluster, target.bank.as_slice(), None)
+            .await?;
+    }
     let client = cluster.client()?;
     if proposing.propose {
         return propose(&client, Change::Controls(controls), format).await;

@@ -39,6 +39,7 @@ mod return_payment;
 mod scrub;
 mod seal;
 mod simulate;
+mod spelling;
 mod start;
 mod statement;
 mod status;

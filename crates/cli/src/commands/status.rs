@@ -243,6 +243,7 @@ fn describe(reports: &[Report]) -> String {
         .chain(disk_forecast(reports))
         .chain(versions(reports))
         .chain(level(reports))
+        .chain(incarnation(reports))
         .chain(receipts(reports))
         .chain(mismatches(reports))
         .collect::<Vec<_>>()
@@ -307,6 +308,13 @@ fn versions(reports: &[Report]) -> Vec<String> {
         _ => format!("version: {build}, on replicas {replicas:?}"),
     };
     builds.iter().map(line).collect()
+}
+
+/// A line with the incarnation of a ledger that has been restored, which senders name to pass the fence.
+fn incarnation(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let newest = statuses.max_by_key(|it| it.applied_position)?;
+    (newest.incarnation != 0).then(|| format!("incarnation: {}", newest.incarnation))
 }
 
 /// A line with the ledger's level, which also says whether the level can be raised.

@@ -254,6 +254,29 @@ async fn a_restore_keeps_the_count_of_lines_like_an_earlier_refused_one() {
     assert_eq!(balance(&cluster, 3), 10);
 }
 
+/// Bug S106.
+#[tokio::test]
+async fn a_line_does_not_inherit_a_refusal_when_no_source_has_the_last_run() {
+    let mut cluster = archiving().await;
+    let import = |cluster: &Cluster, name: &str, lines: usize| {
+        let text = format!("from,to,amount\n{}", "2,3,5\n".repeat(lines));
+        fs::write(cluster.root().join("pay.csv"), text).unwrap();
+        cluster.run(&format!("import pay.csv --name {name}"))
+    };
+    import(&cluster, "may", 1).assert_fails(3, "1 of 1 lines were refused");
+    let kept = cluster.client().pay(pay(1, 2, 100)).await.unwrap();
+    // A second run paid two more such lines after the last upload, which leaves the same archive as this.
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let status = cluster.status().await;
+    assert!(status.contains(&format!("incarnation: {incarnation}")));
+
+    import(&cluster, "may", 2).assert_fails(2, "refused before the restore");
+    import(&cluster, "may", 1).assert_fails(3, "1 of 1 lines were refused");
+    import(&cluster, "may-again", 2).assert_ok();
+    assert_eq!(balance(&cluster, 3), 10);
+}
+
 #[tokio::test]
 async fn an_import_sends_nothing_to_a_ledger_that_has_been_restored_since_it_began() {
     const LINES: i64 = 40_000;

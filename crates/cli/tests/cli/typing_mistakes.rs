@@ -18,7 +18,19 @@ async fn a_control_for_a_bank_or_currency_with_no_account_needs_in_advance() {
     for action in ["suspend", "release", "resume", "sign-off", "firm-only"] {
         run(&format!("bank {action} 71")).assert_fails(4, "bank 71 has no account");
     }
+    for line in [
+        "limits set --bank 71 --open-holds 5",
+        "access deny bank-1 bank-71",
+        "access deny bank-71-readonly",
+    ] {
+        run(line).assert_fails(4, "bank 71 has no account");
+    }
+    assert!(run("access list").assert_ok().contains("nobody is denied"));
     assert_eq!(run("bank show").assert_ok(), before);
+
+    run("limits set --bank 73 --open-holds 5 --in-advance").assert_ok();
+    run("limits set --bank 73 --open-holds default").assert_ok();
+    run("access deny bank-73 --in-advance").assert_ok();
 
     run("bank suspend 72 --in-advance").assert_ok();
     run("bank resume 72").assert_ok();

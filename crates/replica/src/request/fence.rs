@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use mendlog_base::Timestamp;
-use mendlog_ledger::{Limits, Passage, Request, Restores};
+use mendlog_ledger::{Limits, Passage, Request, Restores, Transfer};
 use mendlog_state::StateMachine;
 
 use crate::context::Context;
@@ -44,6 +44,14 @@ impl Fence {
             let limits = current.map_or_else(|| limits.clone(), StateMachine::limits);
             restores.passage(request, claim.incarnation, &limits, claim.arrived_at) == Passage::Free
         })
+    }
+
+    /// The transfers for which [`Self::refusal`] has just refused a write that names no incarnation.
+    pub fn old_transfers(&self, request: &Request, claim: Claim) -> Vec<Transfer> {
+        let known = self.0.iter();
+        let old =
+            known.flat_map(|(it, limits)| it.old_transfers(request, limits, claim.arrived_at));
+        old.collect()
     }
 
     /// Why a write may not be logged, if it may not. `state_machine` has applied its read index.

@@ -527,6 +527,10 @@ impl Frontend {
                         self.answer(cx, call, Err(Rejection::LevelTooLow(request.level())));
                     } else if let Some(refusal) = self.fence.refusal(&request, claim, state_machine)
                     {
+                        if matches!(refusal, Rejection::Fenced(_)) && claim.incarnation.is_none() {
+                            let old = self.fence.old_transfers(&request, claim);
+                            return Some(Lookup::Fenced(call, request, old, refusal));
+                        }
                         if !state_machine.has_never_run(request.id()) {
                             return Some(Lookup::Refused(call, request, refusal));
                         }

@@ -98,6 +98,9 @@ pub(crate) enum Lookup {
     /// A write with returns, of this replica's own caller, whose read index has been applied. It gets
     /// its original answer if it has run. Otherwise it is forwarded, unless a return is forged.
     Returns(CallId, Request),
+    /// Like [`Self::Returns`], for a write that a restore's fence stops because of these transfers. It gets
+    /// this rejection unless the ledger is sure to refuse them all as repeats.
+    Fenced(CallId, Request, Vec<mendlog_ledger::Transfer>, Rejection),
 }
 
 /// Items grouped by the frontend that they are for, so that each frontend gets one message.

@@ -37,6 +37,7 @@ use crate::config::{
 };
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
+use crate::message::CallId;
 use crate::repair::{Repairer, StepId};
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
@@ -123,6 +124,8 @@ enum Finding {
     Retry(RetryLookup),
     /// A write that has not run has a return of a payment that the log lacks.
     ForgedReturn,
+    /// A write that has not run has a transfer that a restore has fenced, and that might be paid.
+    Payable,
     /// A read of pruned history was interrupted, or has more steps to do.
     Unfinished,
 }
@@ -173,6 +176,7 @@ impl Lookup {
             | Self::OverLimit(_, request, _)
             | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _)
+            | Self::Fenced(_, request, ..)
             | Self::Returns(_, request) => request.count(),
         }
     }
@@ -184,6 +188,7 @@ impl Lookup {
             | Self::OverLimit(_, request, _)
             | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _)
+            | Self::Fenced(_, request, ..)
             | Self::Returns(_, request) => Tenant::of(request),
         }
     }
@@ -193,7 +198,7 @@ impl Lookup {
         match self {
             Self::Query(_, _, query) => Kind::of(query),
             _ if self.items() > MAX_POINT_READ_ITEMS => Kind::Scan,
-            Self::Returns(..) => Kind::Entries,
+            Self::Returns(..) | Self::Fenced(..) => Kind::Entries,
             _ => Kind::Point,
         }
     }
@@ -206,7 +211,15 @@ impl Lookup {
     }
 
     fn is_cancelled(&self, frontend: &Frontend) -> bool {
-        matches!(self, Self::Query(call, ..) | Self::Returns(call, _) if !frontend.is_awaited(*call))
+        self.call().is_some_and(|it| !frontend.is_awaited(it))
+    }
+
+    /// The call at this replica without which the look-up is pointless.
+    fn call(&self) -> Option<CallId> {
+        match *self {
+            Self::Query(call, ..) | Self::Returns(call, _) | Self::Fenced(call, ..) => Some(call),
+            _ => None,
+        }
     }
 
     fn run(&self, state_machine: &StateMachine) -> Result<Finding, Damage> {
@@ -220,12 +233,20 @@ impl Lookup {
             | Self::Refused(_, request, _) => {
                 state_machine.look_up_retry(request).map(Finding::Retry)
             }
-            Self::Returns(_, request) => match state_machine.look_up_retry(request)? {
-                RetryLookup::NeverRan if state_machine.has_forged_return(request)? => {
-                    Ok(Finding::ForgedReturn)
+            Self::Returns(_, request) | Self::Fenced(_, request, ..) => {
+                match state_machine.look_up_retry(request)? {
+                    RetryLookup::NeverRan
+                        if let Self::Fenced(.., old, _) = self
+                            && !state_machine.are_unpayable(request.id().caller, old)? =>
+                    {
+                        Ok(Finding::Payable)
+                    }
+                    RetryLookup::NeverRan if state_machine.has_forged_return(request)? => {
+                        Ok(Finding::ForgedReturn)
+                    }
+                    retry => Ok(Finding::Retry(retry)),
                 }
-                retry => Ok(Finding::Retry(retry)),
-            },
+            }
         }
     }
 
@@ -252,6 +273,12 @@ impl Lookup {
             }
             (Self::FirstAnswer(call, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.answer(cx, call, Ok(Reply::NeverRan))
+            }
+            (Self::Fenced(call, .., rejection), Ok(Finding::Payable)) => {
+                frontend.answer(cx, call, Err(rejection))
+            }
+            (Self::Fenced(call, request, ..), finding) => {
+                Self::Returns(call, request).conclude(cx, finding, frontend, answers)
             }
             (Self::Returns(call, request), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.release(cx, call, request)
@@ -696,7 +723,7 @@ impl QueryScheduler {
         let (queue, items) = match (waiting.is_old, lookup) {
             (false, _) => (&mut self.queue(lookup.kind()).waiting, items),
             _ if waiting.is_search() => (&mut self.search_steps.waiting, turn),
-            (true, Lookup::Query(..) | Lookup::Returns(..)) => (&mut self.old.waiting, turn),
+            (true, _) if lookup.call().is_some() => (&mut self.old.waiting, turn),
             (true, _) => (&mut self.late_retries.waiting, turn),
         };
         queue.push(now, tenant, items, waiting);
@@ -741,10 +768,7 @@ impl Waiting {
         OldReadJob {
             id: StepId::next(cx),
             tenant: self.lookup.tenant(),
-            call: match self.lookup {
-                Lookup::Query(call, ..) | Lookup::Returns(call, _) => Some(call),
-                _ => None,
-            },
+            call: self.lookup.call(),
             began: cx.now,
             until,
             is_search: self.is_search(),

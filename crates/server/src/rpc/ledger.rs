@@ -14,10 +14,10 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
-use mendlog_base::{Hash, Position, Timestamp};
-use mendlog_ledger::{ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
+use mendlog_base::{Hash, Level, Position, Timestamp};
+use mendlog_ledger::{Caller, ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability, opening};
-use mendlog_state::{Answer, Found, Query};
+use mendlog_state::{Answer, Entry, Found, Query};
 
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
@@ -29,7 +29,7 @@ use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
     CallerContext, Shared, approvals, controls, decode, denial_guard, encode, enquiries,
-    first_answer, receipts, settlement,
+    first_answer, forgotten_ids, receipts, settlement,
 };
 use crate::config::OFFLOAD_ITEMS;
 
@@ -221,6 +221,17 @@ impl Ledger {
     }
 }
 
+/// Whether one ID has entries that debit different accounts, and a bank sent one of them. A look-up gives each
+/// ID's entries together.
+fn has_several_legs(entries: &[Entry]) -> bool {
+    let leg = |it: &Entry| it.result?.0.as_transfer().map(|it| (it.id, it.debit));
+    let mut by_id = entries.chunk_by(|a, b| leg(a).map(|it| it.0) == leg(b).map(|it| it.0));
+    by_id.any(|uses| {
+        uses.iter().any(|it| it.sender() != Some(Caller::Operator))
+            && uses.iter().any(|it| leg(it) != leg(&uses[0]))
+    })
+}
+
 /// The request that logs what the request `open` gives up. Its client ID is a hash of both, so that
 /// it runs once however often `open` is tried.
 fn record_request(open: RequestId, record: Vec<Control>) -> Result<Request, ConnectError> {
@@ -353,6 +364,12 @@ impl api::LedgerService for Ledger {
         let caller_context = CallerContext::of(&context)?;
         let read = |query| read(&self.dispatcher, caller_context, query);
         let request = approvals::approval(caller_context, request.view(), read).await?;
+        // After that linearizable read, the status has every raise that came before this call.
+        if self.shared.replica.status().await.level < Level::V6
+            && let Err(refusal) = forgotten_ids::check_unused(&request, read).await
+        {
+            return self.refuse(caller_context, &request, refusal).await;
+        }
         self.write(caller_context, request).await
     }
 
@@ -491,6 +508,17 @@ impl api::LedgerService for Ledger {
             }
             _ => return Err(encode::mismatch()),
         };
+        // A client of 0.4.0 would take any of those legs for the transfer that it has repeated.
+        if request.view().own_only
+            && !request.view().several_legs
+            && caller == Caller::Operator
+            && has_several_legs(&entries)
+            && self.shared.replica.status().await.level >= Level::V6
+        {
+            return Err(ConnectError::failed_precondition(
+                "several banks have used one of these IDs, which an old client would misread; upgrade the client, or set several_legs",
+            ));
+        }
         Response::ok(api::GetTransfersResponse {
             forgotten: forgotten.map(encode::forgotten_ids).into(),
             ..encode::transfers(request.view(), answer.position, entries, horizon)
@@ -663,6 +691,7 @@ impl api::LedgerService for Ledger {
             position: answer.position.0,
             incarnation: restores.incarnation(),
             last_kept_position: last_kept.map(|it| it.0),
+            fenced_until: restores.fenced_until().unwrap_or_default().0,
             ..Default::default()
         })
     }

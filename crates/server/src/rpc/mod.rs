@@ -21,6 +21,7 @@ mod encode;
 mod enquiries;
 mod feed;
 mod first_answer;
+mod forgotten_ids;
 mod frames;
 mod grpc_stream;
 mod health;

@@ -36,6 +36,8 @@ impl FenceModel {
                     self.opened_at = Some(entry.time);
                     self.incarnations = vec![incarnation];
                 }
+                // The fence lets a transfer through that cannot be paid.
+                Some((_, Outcome::DuplicateId | Outcome::TooOld)) => {}
                 // While the ledger is closed, only a plan logs transfers.
                 Some((Operation::Transfer(transfer), _)) if !model.is_closed() => {
                     let is_alone = entry

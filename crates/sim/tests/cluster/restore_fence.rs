@@ -4,10 +4,11 @@ use mendlog_ledger::{Control, Limit, Operation, Outcome, Request, SetLimit, Tran
 use mendlog_offline::restore::Target;
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_sim::{Clock, Cluster, account, seconds, transfer};
+use mendlog_state::FirstUse;
 
 use crate::fixtures::*;
 use crate::pruning::cut_off_from_archive;
-use crate::repeats::dated;
+use crate::repeats::{dated, told};
 use crate::restore::{to, with_bucket};
 
 /// A payment to an account that is not open, with each kind of ID.
@@ -99,5 +100,37 @@ fn new_transfers_pass_by_their_dates_and_undated_ones_once_their_sender_has_reco
     for request in &queued[..2] {
         assert!(!is_paid(&mut cluster, Call::Write(request.clone())));
     }
+    cluster.assert_guarantees_hold();
+}
+
+/// Bug S107.
+#[test]
+fn a_transfer_that_the_restore_kept_passes_the_fence_and_gets_its_first_outcome() {
+    let mut cluster = with_bucket();
+    let kept = every_kind(&mut cluster).map(|it| (cluster.write(&it).first, it));
+    let queued = every_kind(&mut cluster);
+    forget_refusals(&mut cluster, &queued);
+
+    for (position, request) in &kept {
+        let again = cluster.request_all(request.operations());
+        let first = FirstUse::Same(*position, Outcome::AccountNotFound);
+        assert_eq!(told(&mut cluster, B, &again), [first]);
+
+        let mixed = cluster.request_all(request.operations().chain(queued[0].operations()));
+        assert!(!is_paid(&mut cluster, Call::Write(mixed)));
+    }
+    // Under another date it could be paid, once its first use had left the ID window.
+    let named = *kept[1]
+        .1
+        .operations()
+        .next()
+        .unwrap()
+        .as_transfer()
+        .unwrap();
+    let redated = cluster.request(Transfer {
+        created_at: named.created_at.map(|it| it + mendlog_sim::millis(1)),
+        ..named
+    });
+    assert!(!is_paid(&mut cluster, Call::Write(redated)));
     cluster.assert_guarantees_hold();
 }

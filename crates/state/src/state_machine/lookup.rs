@@ -381,7 +381,7 @@ pub(super) fn prefetch_candidates(
 
 /// For each transfer ID, the position of the entry in these epochs with which the given sender used
 /// that ID, if there is one.
-fn owners(
+pub(super) fn owners(
     reader: &LogReader,
     epochs: Range<u32>,
     include_kept: bool,

@@ -42,6 +42,7 @@ mod settlement;
 mod shared_ids;
 mod snapshot;
 mod spent_names;
+mod unpayable;
 mod unshared_ids;
 
 use std::collections::{BTreeMap, BTreeSet};

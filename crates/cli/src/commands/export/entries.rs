@@ -203,6 +203,7 @@ pub const COLUMNS: Columns<Row> = &[
     ("proposed_by", Text(|row| row.entry.proposed_by.as_deref().unwrap_or_default().into())),
     ("proposal_position", Unsigned(|row| row.entry.proposal_position.unwrap_or(0))),
     ("detail", Text(Row::detail)),
+    ("named_by_date", Flag(|row| row.transfer(|it| it.named_by_date))),
 ];
 
 fn timeout_seconds(transfer: &Transfer) -> u32 {

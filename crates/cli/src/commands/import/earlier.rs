@@ -151,6 +151,15 @@ impl Comparison<'_> {
                 .help("put back all the lines that say the same, if all were meant: those that have run will not run again")
                 .help("or take them all out, and put those that are still to be paid in a new file, under a new --name"));
         }
+        // The ledger is asked only if the answer can matter, since a replica of 0.5.0 lacks that call.
+        if self.incarnation != 0 && !repeats.grown_since(u64::MAX, uses, self.lines).is_empty() {
+            let restored_at = client.fenced_until().await.map_err(unchecked)?;
+            let unsure = repeats.grown_since(restored_at, uses, self.lines);
+            if !unsure.is_empty() {
+                return Err(report(&unsure)
+                    .help("take out all the lines that say the same, and put those that are still to be paid in a new file, under a new --name"));
+            }
+        }
         Ok((repeats, refused))
     }
 
@@ -167,9 +176,8 @@ impl Comparison<'_> {
 
     /// Searches the history before the ID window. Returns when the name first ran, if it has.
     async fn find_older_runs(&self, uses: &mut Uses) -> mendlog_client::Result<Option<u64>> {
-        let all_history = Some(Period::default());
         let (derived, given) = self.split(0..self.lines.items.len());
-        uses.find_from(Sender::Own, &given, all_history).await?;
+        uses.find_given(Sender::Own, &given).await?;
         let mut beginnings = Vec::new();
         if let Some(name) = self.name {
             let marker = markers::of_name(name);
@@ -178,7 +186,7 @@ impl Comparison<'_> {
         for (bank, indexes) in uses.senders().by_bank(&self.lines.items) {
             let other = uses.senders().other(bank);
             let (derived, given) = self.split(indexes);
-            uses.find_from(other, &given, all_history).await?;
+            uses.find_given(other, &given).await?;
             if let Some(name) = self.name {
                 let marker = markers::of_name(name);
                 beginnings.extend(uses.find_marked(other, marker.id, &derived).await?);

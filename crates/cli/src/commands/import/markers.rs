@@ -67,6 +67,7 @@ pub fn claim(line: &Transfer) -> Transfer {
     Transfer {
         id,
         created_at: line.created_at,
+        named_by_date: line.named_by_date,
         ..refused_void(id, "claim of mendlog import")
     }
 }

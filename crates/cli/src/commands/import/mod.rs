@@ -49,7 +49,7 @@ const LINES_PER_REQUEST: usize = 2_000;
 #[command(after_help = "\
 The first line names the columns, in any order:
   transfers   from, to, amount; and if you like id, reference, linked (true chains a line to the next),
-              kind (pay, hold, post or void), timeout_seconds, hold_id, created_at
+              kind (pay, hold, post or void), timeout_seconds, hold_id, created_at, named_by_date
   accounts    id, bank, currency; and if you like overdraft_limit
 
 The whole file is checked first, and if any line is malformed nothing runs. Then lines run in order, and one

@@ -101,15 +101,49 @@ impl Repeats {
         self.0.iter().filter(is_thinned).map(fault).collect()
     }
 
+    /// The groups that have grown since a restore, and have a line that was refused before it. The restore may
+    /// have given up a run that added to them, and that no source had. Its recipe takes the refused line out,
+    /// and a line that is still to be paid then has that one's ID.
+    pub fn grown_since(
+        &self,
+        restored_at: u64,
+        uses: &Uses,
+        lines: &Lines<Transfer>,
+    ) -> Vec<(u64, Fault)> {
+        let has_old_refusal = |group: &&Group| {
+            let ids = (1..=group.ran).map(|repeat| {
+                DerivedId {
+                    repeat,
+                    ..group.last
+                }
+                .id()
+            });
+            let mut ran = ids.filter_map(|it| uses.of(it));
+            ran.any(|it| !it.accepted && it.time < restored_at)
+        };
+        let fault = "it says the same as a line that was refused before the restore, and nothing shows whether the file still has that one";
+        let groups = self
+            .0
+            .iter()
+            .filter(|it| it.has_grown())
+            .filter(has_old_refusal);
+        groups
+            .map(|it| (lines.numbers[it.index], fault.into()))
+            .collect()
+    }
+
     /// The records to log before the first line.
     pub fn new_records(&self) -> Vec<Transfer> {
-        let has_grown = |it: &&Group| it.last.repeat > it.ran.max(it.planned);
-        let groups = self.0.iter().filter(has_grown);
+        let groups = self.0.iter().filter(|it| it.has_grown());
         groups.map(Group::next_record).collect()
     }
 }
 
 impl Group {
+    fn has_grown(&self) -> bool {
+        self.last.repeat > self.ran.max(self.planned)
+    }
+
     fn next_record(&self) -> Transfer {
         markers::count_of_repeats(self.last, self.records)
     }

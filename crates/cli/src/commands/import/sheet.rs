@@ -27,6 +27,7 @@ const TRANSFER_COLUMNS: Columns = Columns {
         "timeout_seconds",
         "hold_id",
         "created_at",
+        "named_by_date",
     ],
 };
 const MOST_FAULTS_SHOWN: usize = 50;
@@ -315,6 +316,14 @@ impl Row<'_> {
             .ok_or_else(|| format!("it has no {column}"))
     }
 
+    fn flag(&self, column: &str) -> Result<bool, Fault> {
+        match self.word(column)?.as_str() {
+            "" | "false" => Ok(false),
+            "true" => Ok(true),
+            other => Err(format!("{column} {other:?} is not true or false")),
+        }
+    }
+
     fn word(&self, column: &str) -> Result<String, Fault> {
         Ok(self
             .optional::<String>(column, "text")?
@@ -394,11 +403,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         debit: row.needed("from", NUMBER)?,
         credit: row.needed("to", NUMBER)?,
         amount: row.needed("amount", AMOUNT)?,
-        linked: match row.word("linked")?.as_str() {
-            "" | "false" => false,
-            "true" => true,
-            other => Err(format!("linked {other:?} is not true or false"))?,
-        },
+        linked: row.flag("linked")?,
         reference: row.optional("reference", "text")?.unwrap_or_default(),
         reason: String::new(),
         attachment: Vec::new(),
@@ -416,6 +421,10 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         let date = parse_time(&text)
             .map_err(|rule| format!("created_at {text:?} is malformed: {rule}"))?;
         transfer = transfer.clone().with_id_and_date(transfer.id, date);
+    }
+    transfer.named_by_date = row.flag("named_by_date")?;
+    if transfer.named_by_date && (derived.is_some() || transfer.created_at.is_none()) {
+        Err("named_by_date needs the line's own id and created_at")?;
     }
     transfer.check().map_err(|error| error.to_string())?;
     Ok((transfer, derived))

@@ -1,6 +1,6 @@
 //! Finds the entries that earlier runs logged under a file's IDs, whoever sent them.
 //!
-//! No date that the user gives is trusted to limit a search, because a later date would then hide a
+//! Unless a line is named by its date, no date that the user gives limits a search, because a later date would then hide a
 //! payment. A [marker](super::markers) limits it instead: no line is older than its name's marker,
 //! and a name with no marker has no lines, except in the history from below level 4.
 
@@ -20,6 +20,9 @@ type Result<T = ()> = mendlog_client::Result<T>;
 /// How long before its earliest known line a run that left no marker is taken to have begun.
 const LONGEST_UNMARKED_RUN: Duration = Duration::from_secs(24 * 3600);
 
+/// How long before its date a search for a transfer begins. The replica adds any longer lead that it has allowed.
+const LONGEST_DATE_LEAD: Duration = Duration::from_secs(3600);
+
 /// What became of an ID in an earlier run.
 #[derive(Clone, Copy)]
 pub struct Use {
@@ -31,6 +34,8 @@ pub struct Use {
     pub funding: bool,
     /// The transfer's date, or the entry's time if it had none.
     pub date: u64,
+    /// The entry's time.
+    pub time: u64,
 }
 
 /// The earlier uses of IDs.
@@ -93,6 +98,7 @@ impl Uses {
             linked: transfer.linked,
             funding: transfer.funding,
             date: transfer.created_at.unwrap_or(entry.time),
+            time: entry.time,
         })
     }
 
@@ -230,6 +236,20 @@ impl Uses {
             }
         }
         Ok(())
+    }
+
+    /// Searches the archive for lines that give their own IDs. One that is named by its date can have run
+    /// only since then, and so needs no search while that date is in the ID window.
+    pub async fn find_given(&mut self, sender: Sender, lines: &[&Transfer]) -> Result {
+        let (mut named, others): (Vec<_>, Vec<_>) = lines.iter().partition(|it| it.named_by_date);
+        self.find_from(sender, &others, Some(Period::default()))
+            .await?;
+        named.retain(|it: &&Transfer| it.created_at.is_some_and(|it| self.is_before_window(it)));
+        let Some(earliest) = named.iter().filter_map(|it| it.created_at).min() else {
+            return Ok(());
+        };
+        let start = earliest.saturating_sub(LONGEST_DATE_LEAD.as_nanos() as u64);
+        self.find_from(sender, &named, Some(since(start))).await
     }
 
     /// Searches the archive for `lines`, which `sender` logs only after `marker`. Returns when that

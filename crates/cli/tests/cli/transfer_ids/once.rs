@@ -103,7 +103,17 @@ async fn approval_pays_a_forgotten_id(level: u8) -> bool {
     let proposed = alice.propose(Change::Transfers(vec![payment])).await;
     assert_eq!(proposed.unwrap().outcomes, [Outcome::Proposed]);
     let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
-    let _ = bob.approve(&proposal).await.unwrap();
+    match bob.approve(&proposal).await {
+        Err(Error::Precondition(why)) => assert!(level == 5 && why.contains("already used")),
+        answer => _ = answer.unwrap(),
+    }
+    if level == 5 {
+        let new = vec![pay(3, 4, 1).with_id(Uuid::new_v4())];
+        alice.propose(Change::Transfers(new)).await.unwrap();
+        let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
+        let approved = bob.approve(&proposal).await.unwrap();
+        assert_eq!(approved.outcomes, [Outcome::Accepted]);
+    }
     balance(&cluster, 2).await != 5
 }
 
@@ -113,10 +123,45 @@ async fn a_librarys_approval_pays_no_forgotten_id_at_level_6() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the approval paid it again")]
-async fn known_bug_s62_a_librarys_approval_pays_no_forgotten_id_at_level_5() {
+async fn a_librarys_approval_pays_no_forgotten_id_at_level_5() {
     let was_paid = approval_pays_a_forgotten_id(5).await;
     assert!(!was_paid, "the approval paid it again");
+}
+
+#[tokio::test]
+async fn an_import_names_lines_by_their_dates_and_an_export_shows_that() {
+    let cluster = at_level(6).await;
+    let run = |holder, line: &str| run_as(&cluster, holder, line);
+    run("operator", "limits set --bank 1 --undated-ids 0").assert_ok();
+    let file = cluster.root().join("uetrs.csv");
+    let write = |id: &str, date: &str| {
+        let text = format!("id,from,to,amount,created_at,named_by_date\n{id},1,2,5,{date},true\n");
+        fs::write(&file, text).unwrap();
+    };
+    let id = Uuid::new_v4().to_string();
+    let now = || humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    let date = now();
+    for (id, date) in [("", &*date), (&id, "")] {
+        write(id, date);
+        run("bank-1", "import uetrs.csv --name x").assert_fails(2, "own id and created_at");
+    }
+
+    write(&id, &date);
+    let said = run("bank-1", "import uetrs.csv").assert_ok();
+    assert!(said.contains("1 accepted,"), "{said}");
+    forget(&cluster).await;
+    for holder in ["bank-1", "operator"] {
+        let said = run(holder, "import uetrs.csv").assert_ok();
+        assert!(said.contains("1 accepted earlier"), "{said}");
+    }
+    assert_eq!(balance(&cluster, 2).await, 5);
+
+    run("operator", "cycle close 1").assert_ok();
+    run("operator", "export --cycle 1 --format csv --to exported").assert_ok();
+    let entries = fs::read_to_string(cluster.root().join("exported/cycle-1/entries.csv")).unwrap();
+    assert!(entries.lines().next().unwrap().ends_with(",named_by_date"));
+    let row = entries.lines().find(|it| it.contains(&id)).unwrap();
+    assert!(row.ends_with(",true"), "{row}");
 }
 
 pub fn dated_now(transfer: &Transfer) -> Transfer {

@@ -3,8 +3,9 @@
 use std::time::SystemTime;
 
 use mendlog_client::{Client, HoldState, Outcome, Search, Sender, Uuid};
+use serde_json::json;
 
-use super::once::{at_level, balance, dated_now};
+use super::once::{at_level, balance, dated_now, raise};
 use super::{banks, hold, outcome, pay};
 use crate::cluster::Cluster;
 use crate::id_window::{choose_id_with_date, forget};
@@ -105,6 +106,42 @@ async fn the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on() {
         );
     }
     assert_eq!(balance(&cluster, 3).await, 5);
+}
+
+/// Bug W147.
+#[tokio::test]
+async fn from_level_6_only_a_caller_that_can_read_several_legs_is_given_them() {
+    let mut cluster = at_level(5).await;
+    let id = Uuid::new_v4();
+    let legs = [pay(1, 2, 5), pay(2, 9, 5)].map(|it| it.with_id(id));
+    let single = pay(1, 2, 5);
+    for (bank, transfer) in [(0, &legs[0]), (1, &legs[1]), (0, &single)] {
+        outcome(&banks(&cluster)[bank], transfer.clone()).await;
+        outcome(&cluster.client(), transfer.clone()).await;
+    }
+    let entries = |cluster: &Cluster, holder, request| {
+        let answer = cluster.curl(holder, "LedgerService/GetTransfers", &request)?;
+        Ok::<_, String>(answer["entries"].as_array().unwrap().len())
+    };
+    let old = json!({"ids": [id], "ownOnly": true, "includeKept": true});
+    assert_eq!(entries(&cluster, "operator", old.clone()), Ok(2));
+
+    raise(&mut cluster, 6).await;
+
+    let refusal = entries(&cluster, "operator", old.clone());
+    assert_eq!(refusal, Err("failed_precondition".into()));
+    assert_eq!(entries(&cluster, "bank-1", old), Ok(1));
+    for (request, count) in [
+        (
+            json!({"ids": [id], "ownOnly": true, "severalLegs": true}),
+            2,
+        ),
+        (json!({"ids": [id]}), 2),
+        (json!({"ids": [single.id], "ownOnly": true}), 1),
+    ] {
+        assert_eq!(entries(&cluster, "operator", request), Ok(count));
+    }
+    assert_eq!(own_uses(&cluster.client(), id).await.len(), 2);
 }
 
 #[tokio::test]
