@@ -13,7 +13,7 @@ use mendlog_base::{Position, Timestamp};
 
 use crate::bank_map::BankMap;
 use crate::id_budget::Growth;
-use crate::{AccountId, Caller, PreparedTransfer, SpentNames, TransferId};
+use crate::{AccountId, Caller, PreparedTransfer, TransferId};
 
 /// How many imported lines count as one undated ID. Files are far larger than a sender's other
 /// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
@@ -41,6 +41,35 @@ impl NewIds {
         self.undated += 1;
         // Below level 5 an ID with `created_at` is not undated, so this counts none.
         self.imported += u64::from(transfer.id.is_derived() && transfer.created_at().is_some());
+    }
+}
+
+/// What names a transfer, together with its random ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferName {
+    /// Its `created_at`. The name is needed only until the horizon passes that date.
+    Date(Timestamp),
+    /// Nothing, since it is not [named by its date](crate::Transfer::named_by_date). The name is kept for good.
+    Undated,
+}
+
+/// Bounds on the names that have been spent among one sender's IDs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SpentNames {
+    /// The latest [`TransferName::Date`].
+    pub(crate) latest_date: Option<Timestamp>,
+    /// Whether there is any [`TransferName::Undated`].
+    pub(crate) has_undated: bool,
+}
+
+impl SpentNames {
+    /// Whether `name` may be one of them.
+    #[inline]
+    pub fn may_include(&self, name: TransferName) -> bool {
+        match name {
+            TransferName::Date(date) => Some(date) <= self.latest_date,
+            TransferName::Undated => self.has_undated,
+        }
     }
 }
 

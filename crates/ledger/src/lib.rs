@@ -66,12 +66,13 @@ pub use expiry::{ExpiryCursor, QueueId};
 pub use fence::Passage;
 pub use holder::{Holder, Name};
 pub use id_budget::IdBudget;
+pub use id_use::{SpentNames, TransferName};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use kept_refusals::Withheld;
 pub use ledger::{
     Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
-    SpentNames, TransferName, UndatedIds, UnusedIds, account_table_page, parts,
+    UndatedIds, UnusedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};

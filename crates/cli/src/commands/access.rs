@@ -58,9 +58,9 @@ struct Change {
 #[derive(clap::Args)]
 struct Deny {
     #[command(flatten)]
-    change: Change,
-    #[command(flatten)]
     spelling: Spelling,
+    #[command(flatten)]
+    change: Change,
 }
 
 #[derive(clap::Args)]

@@ -8,7 +8,7 @@ use super::account::parse_bank;
 use super::controls::Controlling;
 use super::spelling::Spelling;
 use crate::connect::Cluster;
-use crate::error::{Error, Exit, Result};
+use crate::error::Result;
 use crate::output::{self, Format};
 use crate::payment::parse_amount;
 

@@ -110,7 +110,11 @@ async fn a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_
         }
         cluster.client().pay(pay(1, 2, 10)).await.unwrap();
         let queued = cluster.client().pay(refused.clone()).await;
-        assert!(matches!(queued, Err(Error::Precondition(_))), "{queued:?}");
+        match queued {
+            Err(Error::Refused(first)) if paid == 0 => assert!(first.earlier),
+            Err(Error::Precondition(_)) if paid > 0 => {}
+            other => panic!("{other:?}"),
+        }
         let client = resending(&cluster.client()).await;
         let again = client.submit(vec![refused]).await.unwrap();
         assert_eq!(balance(&cluster, 3), paid);

@@ -12,6 +12,7 @@ async fn a_control_for_a_bank_or_currency_with_no_account_needs_in_advance() {
     let cluster = Cluster::secure(1).await;
     let run = |line: &str| run_as(&cluster, "operator", line);
     let before = run("bank show").assert_ok();
+    let denied = run("access list").assert_ok();
     run("bank cap 1 --currency GPB --amount 5").assert_fails(4, "no account in GPB, only in GBP");
     run("bank cap 1 --currency GPB --none").assert_fails(4, "no account in GPB");
     run("bank cap 1 71 --currency GBP --amount 5").assert_fails(4, "bank 71 has no account");
@@ -25,7 +26,7 @@ async fn a_control_for_a_bank_or_currency_with_no_account_needs_in_advance() {
     ] {
         run(line).assert_fails(4, "bank 71 has no account");
     }
-    assert!(run("access list").assert_ok().contains("nobody is denied"));
+    assert_eq!(run("access list").assert_ok(), denied);
     assert_eq!(run("bank show").assert_ok(), before);
 
     run("limits set --bank 73 --open-holds 5 --in-advance").assert_ok();

@@ -23,7 +23,6 @@ pub use self::review::JointRequest;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
-pub use self::spent_names::{SpentNames, TransferName};
 pub use self::transfer_ids::UndatedIds;
 pub use self::unused_ids::UnusedIds;
 use crate::accounts::Accounts;

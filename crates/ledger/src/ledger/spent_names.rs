@@ -11,36 +11,7 @@ use mendlog_base::Timestamp;
 
 use crate::id_use::NewIds;
 use crate::prepared::Naming;
-use crate::{Caller, Ledger, PreparedTransfer};
-
-/// What names a transfer, together with its random ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransferName {
-    /// Its `created_at`. The name is needed only until the horizon passes that date.
-    Date(Timestamp),
-    /// Nothing, since it is not [named by its date](crate::Transfer::named_by_date). The name is kept for good.
-    Undated,
-}
-
-/// Bounds on the names that have been spent among one sender's IDs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SpentNames {
-    /// The latest [`TransferName::Date`].
-    pub(crate) latest_date: Option<Timestamp>,
-    /// Whether there is any [`TransferName::Undated`].
-    pub(crate) has_undated: bool,
-}
-
-impl SpentNames {
-    /// Whether `name` may be one of them.
-    #[inline]
-    pub fn may_include(&self, name: TransferName) -> bool {
-        match name {
-            TransferName::Date(date) => Some(date) <= self.latest_date,
-            TransferName::Undated => self.has_undated,
-        }
-    }
-}
+use crate::{Caller, Ledger, PreparedTransfer, SpentNames, TransferName};
 
 impl PreparedTransfer {
     /// Whether it has a random ID, whose owner the ID window may forget without refusing this transfer.

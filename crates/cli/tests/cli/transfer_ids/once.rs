@@ -109,7 +109,8 @@ async fn approval_pays_a_forgotten_id(level: u8) -> bool {
     }
     if level == 5 {
         let new = vec![pay(3, 4, 1).with_id(Uuid::new_v4())];
-        alice.propose(Change::Transfers(new)).await.unwrap();
+        let proposed = alice.propose(Change::Transfers(new)).await;
+        assert_eq!(proposed.unwrap().outcomes, [Outcome::Proposed]);
         let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
         let approved = bob.approve(&proposal).await.unwrap();
         assert_eq!(approved.outcomes, [Outcome::Accepted]);
@@ -159,9 +160,15 @@ async fn an_import_names_lines_by_their_dates_and_an_export_shows_that() {
     run("operator", "cycle close 1").assert_ok();
     run("operator", "export --cycle 1 --format csv --to exported").assert_ok();
     let entries = fs::read_to_string(cluster.root().join("exported/cycle-1/entries.csv")).unwrap();
-    assert!(entries.lines().next().unwrap().ends_with(",named_by_date"));
+    assert!(
+        entries
+            .lines()
+            .next()
+            .unwrap()
+            .ends_with(r#","named_by_date""#)
+    );
     let row = entries.lines().find(|it| it.contains(&id)).unwrap();
-    assert!(row.ends_with(",true"), "{row}");
+    assert!(row.trim_end_matches('"').ends_with("true"), "{row}");
 }
 
 pub fn dated_now(transfer: &Transfer) -> Transfer {

@@ -119,8 +119,12 @@ async fn from_level_6_only_a_caller_that_can_read_several_legs_is_given_them() {
         outcome(&banks(&cluster)[bank], transfer.clone()).await;
         outcome(&cluster.client(), transfer.clone()).await;
     }
-    let entries = |cluster: &Cluster, holder, request| {
-        let answer = cluster.curl(holder, "LedgerService/GetTransfers", &request)?;
+    let entries = |cluster: &Cluster, holder: &str, request| {
+        let answer = cluster.curl(
+            &format!("certs/{holder}"),
+            "LedgerService/GetTransfers",
+            &request,
+        )?;
         Ok::<_, String>(answer["entries"].as_array().unwrap().len())
     };
     let old = json!({"ids": [id], "ownOnly": true, "includeKept": true});
