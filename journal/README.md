@@ -63,6 +63,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 
 | The ledger and the books | |
 |---|---|
+| [the-log-goes-first.md](the-log-goes-first.md) | Fewer bytes for each entry, and maintenance that is paced by deadlines and yields within a bound |
 | [pacing-the-chores.md](pacing-the-chores.md) | The tail at a million a second was bursts of flushes, compactions and checkpoints |
 | [short-of-cores.md](short-of-cores.md) | Why the rate collapsed on a busy host, and where an entry's processor time goes |
 | [the-slowest-hundredth.md](the-slowest-hundredth.md) | The target's floor of two round trips, and what its slowest requests wait for beyond that |

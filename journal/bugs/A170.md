@@ -1,6 +1,6 @@
 # A170: on slow disks, recording every commit breaks flow control's limits
 
-**Status:** open, tried and failed
+**Status:** fixed
 
 **How it showed.** After [A53](A53.md)'s fix, `make flow-control` misses in 11 of its 200 runs. No share was unfair, and every backlog drained in time.
 Nine of the runs pass if commits are not recorded first. Seed 30 misses because of this round's other changes too, and seed 35 already missed at 2245b39e.
@@ -25,7 +25,8 @@ Each limit depends on the peak that its run measures, and the table has today's.
 These scenarios' disks take 0.4 to 1.2 ms to write one block. Seeds 6, 35 and 44 have one site, so distance is not the cause.
 
 **Fix.** Records no longer take a turn, and nor do superblocks on a disk that is short of bandwidth. [side-records.md](../side-records.md) has the design and the figures. No limit was changed.
-The p99 at half the peak now passes. **`make flow-control` still fails:** under overload, small banks' p99 is 66 ms against 61 in seed 0, and 126 against 120 in seed 7.
+The p99 at half the peak now passes. Under overload, small banks' p99 was then still 66 ms against 61 in seed 0, and 126 against 120 in seed 7.
+Both passed once [the log went first on the disk](../the-log-goes-first.md), with the same limits. Which of its changes did that was not traced.
 
 **A first attempt.** Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
 
@@ -71,6 +72,6 @@ Seeds 6 and 44 have long delays, so they may overstate the real cost. The simula
 
 At 8eefa592 those six seeds miss with 102, 60, 35, 33, 54 and 110 ms, and the flood of seed 44 keeps 69% where it needs 70. Only they and seed 31 were run.
 
-**Test.** `half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`, `known_bug_a170_small_banks_are_served_promptly_in_an_overload_with_large_requests`
+**Test.** `half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`, `small_banks_are_served_promptly_in_an_overload_with_large_requests`
 
 **Cost.** Format: one more file, from level 4. Speed: 3 to 9% more processor time on a fast disk.

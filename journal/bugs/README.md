@@ -100,7 +100,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [A164](A164.md) | Below level 3, reads stop if a backup dies beside two full disks | fixed |
 | [A165](A165.md) | On slow disks, one primary after another resigns while its commit is being recorded | fixed |
 | [A166](A166.md) | A superblock can have no room for the commit point that it vouches for | fixed |
-| [A170](A170.md) | On slow disks, recording every commit breaks flow control's limits | **open, tried and failed** |
+| [A170](A170.md) | On slow disks, recording every commit breaks flow control's limits | fixed |
 | [A171](A171.md) | One bank no longer fills the pipeline between distant sites | fixed |
 | [A175](A175.md) | A peer's checkpoint shows a payment that too few have recorded | fixed |
 | [A176](A176.md) | The simulator took a disk for sound while faults were waiting for its superblock | fixed |

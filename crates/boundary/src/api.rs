@@ -581,6 +581,9 @@ pub enum Event {
     /// Free disk space is above [`Tuning::reserve_bytes`](crate::Tuning::reserve_bytes) again.
     #[error("the disk has room again")]
     DiskHasRoom,
+    /// Appends to the log have become slow. The value is how long they usually take.
+    #[error("appends to the log take {0:.1?}, so compactions, scrubs and uploads yield the disk")]
+    DiskStrained(Duration),
     /// This replica took part in founding a new cluster, which has the given identity.
     #[error("all replicas were newly formatted, and have founded the cluster as {0}")]
     Founded(Founding),
@@ -864,6 +867,7 @@ impl Event {
                 | Steady
                 | SlowWrite(_)
                 | DiskHasRoom
+                | DiskStrained(_)
                 | Founded(_)
                 | Joined(_)
                 | BucketRecovered(_)

@@ -175,9 +175,21 @@ impl Context {
         name: &'static str,
         work: impl FnOnce(&Store) -> Finished + Send + 'static,
     ) {
+        self.run_yielding(lane, name, false, work);
+    }
+
+    /// Like [`run`](Self::run), for a job that may [have time to spare](Job::has_time_to_spare).
+    pub fn run_yielding(
+        &mut self,
+        lane: Lane,
+        name: &'static str,
+        has_time_to_spare: bool,
+        work: impl FnOnce(&Store) -> Finished + Send + 'static,
+    ) {
         let store = self.store.clone();
-        self.effects
-            .push(Effect::Run(Job::new(lane, name, move || work(&store))));
+        let job = Job::new(lane, name, move || work(&store));
+        let job = job.with_time_to_spare(has_time_to_spare);
+        self.effects.push(Effect::Run(job));
     }
 
     /// Asks the host to write `data` and flush it.

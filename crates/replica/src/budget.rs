@@ -6,18 +6,24 @@
 //! scales the number of scans that run at once, and a third the look-ups of entries.
 //! None of these is ever stopped altogether.
 //!
-//! Flushes, compactions and checkpoints cannot be postponed, but gain nothing by finishing early.
-//! They are paced by the growth of the log, slightly faster than is needed to keep up.
+//! Flushes, compactions and checkpoints gain nothing by finishing early, so they are paced by the growth
+//! of the log (`apply/pace.rs`).
+//!
+//! The disk is *strained* while the log's own writes are slow. Compactions then take longer, within a
+//! bound, scrubs and uploads of tables slow down, and scans read no more than they need.
 
 use std::time::Duration;
 
-use mendlog_base::{Instant, Position};
+use mendlog_base::{Head, Instant};
+use mendlog_state::MaintenanceKind;
+use mendlog_store::BLOCK_SIZE;
 
+use crate::Event;
 use crate::aimd::{Aimd, AimdConfig};
 use crate::config::{
-    ARCHIVE_BYTES_PER_ENTRY, COMPACTION_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS,
-    MIN_ARCHIVE_RATE, MIN_MAINTENANCE_RATE, MIN_SNAPSHOT_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE,
-    SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY, TRANSFER_BYTES_PER_ENTRY,
+    ARCHIVE_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS, MIN_ARCHIVE_RATE,
+    MIN_MAINTENANCE_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE, STRAIN_MEMORY, STRAINED_SWEEP_RATE,
+    STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
 
@@ -105,13 +111,16 @@ pub(crate) struct RateLimit {
     /// The bytes charged to this limit since the count was last reset. Only the limit for sweeps is
     /// reset, once every gossip period.
     spent: u64,
+    /// Whether the work also takes turns on the disk with other work that has time to spare.
+    yields: bool,
 }
 
 impl RateLimit {
-    /// Creates a limit of `bytes_per_second`.
+    /// Creates a limit of `bytes_per_second`, for work that yields.
     pub fn of(bytes_per_second: f64) -> Self {
         Self {
             bytes_per_second: Some(bytes_per_second),
+            yields: true,
             ..Self::default()
         }
     }
@@ -119,6 +128,11 @@ impl RateLimit {
     /// Whether a rate is set. If not, every step may start at once.
     pub fn is_limited(&self) -> bool {
         self.bytes_per_second.is_some()
+    }
+
+    /// Whether the work's jobs have time to spare.
+    pub fn yields(&self) -> bool {
+        self.yields
     }
 
     /// Returns whether a step of `bytes` may start now, and if so charges it to the limit.
@@ -144,14 +158,8 @@ impl RateLimit {
 pub(crate) struct Budget {
     /// The rate limit for state transfer and scrubbing.
     pub sweeps: RateLimit,
-    /// The rate limit for writing segment indexes, account tables and client tables.
-    pub segments: RateLimit,
-    /// The rate limit for each compaction. If several compactions run at once, each gets this rate.
-    pub compactions: RateLimit,
-    /// The rate limit for writing checkpoints.
-    pub snapshots: RateLimit,
-    /// Whether entries come so fast that maintenance has no time to spare, even if it is ahead.
-    pub is_load_heavy: bool,
+    /// When the strain ends, unless the log's writes are slow again by then.
+    strained_until: Option<Instant>,
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
     pub archive_rate: Option<f64>,
     /// The same for the work on the statement index.
@@ -171,28 +179,28 @@ pub(crate) struct Budget {
     committed: Speed,
 }
 
-/// A moving average of how fast a log position advances.
+/// Moving averages of how much a log grows in a second.
 #[derive(Default)]
 struct Speed {
-    smoothed: f64,
-    last: Option<(Instant, Position)>,
+    entries: f64,
+    blocks: f64,
+    last: Option<(Instant, Head)>,
 }
 
 impl Speed {
     /// Records a sample, and returns the average in entries a second.
-    fn observe(&mut self, cx: &Context, position: Position) -> f64 {
-        // Do not keep position 0 as a sample. When a state machine opens, its position jumps from 0
+    fn observe(&mut self, cx: &Context, head: Head) -> f64 {
+        // Do not keep an empty log as a sample. When a state machine opens, its position jumps from 0
         // to its checkpoint, and that jump would be mistaken for traffic.
-        let last = std::mem::replace(
-            &mut self.last,
-            (position.0 > 0).then_some((cx.now, position)),
-        );
+        let last = std::mem::replace(&mut self.last, (head.blocks > 0).then_some((cx.now, head)));
         if let Some((then, before)) = last {
-            let sample = (position - before) as f64
-                / (cx.now - then).max(cx.tuning.gossip_period()).as_secs_f64();
-            self.smoothed += (sample - self.smoothed) / 4.0;
+            let seconds = (cx.now - then).max(cx.tuning.gossip_period()).as_secs_f64();
+            let entries = (head.position - before.position) as f64 / seconds;
+            let blocks = head.blocks.saturating_sub(before.blocks) as f64 / seconds;
+            self.entries += (entries - self.entries) / 4.0;
+            self.blocks += (blocks - self.blocks) / 4.0;
         }
-        self.smoothed
+        self.entries
     }
 }
 
@@ -201,10 +209,7 @@ impl Budget {
     pub fn new() -> Self {
         Self {
             sweeps: RateLimit::default(),
-            segments: RateLimit::default(),
-            compactions: RateLimit::default(),
-            snapshots: RateLimit::default(),
-            is_load_heavy: false,
+            strained_until: None,
             archive_rate: None,
             indexing_rate: None,
             aimd: Aimd::new(SHARE),
@@ -217,6 +222,31 @@ impl Budget {
             applied: Speed::default(),
             committed: Speed::default(),
         }
+    }
+
+    /// Whether the log's writes have lately been slow, so that other work should yield the disk.
+    pub fn is_strained(&self) -> bool {
+        self.strained_until.is_some()
+    }
+
+    /// Whether entries come so fast that maintenance has no time to spare, even if it is ahead.
+    pub fn is_load_heavy(&self) -> bool {
+        self.applied.entries > HEAVY_LOAD_RATE
+    }
+
+    /// The blocks a second for a task that must move `ratio` blocks for each that is added to the log.
+    /// It is `None` while there is no client traffic to protect.
+    pub fn maintenance_rate(&self, kind: MaintenanceKind, ratio: f64) -> Option<f64> {
+        self.share?;
+        // During the replay after a restart, entries are applied very fast. Snapshots that kept up
+        // with that would compete with the replay, and slow it down.
+        let log = match kind {
+            MaintenanceKind::Checkpoint => &self.committed,
+            _ => &self.applied,
+        };
+        let load = log.entries / HEAVY_LOAD_RATE;
+        let rate = ratio * log.blocks * (1.0 + load * load * load);
+        Some(rate.max(MIN_MAINTENANCE_RATE / BLOCK_SIZE as f64))
     }
 
     /// The fraction of their full speed that scans are allowed.
@@ -242,23 +272,18 @@ impl Budget {
     }
 
     /// Sets the rates for the next gossip period. `latency` is that of the slowest commit in the
-    /// period just ended, or zero if nothing was committed.
+    /// period just ended, or zero if nothing was committed. `write_time` is the usual time of an append.
     pub fn observe(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         latency: Duration,
-        applied: Position,
-        commit: Position,
+        write_time: Duration,
+        applied: Head,
+        commit: Head,
         mode: SweepMode,
     ) {
         let entries = self.applied.observe(cx, applied);
-        self.is_load_heavy = entries > HEAVY_LOAD_RATE;
-        let maintenance = |bytes| MIN_MAINTENANCE_RATE.max(maintenance_rate(bytes, entries));
-        // Base the rate limit for snapshots on how fast entries are committed, not on how fast they
-        // are applied. During the replay after a restart, entries are applied very fast. A higher
-        // limit would then let snapshot writing compete with the replay and slow it down.
         let committed = self.committed.observe(cx, commit);
-        let snapshots = maintenance_rate(SNAPSHOT_BYTES_PER_ENTRY, committed);
         let used =
             std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
         let swept =
@@ -271,25 +296,24 @@ impl Budget {
             LOOK_UPS.ceiling
         };
         self.share = limited.then(|| self.aimd.adjust(latency, used));
+        if limited && write_time > STRAINED_WRITE_TIME {
+            if !self.is_strained() {
+                cx.event(Event::DiskStrained(write_time));
+            }
+            self.strained_until = Some(cx.now + STRAIN_MEMORY);
+        }
+        self.strained_until.take_if(|until| *until <= cx.now);
+        let sweeps = limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, committed));
+        let yields = self.is_strained() && mode == SweepMode::NoneToSpare;
+        self.sweeps.yields = yields;
         self.sweeps.bytes_per_second =
-            limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, committed));
-        self.segments.bytes_per_second = limited.then_some(maintenance(SEGMENT_BYTES_PER_ENTRY));
-        self.compactions.bytes_per_second =
-            limited.then_some(maintenance(COMPACTION_BYTES_PER_ENTRY));
-        self.snapshots.bytes_per_second = limited.then_some(MIN_SNAPSHOT_RATE.max(snapshots));
+            sweeps.map(|rate| if yields { STRAINED_SWEEP_RATE } else { rate });
         let (least, most) = INDEXING_RATES;
         let indexing = (INDEXING_BYTES_PER_ENTRY * committed).clamp(least, most);
         self.indexing_rate = self.share.map(|share| share * indexing);
         self.archive_rate =
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
     }
-}
-
-/// The rate, in bytes a second, of maintenance that is allowed `bytes` for each of so many `entries`
-/// a second.
-fn maintenance_rate(bytes: f64, entries: f64) -> f64 {
-    let load = entries / HEAVY_LOAD_RATE;
-    bytes * entries * (1.0 + load * load * load)
 }
 
 #[cfg(test)]

@@ -159,7 +159,9 @@ impl Server {
         let (writer, io) =
             Writer::start(disk.clone(), io, move |done| inbox.send(Input::Done(done)))?;
         let connections = rpc::Connections::within(open_files, config.tuning.memory_bytes);
-        let metrics = Arc::new(Metrics::default());
+        let mut metrics = Metrics::default();
+        metrics.disk = disk.usage();
+        let metrics = Arc::new(metrics);
         metrics.events.lock().start(&config, version);
         let monitor = Monitor::new(
             config.clone(),

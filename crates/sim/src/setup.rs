@@ -47,6 +47,8 @@ pub struct Setup {
     pub disk_latency: Duration,
     /// The time that each block read or written adds to a disk operation.
     pub block_time: Duration,
+    /// Whether a disk moves one job's blocks at a time, so that each job waits for the earlier ones.
+    pub shares_bandwidth: bool,
     /// Whether each extent of a write is flushed, or fails, independently, as with io_uring.
     /// Otherwise all the extents share one flush.
     pub separate_flushes: bool,
@@ -100,6 +102,7 @@ impl Setup {
             site_latency: Duration::ZERO,
             disk_latency: micros(200),
             block_time: BLOCK_TIME,
+            shares_bandwidth: false,
             separate_flushes: false,
             link_bytes_per_second: None,
             encoded: 1.0,
@@ -203,6 +206,7 @@ impl Setup {
             // This setting is derived from the seed instead of drawn from `rng`, so that the seeds
             // kept as regression tests make the same random choices as before.
             separate_flushes: seed % 2 == 1,
+            shares_bandwidth: seed % 3 == 1,
             link_bytes_per_second: None,
             encoded: rng.of(&[0.02, 0.02, 0.1, 1.0]),
             trace: Trace::Off,

@@ -70,9 +70,9 @@ pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
 pub use snapshot::Unparsed;
 pub use state_machine::{
-    Handles, HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, Maintainer, MaintenanceKind,
-    MaintenanceTask, Published, Receipt, RequestResult, Resolved, RetryLookup, SearchProgress,
-    SearchStep, StateMachine, Stats, WindowUse, Writer,
+    Deadline, Handles, HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, Maintainer,
+    MaintenanceKind, MaintenanceTask, Published, Receipt, RequestResult, Resolved, RetryLookup,
+    SearchProgress, SearchStep, StateMachine, Stats, WindowUse, Writer,
 };
 pub use statement_index::StatementIndexer;
 pub use work::{BoxedWork, Work};

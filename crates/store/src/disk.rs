@@ -20,6 +20,11 @@ pub trait Disk: Send + Sync {
     /// does not wait, so several hints make the device work on several blocks at once.
     fn prefetch(&self, _file: FileName, _block: u64) {}
 
+    /// Like [`prefetch`](Self::prefetch), but the blocks around this one may be wanted soon too.
+    fn prefetch_with_neighbors(&self, file: FileName, block: u64) {
+        self.prefetch(file, block);
+    }
+
     /// Reads one block through the operating system's page cache, so the result does not show
     /// whether the device still has it. If this returns `None` or the wrong bytes, the caller must
     /// fall back to [`read`](Self::read).

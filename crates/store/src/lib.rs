@@ -22,6 +22,7 @@ mod entry;
 mod floor;
 mod geometry;
 mod memory;
+mod meter;
 mod overflow;
 mod overlay;
 pub mod packed;
@@ -44,6 +45,7 @@ pub use entry::{LogBlock, Piece, RawEntry, Stamp};
 pub use floor::PruneFloor;
 pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
+pub use meter::Traffic;
 pub use overflow::{
     OVERFLOW_BLOCKS, check_overflow_access, damaged_overflow_blocks, damaged_overflow_index,
     overflowed_blocks,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::cache::Cache;
+use crate::meter;
 use crate::{
     Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, EndMark, Extent,
     FileName, Flaw, Geometry, LedgerId, LogBlock, PruneFloor, TableKind, TableName,
@@ -46,10 +47,11 @@ pub trait BlockSource: Send + Sync {
 #[derive(Clone)]
 pub struct Store(Arc<Shared>, Option<Interrupt>, Hints);
 
-/// Whether a handle tells the disk of reads before it makes them.
+/// When a handle tells the disk of reads before it makes them.
 #[derive(Clone, Copy, PartialEq)]
 enum Hints {
-    Always,
+    /// Always, and the disk may fetch the neighboring blocks too.
+    WithNeighbors,
     /// Only if that lets several reads run at once.
     ToOverlap,
 }
@@ -143,15 +145,15 @@ impl Store {
         Self(self.0.clone(), Some(interrupt), self.2)
     }
 
-    /// Returns a handle for reads whose neighbors nobody is likely to want. A hint may make the disk
-    /// fetch those too, so this handle gives none for a read that is made by itself.
-    pub fn for_lone_reads(&self) -> Self {
-        Self(self.0.clone(), self.1.clone(), Hints::ToOverlap)
+    /// Returns a handle for scans, such as statements, which between them come to want most blocks of
+    /// a recent file. The disk may fetch the neighbors of the blocks that it reads.
+    pub fn for_scans(&self) -> Self {
+        Self(self.0.clone(), self.1.clone(), Hints::WithNeighbors)
     }
 
     /// Tells the disk of the blocks that are about to be read.
     fn hint(&self, names: &[BlockRef]) {
-        if names.len() > 1 || self.2 == Hints::Always {
+        if names.len() > 1 || self.2 == Hints::WithNeighbors {
             names.iter().for_each(|name| self.prefetch(name.address));
         }
     }
@@ -197,7 +199,7 @@ impl Store {
             floor: Mutex::default(),
             unknown_log: Mutex::default(),
         };
-        Self(Arc::new(shared), None, Hints::Always)
+        Self(Arc::new(shared), None, Hints::ToOverlap)
     }
 
     /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts
@@ -332,7 +334,10 @@ impl Store {
     /// Starts reading a block that will soon be needed, perhaps before its hash is known.
     pub(crate) fn prefetch(&self, address: Address) {
         let (file, offset) = self.0.geometry.place(address);
-        self.0.disk.prefetch(file, offset);
+        match self.2 {
+            Hints::WithNeighbors => self.0.disk.prefetch_with_neighbors(file, offset),
+            Hints::ToOverlap => self.0.disk.prefetch(file, offset),
+        }
     }
 
     /// Starts reading some blocks that will soon be needed, perhaps before their hashes are known.
@@ -515,6 +520,7 @@ impl Store {
     /// blocks a second time.
     fn survey_row(&self, first: Address, count: usize, parse: Parse) -> Vec<Result<Block, Flaw>> {
         let (file, offset) = self.0.geometry.place(first);
+        meter::count_read(count);
         let bytes = self.0.disk.read(file, offset, count);
         let nth_block = |nth: usize| {
             let address = first.at(first.index().saturating_add(nth as u64));
@@ -627,6 +633,7 @@ impl Store {
 
     /// Writes blocks at their addresses, without flushing.
     pub(crate) fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
+        meter::count_written(blocks.len());
         self.plan_write(blocks).write_unflushed(self.disk())
     }
 

@@ -161,6 +161,8 @@ pub const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most steps in flight for a bucket's upload pass and read-back pass together. While both are
 /// under way, each may use half. A scrub pass runs one step at a time.
 pub const MAX_PASS_STEPS: usize = 8;
+/// The most steps in flight for an upload pass while the local disk is strained.
+pub const STRAINED_UPLOAD_STEPS: usize = 2;
 
 /// While a bucket is at most this many epochs behind, the checkpoint at the end of every epoch is
 /// uploaded to it. If the bucket is further behind, some of those checkpoints are skipped so that
@@ -435,9 +437,6 @@ pub const MAX_UNFLUSHED_SEGMENTS: usize = 2;
 /// On a full disk, applying goes this many blocks (32 MiB) past that wait. It is as far as the default
 /// window lets a replica's log get ahead of its state machine.
 pub const MAX_BLOCKS_PAST_STALL: u64 = 8192;
-/// About how many blocks one step of a flush, compaction or checkpoint reads or writes, unless a
-/// whole segment is smaller.
-pub const MAINTENANCE_STEP_BLOCKS: u64 = 256;
 
 // The budget for background I/O, which `budget.rs` explains.
 
@@ -451,24 +450,24 @@ pub const MIN_TRANSFER_RATE: f64 = 64.0 * MB;
 pub const TRANSFER_BYTES_PER_ENTRY: f64 = 200.0;
 /// How many scan jobs may run at once when background work is not being throttled.
 pub const MAX_SCAN_JOBS: usize = 8;
-/// The I/O allowance for writing segment indexes, account tables and client tables, in bytes per
-/// entry applied. A segment needs about 50, so its flush is spread over most of the next segment.
-/// See `journal/pacing-the-chores.md`.
-pub const SEGMENT_BYTES_PER_ENTRY: f64 = 64.0;
-/// The lowest value of the rate limits on writing segment indexes and on compactions, in bytes a
-/// second.
-pub const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
-/// The I/O allowance for each running compaction, in bytes per entry applied. At this rate a
-/// compaction finishes in four fifths of the time between its start and the first checkpoint that
-/// needs its output.
-pub const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
+/// The pace of a maintenance task whose size is unknown, in blocks for each block added to the log.
+pub const DEFAULT_MAINTENANCE_RATIO: f64 = 1.0;
+/// The lowest rate of each maintenance task, in bytes a second.
+pub const MIN_MAINTENANCE_RATE: f64 = 6.0 * MB;
+/// A disk is strained if appends to the log usually take longer than this. A commit waits for about
+/// three such writes on the slowest disk of its quorum.
+pub const STRAINED_WRITE_TIME: Duration = Duration::from_millis(3);
+/// A strain lasts this long after the last slow appends. Otherwise the work that yields would end the
+/// strain, speed up, and cause it again.
+pub const STRAIN_MEMORY: Duration = Duration::from_secs(10);
+/// On a strained disk, a compaction may end this many segments after it is due. A restart may then
+/// have to replay as many more.
+pub const MAX_YIELDED_SEGMENTS: u32 = 3;
+/// The rate of a requested scrub on a strained disk that every commit needs, in bytes a second.
+pub const STRAINED_SWEEP_RATE: f64 = 4.0 * MB;
 /// The allowances for maintenance grow with the cube of the load, and are doubled at this many
 /// entries a second. Under such a load latency matters less, and a backlog would use scarce memory.
 pub const HEAVY_LOAD_RATE: f64 = 2.5e6;
-/// The I/O allowance for writing a snapshot, in bytes per entry committed. It needs at most about 50.
-pub const SNAPSHOT_BYTES_PER_ENTRY: f64 = 56.0;
-/// The lowest value of the rate limit on writing a snapshot, in bytes a second.
-pub const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
 /// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log
 /// and tables come to about 100 bytes, and a replica may have to both upload them and read them
 /// back.

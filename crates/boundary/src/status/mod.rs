@@ -213,6 +213,8 @@ pub struct FlowStatus {
     /// The fraction of their full speed that state transfer, scrubbing and scans are allowed, from
     /// 0 to 1.
     pub background_share: f64,
+    /// Whether appends to the log have lately been slow, so that other work yields the disk.
+    pub is_disk_strained: bool,
 }
 
 /// The bytes of memory that the largest data structures use. All but the caches are zero while the

@@ -13,7 +13,7 @@ use mendlog_store::{Address, BlockRef, FileName, PruneFloor, TableName};
 
 use super::file_gc::FileGc;
 use super::log_check::Check;
-use super::maintenance::MaintenanceRunner;
+use super::maintenance::{MaintenanceRunner, Progress};
 use super::pipeline::{ApplyPipeline, Need};
 use super::state_transfer::StateTransfer;
 use super::stepper::Stepper;
@@ -322,8 +322,12 @@ impl Applier {
         self.state_transfer
             .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
         if let Stage::Open(open) = &mut self.stage {
+            let applied = Progress {
+                state_machine: &open.state_machine,
+                head: open.pipeline.applied(),
+            };
             open.maintenance
-                .poll(cx, &open.state_machine, self.generation, repairer, budget);
+                .poll(cx, applied, self.generation, repairer, budget);
             self.replay_through.take_if(|blocks| {
                 open.pipeline.applied().blocks >= *blocks && open.maintenance.count() == 0
             });
@@ -350,13 +354,12 @@ impl Applier {
         if let Stage::Open(open) = &mut self.stage
             && open.pipeline.applied().blocks < commit.blocks
         {
-            open.maintenance.poll_stalling(
-                cx,
-                &open.state_machine,
-                self.generation,
-                repairer,
-                budget,
-            );
+            let applied = Progress {
+                state_machine: &open.state_machine,
+                head: open.pipeline.applied(),
+            };
+            open.maintenance
+                .poll_stalling(cx, applied, self.generation, repairer, budget);
         }
     }
 

@@ -2,18 +2,19 @@
 //! (merging its runs), and writing checkpoints.
 //!
 //! `mendlog_state` decides which tasks there are. This module runs them a step at a time, at the
-//! rate that the [`Budget`] allows. The rate is multiplied by four for each finished segment that
-//! is still waiting to be flushed.
+//! [`Pace`] that each needs.
 
 use std::collections::BTreeMap;
 
+use mendlog_base::Head;
 use mendlog_state::{Maintainer, MaintenanceKind, MaintenanceTask, Manifest, StateMachine};
-use mendlog_store::{BLOCK_SIZE, TableName};
+use mendlog_store::TableName;
 
+use super::pace::{Pace, Pressure};
 use super::stepper::Stepper;
 use super::{CheckpointSet, StateMachineFinished, Stepped};
-use crate::budget::{Budget, RateLimit};
-use crate::config::{MAINTENANCE_STEP_BLOCKS, MAX_UNFLUSHED_SEGMENTS};
+use crate::budget::Budget;
+use crate::config::MAX_UNFLUSHED_SEGMENTS;
 use crate::context::Context;
 use crate::job::Generation;
 use crate::repair::Repairer;
@@ -21,10 +22,29 @@ use crate::repair::Repairer;
 /// The maintenance tasks that are running, by number.
 pub(super) struct MaintenanceRunner {
     maintainer: Maintainer,
-    running: BTreeMap<u64, (MaintenanceKind, Stepper<Option<Manifest>>)>,
+    running: BTreeMap<u64, Running>,
     numbered: u64,
-    /// The number of the task that ran the last step. Tasks are stepped round-robin from there.
-    last: u64,
+}
+
+/// A state machine, and the end of the log that it has applied.
+#[derive(Clone, Copy)]
+pub(super) struct Progress<'a> {
+    pub state_machine: &'a StateMachine,
+    pub head: Head,
+}
+
+struct Running {
+    kind: MaintenanceKind,
+    stepper: Stepper<Option<Manifest>>,
+    pace: Pace,
+}
+
+impl Running {
+    fn step(&mut self, cx: &mut Context, number: u64, generation: Generation) {
+        self.pace.on_step_began(cx.now);
+        let wrap = move |stepped| StateMachineFinished::MaintenanceTask(number, stepped);
+        self.stepper.step(cx, job_name(self.kind), generation, wrap);
+    }
 }
 
 impl MaintenanceRunner {
@@ -34,7 +54,6 @@ impl MaintenanceRunner {
             maintainer,
             running: BTreeMap::new(),
             numbered: 0,
-            last: 0,
         };
         runner.collect();
         runner
@@ -61,8 +80,12 @@ impl MaintenanceRunner {
     /// Adds a task to the running ones. Its first step starts at a later poll.
     fn add(&mut self, task: MaintenanceTask) {
         self.numbered += 1;
-        self.running
-            .insert(self.numbered, (task.kind, Stepper::new(task.work)));
+        let running = Running {
+            kind: task.kind,
+            stepper: Stepper::new(task.work),
+            pace: Pace::new(task.kind, task.deadline),
+        };
+        self.running.insert(self.numbered, running);
     }
 
     /// Starts the next step of each task that is ready and within its budget. The receipt tree's
@@ -70,12 +93,12 @@ impl MaintenanceRunner {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        state_machine: &StateMachine,
+        applied: Progress,
         generation: Generation,
         repairer: &Repairer,
-        budget: &mut Budget,
+        budget: &Budget,
     ) {
-        self.poll_kinds(cx, state_machine, generation, repairer, budget, |_| true);
+        self.poll_kinds(cx, applied, generation, repairer, budget, |_| true);
     }
 
     /// Like [`Self::poll`], but only while applying is stalled, and only for the tasks that can end
@@ -83,80 +106,62 @@ impl MaintenanceRunner {
     pub fn poll_stalling(
         &mut self,
         cx: &mut Context,
-        state_machine: &StateMachine,
+        applied: Progress,
         generation: Generation,
         repairer: &Repairer,
-        budget: &mut Budget,
+        budget: &Budget,
     ) {
-        if state_machine.backlog() < MAX_UNFLUSHED_SEGMENTS {
+        if applied.state_machine.backlog() < MAX_UNFLUSHED_SEGMENTS {
             return;
         }
-        let mut kinds = self.running.values().map(|(kind, _)| *kind);
+        let mut kinds = self.running.values().map(|it| it.kind);
         let is_flushing = kinds.any(|kind| kind == MaintenanceKind::SegmentIndex);
         let ends_stall = |kind| match kind {
             MaintenanceKind::SegmentIndex | MaintenanceKind::Packing => true,
             MaintenanceKind::ClientTable | MaintenanceKind::Checkpoint => !is_flushing,
             _ => false,
         };
-        self.poll_kinds(cx, state_machine, generation, repairer, budget, ends_stall);
+        self.poll_kinds(cx, applied, generation, repairer, budget, ends_stall);
     }
 
     fn poll_kinds(
         &mut self,
         cx: &mut Context,
-        state_machine: &StateMachine,
+        applied: Progress,
         generation: Generation,
         repairer: &Repairer,
-        budget: &mut Budget,
+        budget: &Budget,
         is_wanted: impl Fn(MaintenanceKind) -> bool,
     ) {
-        if self.running.is_empty() {
-            return;
-        }
-        let step_bytes = MAINTENANCE_STEP_BLOCKS.min(cx.store.geometry().segment_blocks.into())
-            * BLOCK_SIZE as u64;
-        let compactions = self
-            .running
-            .values()
-            .filter(|(kind, _)| *kind == MaintenanceKind::Compaction)
-            .count() as u64;
-        let numbers = self
-            .running
-            .range(self.last + 1..)
-            .chain(self.running.range(..=self.last))
-            .map(|(&number, _)| number);
-        for number in numbers.collect::<Vec<_>>() {
-            let Some((kind, stepper)) = self.running.get_mut(&number) else {
-                continue;
-            };
-            if !is_wanted(*kind) {
+        let mut pressure = None;
+        for (&number, task) in &mut self.running {
+            let kind = task.kind;
+            if kind == MaintenanceKind::ReceiptTree
+                || !is_wanted(kind)
+                || !task.stepper.is_ready(cx, repairer)
+            {
                 continue;
             }
-            let (pacer, cost) = match kind {
-                MaintenanceKind::SegmentIndex
-                | MaintenanceKind::AccountTable
-                | MaintenanceKind::ClientTable => (&mut budget.segments, step_bytes),
-                MaintenanceKind::Compaction => (&mut budget.compactions, step_bytes / compactions),
-                MaintenanceKind::ReceiptTree => continue,
-                MaintenanceKind::Checkpoint => (&mut budget.snapshots, step_bytes),
-                MaintenanceKind::Packing => (&mut RateLimit::default(), 0),
-            };
-            let backlog = state_machine.backlog();
-            let cost = cost >> (2 * backlog).min(8);
+            let pressure = *pressure.get_or_insert_with(|| Pressure {
+                log_blocks: applied.head.blocks,
+                segment_blocks: cx.store.geometry().segment_blocks.into(),
+                is_strained: budget.is_strained(),
+                backlog: applied.state_machine.backlog(),
+                checkpoint_lag: applied.state_machine.checkpoint_lag_segments(),
+            });
+            task.pace.yield_if_strained(pressure);
+            let need = task.pace.need(pressure);
             // Ignore the rate limit when the apply pipeline is blocked on this flush. The limit
             // exists to protect payments, and here it would only delay them.
             let blocks_apply =
-                *kind == MaintenanceKind::SegmentIndex && backlog >= MAX_UNFLUSHED_SEGMENTS;
-            if !stepper.is_ready(cx, repairer) {
-                continue;
-            }
-            if blocks_apply || pacer.spend(cx, cost) {
-                self.last = number;
-                stepper.step(cx, job_name(*kind), generation, move |stepped| {
-                    StateMachineFinished::MaintenanceTask(number, stepped)
-                });
-            } else if backlog == 0 && !budget.is_load_heavy {
-                stepper.note_ahead_of_schedule();
+                kind == MaintenanceKind::SegmentIndex && pressure.backlog >= MAX_UNFLUSHED_SEGMENTS;
+            let rate = budget
+                .maintenance_rate(kind, need.ratio)
+                .filter(|_| !blocks_apply && kind != MaintenanceKind::Packing);
+            if rate.is_none_or(|rate| cx.due(task.pace.next_step_at(rate * need.haste))) {
+                task.stepper.has_time_to_spare =
+                    rate.is_some() && need.has_time_to_spare && !budget.is_load_heavy();
+                task.step(cx, number, generation);
             }
         }
     }
@@ -172,11 +177,9 @@ impl MaintenanceRunner {
         if let Some(task) = self.maintainer.next_tree_task() {
             self.add(task);
         }
-        for (&number, (kind, stepper)) in &mut self.running {
-            if *kind == MaintenanceKind::ReceiptTree && stepper.is_ready(cx, repairer) {
-                stepper.step(cx, job_name(*kind), generation, move |stepped| {
-                    StateMachineFinished::MaintenanceTask(number, stepped)
-                });
+        for (&number, task) in &mut self.running {
+            if task.kind == MaintenanceKind::ReceiptTree && task.stepper.is_ready(cx, repairer) {
+                task.step(cx, number, generation);
             }
         }
     }
@@ -191,11 +194,10 @@ impl MaintenanceRunner {
         checkpoints: &CheckpointSet,
         repairer: &mut Repairer,
     ) -> Option<Manifest> {
-        let output =
-            self.running
-                .get_mut(&number)?
-                .1
-                .on_stepped(cx, stepped, checkpoints, repairer)?;
+        let task = self.running.get_mut(&number)?;
+        let segment_blocks = cx.store.geometry().segment_blocks.into();
+        task.pace.on_step_ended(stepped.traffic(), segment_blocks);
+        let output = (task.stepper).on_stepped(cx, stepped, checkpoints, repairer)?;
         self.running.remove(&number);
         self.collect();
         output

@@ -16,6 +16,7 @@ mod applier;
 mod file_gc;
 mod log_check;
 mod maintenance;
+mod pace;
 mod pipeline;
 mod reload_action;
 mod state_transfer;

@@ -4,17 +4,13 @@
 
 use mendlog_base::Instant;
 use mendlog_state::BoxedWork;
-use mendlog_store::{BlockRef, Fault, Flaw};
+use mendlog_store::{BlockRef, Fault, Flaw, Traffic};
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::context::Context;
 use crate::job::Generation;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
-
-/// Work has time to spare for this many steps after it last waited for its rate limit. So one long
-/// step does not make it hurry, and a disk that is too slow for the limit does.
-const UNHURRIED_STEPS: u8 = 4;
 
 /// A resumable task that produces a `T`, and the state of its steps.
 pub(super) struct Stepper<T> {
@@ -23,15 +19,25 @@ pub(super) struct Stepper<T> {
     /// The damaged block that stopped the last step.
     blocked: Option<BlockRef>,
     not_before: Instant,
-    /// How many more steps count as having time to spare.
-    unhurried_steps: u8,
+    /// Whether its steps let other work go first on the disk.
+    pub has_time_to_spare: bool,
 }
 
 /// The result of one step. If the work is unfinished, it is handed back together with the fault
 /// that stopped the step, if any.
 pub(crate) enum Stepped<T> {
     Done(T),
-    Unfinished(BoxedWork<T>, Option<Fault>),
+    Unfinished(BoxedWork<T>, Option<Fault>, Traffic),
+}
+
+impl<T> Stepped<T> {
+    /// What the step read and wrote, unless it was the last.
+    pub fn traffic(&self) -> Traffic {
+        match self {
+            Self::Done(_) => Traffic::default(),
+            Self::Unfinished(.., traffic) => *traffic,
+        }
+    }
 }
 
 impl<T: 'static> Stepper<T> {
@@ -41,7 +47,7 @@ impl<T: 'static> Stepper<T> {
             work: Some(work),
             blocked: None,
             not_before: Instant(0),
-            unhurried_steps: 0,
+            has_time_to_spare: false,
         }
     }
 
@@ -51,11 +57,6 @@ impl<T: 'static> Stepper<T> {
         self.work.is_some()
             && self.blocked.is_none_or(|block| !repairer.wants(&block))
             && cx.due(self.not_before)
-    }
-
-    /// Notes that the next step was ready before its rate limit allowed it.
-    pub fn note_ahead_of_schedule(&mut self) {
-        self.unhurried_steps = UNHURRIED_STEPS;
     }
 
     /// Starts a job for the next step. `wrap` converts the step's result into the job's result.
@@ -69,14 +70,13 @@ impl<T: 'static> Stepper<T> {
         let mut work = self.work.take().expect("it was ready");
         self.blocked = None;
         let job = Job::new(Lane::Background, name, move || {
-            let stepped = match work.step() {
-                Ok(Some(output)) => Stepped::Done(output),
-                other => Stepped::Unfinished(work, other.err()),
+            let stepped = match Traffic::of(|| work.step()) {
+                (Ok(Some(output)), _) => Stepped::Done(output),
+                (other, traffic) => Stepped::Unfinished(work, other.err(), traffic),
             };
             wrap(stepped).into_finished(generation)
         });
-        let job = job.with_time_to_spare(self.unhurried_steps > 0);
-        self.unhurried_steps = self.unhurried_steps.saturating_sub(1);
+        let job = job.with_time_to_spare(self.has_time_to_spare);
         cx.effects.push(Effect::Run(job));
     }
 
@@ -91,7 +91,7 @@ impl<T: 'static> Stepper<T> {
     ) -> Option<T> {
         let (work, fault) = match stepped {
             Stepped::Done(output) => return Some(output),
-            Stepped::Unfinished(work, fault) => (work, fault),
+            Stepped::Unfinished(work, fault, _) => (work, fault),
         };
         self.work = Some(work);
         match fault {

@@ -175,7 +175,7 @@ impl Sweep {
             } else {
                 ScanRange::check
             };
-            cx.run(Lane::Background, "sweep", move |store| {
+            cx.run_yielding(Lane::Background, "sweep", pacer.yields(), move |store| {
                 Finished::Swept(Payload::new((id, check(&range, store, stride))))
             });
         }

@@ -43,6 +43,8 @@ pub(crate) struct ReplicaContext<'a> {
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
+    /// Whether the log needs the local disk, so that passes should read little of it at once.
+    pub is_disk_strained: bool,
 }
 
 impl<'a> ReplicaContext<'a> {

@@ -21,7 +21,7 @@ use super::{Pacer, ReplicaContext, draw};
 use crate::Event;
 use crate::config::{
     ARCHIVE_SCRUB_RATE, BUCKET_PROBE_PERIOD, MAX_DEFERRED_STEPS, MAX_PASS_STEPS,
-    UPLOAD_ALL_EPOCHS_WITHIN,
+    STRAINED_UPLOAD_STEPS, UPLOAD_ALL_EPOCHS_WITHIN,
 };
 use crate::context::Context;
 
@@ -659,8 +659,9 @@ impl Passes {
         cx: &Context,
         only: Option<Goal>,
         pacer: &mut Pacer,
-        rate: Option<f64>,
+        replica: ReplicaContext,
     ) -> Option<Step> {
+        let rate = replica.rate;
         let [upload, read_back, scrub, ..] = &self.slots;
         let jobs: usize = self.slots.iter().map(|slot| slot.jobs).sum();
         let free_steps = MAX_PASS_STEPS - (jobs - scrub.jobs);
@@ -679,6 +680,10 @@ impl Passes {
                     Some(scrub_rate / cx.members.voters().len() as f64),
                 ),
                 _ if free_steps == 0 => continue,
+                // Only this pass reads much of the local disk.
+                Goal::Upload if replica.is_disk_strained => {
+                    (STRAINED_UPLOAD_STEPS, &mut *pacer, rate)
+                }
                 _ if is_shared => (MAX_PASS_STEPS / 2, &mut *pacer, rate),
                 _ => (MAX_PASS_STEPS, &mut *pacer, rate),
             };

@@ -557,10 +557,7 @@ impl Target {
         id: BucketId,
         only: Option<Goal>,
     ) {
-        while let Some(step) = self
-            .passes
-            .next_step(cx, only, &mut self.pacer, replica.rate)
-        {
+        while let Some(step) = self.passes.next_step(cx, only, &mut self.pacer, replica) {
             let mut tools = self.tools(sources, id);
             let excuses = (step.task.epoch).map_or(Excuses::Nothing, |it| {
                 self.passes.excuses(replica, it.number)
@@ -579,7 +576,8 @@ impl Target {
                 Goal::Prove => "prove epoch",
                 Goal::NameLosses => "name losses",
             };
-            self.spawn(cx, name, move |_, _| {
+            let yields = step.goal == Goal::Upload && replica.is_disk_strained;
+            self.spawn_yielding(cx, name, yields, move |_, _| {
                 let mut progress = Progress::default();
                 let result = step.task.run(step.goal, &tools, &mut progress);
                 let result =
@@ -606,9 +604,20 @@ impl Target {
         name: &'static str,
         work: impl FnOnce(&Store, &Archive) -> Outcome + Send + 'static,
     ) {
+        self.spawn_yielding(cx, name, false, work);
+    }
+
+    /// Like [`Self::spawn`]. If the job `yields`, its reads of the local disk let other work go first.
+    fn spawn_yielding(
+        &self,
+        cx: &mut Context,
+        name: &'static str,
+        yields: bool,
+        work: impl FnOnce(&Store, &Archive) -> Outcome + Send + 'static,
+    ) {
         let target = self.nth;
         let archive = self.archive.clone();
-        cx.run(Lane::Archive, name, move |store| {
+        cx.run_yielding(Lane::Archive, name, yields, move |store| {
             let result = JobResult::Target(target, work(store, &archive));
             Finished::Archive(Payload::new(ArchiveJob(result)))
         });

@@ -223,10 +223,10 @@ impl Replica {
             SweepMode::NoneToSpare
         };
         self.support.upkeep.observe_latency(
-            &self.cx,
+            &mut self.cx,
             latency,
-            gossip.applied,
-            self.replication.log().heard_commit().position,
+            self.replication.log(),
+            self.support.apply.applied().unwrap_or(Head::GENESIS),
             mode,
         );
     }

@@ -5,7 +5,7 @@ mod statement_indexing;
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Position, ReplicaId, View};
+use mendlog_base::{Head, ReplicaId, View};
 use mendlog_datadir::superblock::{Critical, State};
 use mendlog_state::Epoch;
 use mendlog_store::Address;
@@ -138,13 +138,15 @@ impl Upkeep {
     /// Adjusts the budget to the latest commit latency.
     pub fn observe_latency(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         latency: Duration,
-        applied: Position,
-        commit: Position,
+        log: &Log,
+        applied: Head,
         mode: SweepMode,
     ) {
-        self.budget.observe(cx, latency, applied, commit, mode);
+        let write_time = log.usual_write_time();
+        self.budget
+            .observe(cx, latency, write_time, applied, log.heard_commit(), mode);
     }
 
     /// Tells the budget how many scans are running.
@@ -309,6 +311,7 @@ impl Upkeep {
             can_be_spared: standing.can_be_spared,
             wall: standing.wall,
             rate: self.budget.archive_rate,
+            is_disk_strained: self.budget.is_strained(),
         };
         self.archiver.poll(cx, replica_context);
     }

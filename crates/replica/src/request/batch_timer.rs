@@ -14,6 +14,9 @@
 //!   backups' disks are then probably just as slow. While the replication window is full, the
 //!   backups' disks are certainly slow. The limit is then longer still, so that the disks spend
 //!   less time writing the padding of tiny batches.
+//!
+//! Between distant sites, batches are also kept a small part of a round trip apart. Each batch costs
+//! every replica messages, wake-ups and durable writes, and the wait is little beside the round trips.
 
 use std::time::Duration;
 
@@ -21,6 +24,7 @@ use mendlog_base::Instant;
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Batch};
 
 use crate::Tuning;
+use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 use crate::log::Log;
 use crate::superblock_writer::SuperblockWriter;
 
@@ -41,6 +45,9 @@ const SATURATED_GAP: f64 = 2.0 / 3.0;
 
 /// A batch of this many transfers has five blocks or so, and a tenth of that is padding.
 const SEVERAL_BLOCKS: usize = 400;
+
+/// Batches are kept apart by one part in this many of the round trip, beyond one within a site.
+const ROUND_TRIP_PARTS: u32 = 4;
 
 /// How far the primary's own disk has got with writing the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,12 +90,22 @@ impl BatchTimer {
         disk: DiskActivity,
         waiting: usize,
         is_saturated: bool,
+        round_trip: Duration,
     ) -> Instant {
         let mut gap = self.gap(tuning, disk, is_saturated);
         if waiting >= SEVERAL_BLOCKS && !is_saturated {
             gap = gap.min(tuning.linger);
         }
-        self.sealed_at + gap
+        self.sealed_at + gap.max(distance_gap(tuning, round_trip))
+    }
+
+    /// How many transfers make a batch that is sealed at once.
+    pub fn full_batch(tuning: &Tuning, round_trip: Duration) -> usize {
+        if distance_gap(tuning, round_trip) > tuning.linger {
+            MAX_BATCH_TRANSFERS
+        } else {
+            FULL_BATCH_TRANSFERS
+        }
     }
 
     /// Records when a batch was sealed, and adds its padding to the moving average.
@@ -120,4 +137,11 @@ impl BatchTimer {
             }
         }
     }
+}
+
+/// The least time between batches, given the lowest recent round trip to a majority. It is zero within
+/// a site, and 4 ms between sites that are 20 ms apart.
+fn distance_gap(tuning: &Tuning, round_trip: Duration) -> Duration {
+    let beyond_a_site = round_trip.saturating_sub(tuning.protocol_timing().far);
+    (beyond_a_site / ROUND_TRIP_PARTS).min(tuning.linger * STALL_FACTOR)
 }

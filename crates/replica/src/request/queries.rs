@@ -57,6 +57,8 @@ pub(crate) struct Capacity {
     pub scan_jobs: usize,
     /// The same for jobs that read a few entries.
     pub look_up_jobs: usize,
+    /// Whether the disk has the bandwidth to fetch the neighbors of the blocks that scans read.
+    pub may_read_ahead: bool,
     /// A store that reads through to the archive. `None` if there is no archive, or none of its
     /// buckets is answering.
     pub archive: Option<Store>,
@@ -458,8 +460,10 @@ impl QueryScheduler {
                 }
                 *queue.jobs(size) += 1;
                 let state_machine = match kind {
-                    Kind::Entries => state_machine.reading_through(cx.store.for_lone_reads()),
-                    Kind::Point | Kind::Scan => state_machine.clone(),
+                    Kind::Scan if capacity.may_read_ahead => {
+                        state_machine.reading_through(cx.store.for_scans())
+                    }
+                    _ => state_machine.clone(),
                 };
                 let began = StepId::next(cx);
                 cx.run(Lane::Read, "look up", move |_| {

@@ -227,6 +227,11 @@ impl ReplicationWindow {
         self.one_bank.collapse();
     }
 
+    /// The lowest recent round trip to a majority.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.get()
+    }
+
     /// How many transfers are sealed and not yet applied.
     pub fn in_flight(&self) -> usize {
         self.in_flight

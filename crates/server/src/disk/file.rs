@@ -168,21 +168,23 @@ impl OpenFile {
         Ok(Bytes::from_owner(pages).slice(..filled))
     }
 
-    /// Writes consecutive blocks. They are not durable until [`Self::flush`].
-    pub fn write(&self, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+    /// Writes consecutive blocks, and returns how many bytes of zeros it added after them. They are not
+    /// durable until [`Self::flush`].
+    pub fn write(&self, first_block: u64, blocks: &[Bytes]) -> io::Result<usize> {
         let start = offset(first_block)?;
         match &self.pattern {
-            Pattern::Log(growth) => self.append(start, blocks, growth),
-            Pattern::Superblock { cached } => cached.write_all_at(&blocks.concat(), start),
+            Pattern::Log(growth) => return self.append(start, blocks, growth),
+            Pattern::Superblock { cached } => cached.write_all_at(&blocks.concat(), start)?,
             Pattern::Table => {
                 let piece_blocks = unhurried::piece_blocks(TABLE_PIECE_BLOCKS);
                 let starts = (start..).step_by(piece_blocks * BLOCK_SIZE);
                 let mut pieces = blocks.chunks(piece_blocks).zip(starts);
                 pieces.try_for_each(|(piece, start)| {
                     unhurried::in_turn(|| self.write_padded(start, piece, 0))
-                })
+                })?
             }
         }
+        Ok(0)
     }
 
     fn append(
@@ -190,7 +192,7 @@ impl OpenFile {
         start: u64,
         blocks: &[Bytes],
         growth: &Mutex<prezero::Growth>,
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
         let bytes = (blocks.len() * BLOCK_SIZE) as u64;
         // Hold this lock for the whole of any write that extends the file. Otherwise the zeros that
         // one write appends after its blocks could overwrite another write's blocks.
@@ -200,11 +202,11 @@ impl OpenFile {
         }
         if start + bytes <= growth.length {
             drop(growth);
-            return self.write_padded(start, blocks, 0);
+            return self.write_padded(start, blocks, 0).map(|()| 0);
         }
         // If the disk has no room for the zeros, write the blocks alone.
-        self.write_padded(start, blocks, growth.zeros_after(start, bytes))
-            .or_else(|_| self.write_padded(start, blocks, 0))
+        let write = |zeros| self.write_padded(start, blocks, zeros).map(|()| zeros);
+        write(growth.zeros_after(start, bytes)).or_else(|_| write(0))
     }
 
     fn write_padded(&self, start: u64, blocks: &[Bytes], zeros: usize) -> io::Result<()> {

@@ -16,6 +16,7 @@ mod ring;
 mod space;
 mod unflushed;
 pub(crate) mod unhurried;
+pub(crate) mod usage;
 mod watermark;
 mod writer;
 
@@ -38,9 +39,11 @@ use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile, RingFile};
+use page_cache::BufferedFile;
 pub(crate) use recycled_files::RecycledFiles;
 use space::Space;
 use unflushed::Unflushed;
+use usage::{Data, DiskUsage};
 
 use crate::config::{DESCRIPTORS_PER_DATA_FILE, MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
 use crate::receipt_key::RECEIPT_KEY_FILE;
@@ -67,6 +70,7 @@ pub struct FileDisk {
     recycled: RecycledFiles,
     ballast: Ballast,
     space: Space,
+    usage: Arc<DiskUsage>,
     /// Whether this process has written a superblock. Until then the directory may be the wrong
     /// one, and no other file is made in it.
     is_own: AtomicBool,
@@ -146,6 +150,7 @@ impl FileDisk {
         Self {
             max_open: max_open as usize,
             space: Space::default(),
+            usage: Arc::default(),
             directory,
             access,
             handles: Mutex::default(),
@@ -299,9 +304,28 @@ impl FileDisk {
         // next flush fails. Record it again afterwards, in case a concurrent flush cleared the
         // first record.
         self.unflushed.record_write(name);
-        file.write(first_block, blocks)?;
+        let zeros = (self.usage).while_busy(|| file.write(first_block, blocks))?;
+        self.usage.written.add(name, blocks.len() * BLOCK_SIZE);
+        self.usage.written.add(Data::Zeros, zeros);
         self.unflushed.record_write(name);
         Ok(())
+    }
+
+    /// Gives a hint about a file's blocks, if the file can be read through the page cache.
+    fn hint(&self, name: FileName, give: impl FnOnce(&BufferedFile)) {
+        // Skip the usual check that the handle still refers to the named file. The check needs a
+        // system call, and a stale handle only wastes a prefetch hint.
+        let open = self.handles.lock().get(&name).map(|(file, _)| file.clone());
+        if let Some(file) = open.or_else(|| self.find(name).ok()?)
+            && let Some(buffered) = file.buffered(&self.directory, name)
+        {
+            give(buffered);
+        }
+    }
+
+    /// The totals of this disk's use.
+    pub(crate) fn usage(&self) -> Arc<DiskUsage> {
+        self.usage.clone()
     }
 
     fn check_writable(&self) -> io::Result<()> {
@@ -315,19 +339,20 @@ impl FileDisk {
 
 impl Disk for FileDisk {
     fn read(&self, name: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
-        self.find(name)?
-            .map_or(Ok(Bytes::new()), |file| file.read(first_block, blocks))
+        let Some(file) = self.find(name)? else {
+            return Ok(Bytes::new());
+        };
+        let bytes = self.usage.while_busy(|| file.read(first_block, blocks))?;
+        self.usage.read.add(name, bytes.len());
+        Ok(bytes)
     }
 
     fn prefetch(&self, name: FileName, block: u64) {
-        // Skip the usual check that the handle still refers to the named file. The check needs a
-        // system call, and a stale handle only wastes a prefetch hint.
-        let open = self.handles.lock().get(&name).map(|(file, _)| file.clone());
-        if let Some(file) = open.or_else(|| self.find(name).ok()?)
-            && let Some(buffered) = file.buffered(&self.directory, name)
-        {
-            buffered.prefetch(block);
-        }
+        self.hint(name, |file| file.prefetch(block));
+    }
+
+    fn prefetch_with_neighbors(&self, name: FileName, block: u64) {
+        self.hint(name, |file| file.prefetch_with_neighbors(block));
     }
 
     fn read_buffered(&self, name: FileName, block: u64) -> Option<Bytes> {
@@ -364,7 +389,8 @@ impl Disk for FileDisk {
         self.check_writable()?;
         let result = match self.find(name)? {
             Some(file) => {
-                file.with_flush_lock(|| self.unflushed.flush(name, || file.flush(&self.directory)))
+                let flush = || self.usage.while_busy(|| file.flush(&self.directory));
+                file.with_flush_lock(|| self.unflushed.flush(name, flush))
             }
             None => self.unflushed.flush(name, || Ok(())),
         };

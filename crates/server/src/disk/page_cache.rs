@@ -23,14 +23,13 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
 
-/// When a block of a frequently read file misses the page cache, this many neighboring blocks are
-/// read together. That costs the device only about twice as much as reading one block.
+/// When a scan's block of a frequently read file misses the page cache, this many neighboring blocks are
+/// read together. That is one request in place of many, but may be bandwidth that the log needs.
 const CLUSTER_BLOCKS: u64 = 16;
 /// A file is *busy* if it is read so often that it is worth also reading the blocks around each
 /// requested block. That is the case if, in each [`BUSY_PERIOD`], it gets at least one read for
-/// every this many of its blocks. At that rate, each group of [`CLUSTER_BLOCKS`] blocks is read
-/// every 80 seconds on average, so the extra blocks are used before they are evicted.
-const BLOCKS_PER_READ: u64 = 128;
+/// every this many of its blocks. At that rate most of the extra blocks are wanted within a minute.
+const BLOCKS_PER_READ: u64 = 4;
 /// The period over which a file's rate of reads is measured.
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
 /// The fewest reads after which a file counts as frequently read. Without this minimum, one short
@@ -67,9 +66,13 @@ impl BufferedFile {
         }
     }
 
-    /// Starts reading a block into the page cache, with its neighbors if the file is busy. Does not
-    /// wait for the read.
+    /// Starts reading a block into the page cache. Does not wait for the read.
     pub fn prefetch(&self, block: u64) {
+        self.start_reading(block, 1);
+    }
+
+    /// Like [`Self::prefetch`], but also reads the block's neighbors if the file is busy.
+    pub fn prefetch_with_neighbors(&self, block: u64) {
         let is_busy = self
             .demand
             .lock()
@@ -80,7 +83,11 @@ impl BufferedFile {
         let is_cluster = is_busy
             && (self.earnings.take_cluster()
                 || CLUSTER_BUDGET.lock().try_take(Instant::now(), CLUSTER_RATE));
-        let blocks = if is_cluster { CLUSTER_BLOCKS } else { 1 };
+        self.start_reading(block, if is_cluster { CLUSTER_BLOCKS } else { 1 });
+    }
+
+    /// Starts reading the aligned group of `blocks` that holds `block`.
+    fn start_reading(&self, block: u64, blocks: u64) {
         if let Some(start) = offset(block - block % blocks) {
             fadvise(
                 &self.file,
@@ -177,10 +184,10 @@ mod tests {
 
     #[test]
     fn a_file_is_busy_only_if_it_is_read_often_for_its_size() {
-        let log_file = busy_after_reads(16_384, Duration::from_millis(10));
+        let log_file = busy_after_reads(512, Duration::from_millis(10));
         assert!(!log_file[..127].contains(&true) && !log_file[127..].contains(&false));
-        assert!(!busy_after_reads(16_384, Duration::from_millis(100)).contains(&true));
-        assert!(!busy_after_reads(2_000_000, Duration::from_millis(10)).contains(&true));
+        assert!(!busy_after_reads(512, Duration::from_millis(100)).contains(&true));
+        assert!(!busy_after_reads(16_384, Duration::from_millis(10)).contains(&true));
     }
 
     /// The device's work for each random read of a file, where a lone block costs 1. The page cache

@@ -4,14 +4,20 @@
 //! allocation bitmaps. That is three more device writes per commit. So a small append that extends
 //! a log file is followed by a stretch of zeros, and the next few dozen appends only overwrite.
 //! Unwritten space reads as zeros anyway, so higher layers see no difference.
+//!
+//! The zeros double the bytes that the log writes, so they stop while most of the log comes in large
+//! appends. A few small appends among those would otherwise cause zeros for them all.
 
 use std::hash::{BuildHasher, RandomState};
 
 use mendlog_store::BLOCK_SIZE;
 
-/// A log append of at least this many bytes is not followed by zeros. An append of that size
-/// already amortizes the cost of allocation, and zeroing ahead would double the bytes written.
-const LARGE: u64 = 32 * BLOCK_SIZE as u64;
+/// An append of at least this many bytes amortizes the cost of allocation.
+const LARGE: u64 = 8 * BLOCK_SIZE as u64;
+/// An append of at least this many bytes gets no zeros even among small ones.
+const HUGE: u64 = 4 * LARGE;
+/// The size of appends is averaged over about this many that extend the file.
+const SMOOTHING: u64 = 8;
 /// The minimum number of zero blocks written ahead of the log. The actual number is random, up to
 /// twice this.
 const SHORTEST_BLOCKS: u64 = 64;
@@ -21,33 +27,70 @@ const SHORTEST_BLOCKS: u64 = 64;
 pub struct Growth {
     /// The file's last known length.
     pub length: u64,
-    /// The offset at which the last write that extended the file ended, if it was large.
-    large_end: Option<u64>,
+    /// A moving average of the appends that have extended the file.
+    usual_bytes: Option<u64>,
+    /// The offset at which the last of them ended, if it got no zeros.
+    bare_end: Option<u64>,
 }
 
 impl Growth {
     /// How many bytes of zeros should follow a write that extends the file. An append ends with a
-    /// separate write of one end mark, which gets no zeros if the rest of the append was large.
+    /// separate write of one end mark, which gets no zeros if the rest of the append got none.
     pub fn zeros_after(&mut self, start: u64, bytes: u64) -> usize {
-        let continues_large = self.large_end == Some(start);
-        self.large_end = (bytes >= LARGE).then_some(start + bytes);
-        if continues_large {
-            0
-        } else {
-            length_after(bytes)
+        if self.bare_end.take() == Some(start) {
+            return 0;
         }
+        // A bulk request must deprive only a few of the small appends after it.
+        let counted = bytes.min(HUGE);
+        let usual = self.usual_bytes.get_or_insert(counted);
+        *usual = (*usual * (SMOOTHING - 1) + counted) / SMOOTHING;
+        if bytes >= HUGE || *usual >= LARGE {
+            self.bare_end = Some(start + bytes);
+            return 0;
+        }
+        // The length is random, so that replicas extend their files at different batches, and a quorum
+        // can commit without waiting for the replica that is extending its file.
+        let blocks = SHORTEST_BLOCKS + RandomState::new().hash_one(bytes) % SHORTEST_BLOCKS;
+        blocks as usize * BLOCK_SIZE
     }
 }
 
-/// How many bytes of zeros should follow an append of `bytes` bytes. It is 0 for an append of
-/// `LARGE` bytes or more. Otherwise the length is random, so that replicas extend their files at
-/// different batches, and a quorum can commit without waiting for the replica that is extending its
-/// file.
-fn length_after(bytes: u64) -> usize {
-    let blocks = SHORTEST_BLOCKS + RandomState::new().hash_one(bytes) % SHORTEST_BLOCKS;
-    if bytes < LARGE {
-        blocks as usize * BLOCK_SIZE
-    } else {
-        0
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Makes 3,000 appends, whose sizes in blocks repeat `sizes`, each with its two end marks. Returns
+    /// the zeros for each byte of log, and the share of the small appends that extended the file.
+    fn append(sizes: &[u64]) -> (f64, f64) {
+        const BLOCK: u64 = BLOCK_SIZE as u64;
+        let mut growth = Growth::default();
+        let mut end = 0;
+        let mut zeros = 0;
+        let mut slow = 0;
+        for size in sizes.iter().cycle().take(3000).map(|it| it * BLOCK) {
+            let before = growth.length;
+            for (start, bytes) in [(end, size + BLOCK), (end + size + BLOCK, BLOCK)] {
+                if start + bytes > growth.length {
+                    let added = growth.zeros_after(start, bytes) as u64;
+                    growth.length = start + bytes + added;
+                    zeros += added;
+                }
+            }
+            slow += u32::from(size < LARGE && growth.length > before);
+            end += size;
+        }
+        (zeros as f64 / end as f64, f64::from(slow) / 3000.0)
+    }
+
+    #[test]
+    fn a_few_small_appends_among_large_ones_cause_no_zeros() {
+        assert!(append(&[20, 40, 3, 15, 30, 1]).0 < 0.01);
+        assert!(append(&[60, 2, 1, 3, 2, 40]).0 < 0.01);
+    }
+
+    #[test]
+    fn small_appends_seldom_extend_the_file_even_beside_bulk_requests() {
+        assert!(append(&[1, 2, 3, 4]).1 < 0.05);
+        assert!(append(&[[2; 99].as_slice(), &[120]].concat()).1 < 0.1);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::{fmt, io, thread};
 
 use mendlog_replica::{Done, Write};
-use mendlog_store::{Disk, DurableWrite, Extent, FileName};
+use mendlog_store::{BLOCK_SIZE, Disk, DurableWrite, Extent, FileName};
 
 use super::FileDisk;
 use super::file::RingFile;
@@ -170,8 +170,14 @@ impl Worker {
 
     fn write(&mut self, write: Write) -> Done {
         if let Some(ring) = &mut self.ring {
-            match ring.write(&self.disk, &self.files.0, write.data()) {
-                Outcome::Finished(result) => return write.finish(result),
+            let usage = &self.disk.usage;
+            match usage.while_busy(|| ring.write(&self.disk, &self.files.0, write.data())) {
+                Outcome::Finished(result) => {
+                    for Extent { file, blocks, .. } in &write.data().extents {
+                        usage.written.add(*file, blocks.len() * BLOCK_SIZE);
+                    }
+                    return write.finish(result);
+                }
                 Outcome::Declined => {}
                 Outcome::Broken(error) => {
                     tracing::warn!(event = "IoUringFailed", %error, "io_uring has failed; writing on a thread from now on");

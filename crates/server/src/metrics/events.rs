@@ -118,6 +118,7 @@ impl EventRecorder {
             }
             // The console needs no certificate, and must not show who has paid.
             Event::SlowWrite(_) => return,
+            Event::DiskStrained(_) => return,
             Event::Rejoined(_) | Event::Checkpointed(_) | Event::EpochReadBack { .. } => return,
             _ => {}
         }

@@ -12,12 +12,14 @@ mod stages;
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use mendlog_replica::{Config, Status};
 use parking_lot::Mutex;
 
+use crate::disk::usage::DiskUsage;
 use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 use crate::status::archive_trouble;
 pub use callers::CallerMetrics;
@@ -47,6 +49,8 @@ pub struct Metrics {
     pub stages: Stages,
     /// Connections to either port that failed their handshake.
     pub refused_connections: AtomicU64,
+    /// The use of the disk.
+    pub disk: Arc<DiskUsage>,
     /// The growth of the data on the disk.
     pub growth: Mutex<Growth>,
     /// The replica's recent events, for the console.
@@ -63,6 +67,7 @@ impl Default for Metrics {
             queues: Queues::default(),
             stages: Stages::default(),
             refused_connections: AtomicU64::new(0),
+            disk: Arc::default(),
             growth: Mutex::default(),
             events: Mutex::default(),
             log_limiter: Mutex::new(LogRateLimiter::new(2, Duration::from_secs(30))),

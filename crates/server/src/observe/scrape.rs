@@ -104,14 +104,24 @@ impl Page {
         self.0.register(name, help, ConstCounter::new(value));
     }
 
-    fn counter_by_reason(&mut self, name: &str, help: &str, counts: &ReasonCounts) {
+    /// Adds a counter with one series for each value of `label`.
+    fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        counts: impl IntoIterator<Item = (&'static str, u64)>,
+    ) {
         let family = Family::<[(&str, &str); 1], Counter>::default();
-        for (reason, count) in counts.iter() {
-            family
-                .get_or_create(&[("reason", reason.label())])
-                .inc_by(count);
+        for (value, count) in counts {
+            family.get_or_create(&[(label, value)]).inc_by(count);
         }
         self.0.register(name, help, family);
+    }
+
+    fn counter_by_reason(&mut self, name: &str, help: &str, counts: &ReasonCounts) {
+        let counts = counts.iter().map(|(reason, count)| (reason.label(), count));
+        self.counters(name, help, "reason", counts);
     }
 
     /// Adds a state set: a gauge with one series per value of the label `name`, which is 1 for the
@@ -151,6 +161,7 @@ pub fn scrape(monitor: &Monitor, status: &Status, banks: BankLabels) -> String {
     ));
     protocol::replication(&mut page, monitor, status);
     storage::disk(&mut page, monitor, status);
+    storage::disk_use(&mut page, monitor, status);
     storage::archive(&mut page, status);
     protocol::receipts(&mut page, status);
     load::flow_control(&mut page, status);

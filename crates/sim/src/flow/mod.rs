@@ -19,7 +19,7 @@ use mendlog_replica::{Event, Tuning};
 
 use crate::{Cluster, Rng, Setup, Trace, micros, millis, seconds};
 pub use congestion::{LoadedSites, Service};
-use traffic::{Mix, Offer, Traffic};
+pub use traffic::{Mix, Offer, Traffic};
 
 const REPLICAS: u8 = 6;
 /// How long a load runs before it is measured.

@@ -51,6 +51,7 @@ struct Sample {
 
 /// A cluster, the banks that are sending to it, and the answers and refusals that they have had.
 pub struct Traffic {
+    /// The cluster that the banks call.
     pub cluster: Cluster,
     rng: Rng,
     senders: BTreeMap<u32, Sender>,

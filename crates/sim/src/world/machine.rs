@@ -35,6 +35,8 @@ pub struct Machine {
     pub flush_time: Duration,
     /// No disk operation on this machine completes before this simulated time.
     pub stalled_until: Duration,
+    /// When the disk will have moved the blocks of the jobs so far, if they share its bandwidth.
+    pub(super) busy_until: Duration,
     /// How the replica crashes when [`Drive::crash_after_ops`] runs out.
     pub crash_kind: CrashKind,
     /// Whether a test has deliberately corrupted this replica's state machine. The replica is then
@@ -189,6 +191,7 @@ impl Machine {
             slowness: 1,
             flush_time: Duration::ZERO,
             stalled_until: Duration::ZERO,
+            busy_until: Duration::ZERO,
             crash_kind: CrashKind::PowerCut,
             forged: false,
             foreign: false,

@@ -797,8 +797,13 @@ impl World {
         // runs, so without the cap, a slow disk would keep delaying the replica long after the
         // fault had ended.
         let work = (work * machine.slowness).min(work + seconds(2));
+        let mut free_at = machine.stalled_until;
+        if self.setup.shares_bandwidth && blocks > 0 {
+            free_at = free_at.max(machine.busy_until);
+            machine.busy_until = machine.busy_until.max(self.now) + self.setup.block_time * blocks;
+        }
         let stall = if calls > 0 {
-            machine.stalled_until.saturating_sub(self.now)
+            free_at.saturating_sub(self.now)
         } else {
             Duration::ZERO
         };

@@ -56,8 +56,7 @@ fn a_primary_whose_disk_drifts_behind_under_overload_keeps_leading() {
 }
 
 #[test]
-#[should_panic(expected = "the small banks' p99 is")]
-fn known_bug_a170_small_banks_are_served_promptly_in_an_overload_with_large_requests() {
+fn small_banks_are_served_promptly_in_an_overload_with_large_requests() {
     for seed in [7, 0] {
         Scenario::draw(seed).check(Requirement::Overload);
     }

@@ -75,6 +75,7 @@ mod statement_index;
 mod status_timings;
 mod store_records;
 mod stores;
+mod strained_disks;
 mod superblock;
 mod superseded;
 mod torn_notes;

@@ -124,3 +124,28 @@ fn a_long_linger_does_not_hold_back_heartbeats_while_a_read_waits() {
     }
     assert_eq!(cluster.status(A).view, view);
 }
+
+#[test]
+fn batches_are_further_apart_between_distant_sites_and_only_there() {
+    let batches = |site_latency| {
+        let setup = Setup {
+            site_latency,
+            disk_latency: micros(20),
+            ..Setup::of(6)
+        };
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster.run_for(millis(500));
+        let before = cluster.status(A).counters.batches;
+        for _ in 0..SPAN.as_micros() / 50 {
+            cluster.submit(A, transfer(1, 2, 1));
+            cluster.run_for(micros(50));
+        }
+        cluster.status(A).counters.batches - before
+    };
+    let [one_site, near, far] = [0, 1, 10].map(|it| batches(millis(it)));
+    assert!(near * 10 > one_site * 9, "{near} against {one_site}");
+    assert!(
+        (30..40).contains(&far) && one_site > 100,
+        "{far}, {one_site}"
+    );
+}

@@ -95,6 +95,16 @@ pub fn compactions(segments: u32, geometry: Geometry) -> Vec<Compaction> {
     compactions
 }
 
+/// The segment counts from which the compaction that produces `output` may start, and from which
+/// checkpoints list that run.
+pub fn under_way(output: &Span) -> Range<u32> {
+    let group = Group {
+        first: output.start.into(),
+        size: output.len() as u64,
+    };
+    group.start() as u32..group.due() as u32
+}
+
 /// Whether the run `span` appears in the checkpoint at `segments` segments, or in any later
 /// checkpoint. Once this returns false for a run, it stays false as the log grows.
 pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {

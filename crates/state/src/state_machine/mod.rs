@@ -62,7 +62,7 @@ pub use self::id_window::WindowUse;
 use self::limits::BankCounts;
 pub use self::limits::HoldCounts;
 use self::maintenance::Maintenance;
-pub use self::maintenance::{Maintainer, MaintenanceKind, MaintenanceTask};
+pub use self::maintenance::{Deadline, Maintainer, MaintenanceKind, MaintenanceTask};
 pub use self::open::Handles;
 pub use self::published::{Published, Stats};
 pub use self::resolve::Resolved;

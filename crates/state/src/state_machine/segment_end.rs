@@ -66,7 +66,7 @@ impl Shared {
         let ends_epoch = segments.is_multiple_of(geometry.epoch_segments());
         let is_due = ends_epoch
             || now.is_due_after(state.last_due)
-            || has_parts && now.is_far_from(state.last_due, geometry);
+            || has_parts && now.is_far_from(state.last_due, geometry, state.level);
         if is_due {
             state.last_due = now;
         }

@@ -51,6 +51,9 @@ const CHEAP_SNAPSHOT: u64 = 4 << 20;
 const LONG_REPLAY: u64 = 10_000_000;
 /// From level 4, a checkpoint is due after this many entries, which take under a second to replay.
 const SHORT_REPLAY: u64 = 1_500_000;
+/// The same from level 6. Each snapshot writes the busy accounts again, so fewer snapshots take
+/// less of the disk's bandwidth. See `journal/the-log-goes-first.md`.
+const SHORT_REPLAY_V6: u64 = 2_400_000;
 /// It is also due after this many full segments, since a replay reads their blocks however few
 /// entries they hold.
 const SHORT_REPLAY_SEGMENTS: u64 = 4;
@@ -97,9 +100,14 @@ impl CheckpointMark {
     }
 
     /// Whether a replay from `last` would be long enough for a checkpoint of level 4 to be due.
-    pub fn is_far_from(self, last: Self, geometry: Geometry) -> bool {
+    pub fn is_far_from(self, last: Self, geometry: Geometry, level: Level) -> bool {
+        let entries = if level >= Level::V6 {
+            SHORT_REPLAY_V6
+        } else {
+            SHORT_REPLAY
+        };
         let blocks = self.head.blocks - last.head.blocks;
-        let is_long = self.head.position - last.head.position >= SHORT_REPLAY
+        let is_long = self.head.position - last.head.position >= entries
             || blocks >= SHORT_REPLAY_SEGMENTS * u64::from(geometry.segment_blocks);
         is_long && blocks * BLOCK_SIZE as u64 >= self.rest_size.min(last.rest_size)
     }

@@ -380,6 +380,7 @@ impl Requests {
             scans,
             old_reads,
             background_share: budget.share(),
+            is_disk_strained: budget.is_strained(),
             admission: self.frontend.queue_status(cx.now),
             admission_limit: self.frontend.admission_limit(cx) as u64,
             sequencer: sequencer

@@ -78,6 +78,7 @@ impl Requests {
             let capacity = Capacity {
                 scan_jobs: support.upkeep.budget().scan_jobs(),
                 look_up_jobs: support.upkeep.budget().look_up_jobs(),
+                may_read_ahead: !support.upkeep.budget().is_strained(),
                 archive: support.upkeep.archiver().reads().cloned(),
                 hold: support.permits.lookup_refusal(),
             };

@@ -181,17 +181,22 @@ impl Batcher {
         let next_transfers = next
             .filter(|next| next.has_room)
             .map_or(0, |next| next.transfers);
-        let is_full = queue.items().min(room).max(next_transfers) >= FULL_BATCH_TRANSFERS;
+        let round_trip = self.window.round_trip();
+        let is_full = queue.items().min(room) >= BatchTimer::full_batch(&cx.tuning, round_trip)
+            || next_transfers >= FULL_BATCH_TRANSFERS;
         let has_requests = !queue.is_empty() && !is_blocked;
         if !has_requests && !has_expiries {
             return false;
         }
         let fitting = if next.is_none() { queue.items() } else { 0 };
         is_full
-            || cx.due(
-                self.timer
-                    .due_at(&cx.tuning, primary.disk, fitting, self.is_saturated),
-            )
+            || cx.due(self.timer.due_at(
+                &cx.tuning,
+                primary.disk,
+                fitting,
+                self.is_saturated,
+                round_trip,
+            ))
     }
 
     /// The size of the request whose turn is next in the fair queue, and whether the replication

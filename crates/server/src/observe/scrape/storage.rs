@@ -1,10 +1,11 @@
 //! The metrics of the disk and the archive.
 
 use mendlog_replica::{BucketCounters, BucketHealth, BucketStatus, Status};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 
 use super::{CoreHistogram, Labels, Page};
+use crate::disk::usage::device_bytes;
 use crate::observe::Monitor;
 
 pub(super) fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
@@ -113,6 +114,39 @@ pub(super) fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
             left,
         );
     }
+}
+
+/// Adds the traffic to and from the disk.
+pub(super) fn disk_use(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let usage = &monitor.metrics.disk;
+    page.counters(
+        "disk_written_bytes",
+        "Bytes written to the data directory",
+        "data",
+        usage.written.iter(),
+    );
+    page.counters(
+        "disk_read_bytes",
+        "Bytes read from the data directory, other than by look-ups through the page cache",
+        "data",
+        usage.read.iter(),
+    );
+    page.counters(
+        "device_bytes",
+        "Bytes that the kernel has moved for this process, look-ups and the file system's own included",
+        "direction",
+        device_bytes().into_iter().flatten(),
+    );
+    page.0.register(
+        "disk_busy_seconds",
+        "Time for which a write, a flush or a direct read was under way",
+        ConstCounter::new(usage.busy_time().as_secs_f64()),
+    );
+    page.level(
+        "disk_strained",
+        "1 while appends to the log are slow, so that compactions, scrubs and uploads yield",
+        status.flow.is_disk_strained,
+    );
 }
 
 /// Adds the archive's metrics, which are absent if there is no archive. A store is labelled with

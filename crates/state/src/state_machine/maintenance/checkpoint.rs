@@ -105,6 +105,11 @@ impl Checkpoints {
         self.pending.front().map(|pending| pending.time)
     }
 
+    /// How many segments that checkpoint covers.
+    pub fn oldest_segments(&self) -> Option<u32> {
+        self.pending.front().map(|pending| pending.segments)
+    }
+
     /// Gives each checkpoint its receipt tree, if `ended` has it. The keys are segment counts.
     pub fn note_trees(&mut self, ended: &BTreeMap<u32, TreeState>) {
         for pending in &mut self.pending {

@@ -42,11 +42,12 @@ pub(super) struct IndexTables {
 impl Maintainer {
     pub(super) fn compaction_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let (output, inputs) = maintenance.next_compaction()?;
+        let deadline = self.compaction_deadline(maintenance, &output, &inputs);
         maintenance.index.compacting.push(output);
         let directories = maintenance.catalog.directories.clone();
         let compacting = self
             .lazily(move |maintainer| Run::compact(&maintainer.shared.store, &directories, inputs));
-        Some(self.task(
+        let task = self.task(
             MaintenanceKind::Compaction,
             compacting,
             |maintainer, compacted| {
@@ -70,7 +71,8 @@ impl Maintainer {
                 drop(maintenance);
                 None
             },
-        ))
+        );
+        Some(task.with_deadline(Some(deadline)))
     }
 }
 

@@ -7,6 +7,7 @@
 //! not handed out until all its inputs exist.
 
 mod checkpoint;
+mod deadlines;
 mod index;
 mod kept_ids;
 mod segments;
@@ -21,6 +22,7 @@ use mendlog_store::{Geometry, Table, TableKind, TableName};
 
 pub(super) use self::checkpoint::Capture;
 use self::checkpoint::Checkpoints;
+pub use self::deadlines::Deadline;
 use self::index::IndexWork;
 use self::kept_ids::KeptIdsWork;
 use self::segments::Flushes;
@@ -63,6 +65,8 @@ pub enum MaintenanceKind {
 pub struct MaintenanceTask {
     /// What the task does.
     pub kind: MaintenanceKind,
+    /// How large it is and when it is due, if that is known.
+    pub deadline: Option<Deadline>,
     /// The work itself. The task that completes a checkpoint returns the checkpoint's manifest,
     /// once every table that the manifest lists is durable. Other tasks return `None`.
     pub work: BoxedWork<Option<Manifest>>,
@@ -148,6 +152,7 @@ impl Maintainer {
         let maintainer = self.for_task();
         MaintenanceTask {
             kind,
+            deadline: None,
             work: work::map(work, move |result| install(&maintainer, result)),
         }
     }

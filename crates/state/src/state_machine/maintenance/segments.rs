@@ -52,7 +52,8 @@ impl Maintainer {
             .find(|open_segment| open_segment.number == number)?
             .clone();
         maintenance.flushes.tasks_begun += 1;
-        Some(if is_run {
+        let deadline = self.flush_deadline(maintenance, number, is_run);
+        let task = if is_run {
             let flush = open_segment.flush();
             let directories = maintenance.catalog.directories.clone();
             let writing = self.lazily(move |maintainer| {
@@ -75,7 +76,8 @@ impl Maintainer {
                     maintainer.record_flush(number, |flushed| flushed.segment = Some(segment))
                 },
             )
-        })
+        };
+        Some(task.with_deadline(deadline))
     }
 
     /// Records that one of a segment's two flush tasks has finished. A segment enters the catalog

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use mendlog_ledger::ClientsScan;
 use mendlog_ledger::parts::{Changes, Delta, Rest};
+use mendlog_store::Table;
 
 use super::super::account_table;
 use super::super::snapshot::Scan;
-use super::{Maintainer, Maintenance, MaintenanceKind, MaintenanceTask};
+use super::{Deadline, Maintainer, Maintenance, MaintenanceKind, MaintenanceTask};
 use crate::snapshot::{self, Contents, Snapshot, Streams};
 use crate::work::{self, BoxedWork};
 
@@ -38,6 +39,8 @@ pub(crate) struct Snapshots {
     /// Each has a flag that is set if an earlier snapshot was unwritten when it fell due.
     cuts: VecDeque<(u32, Cut, bool)>,
     is_writing: bool,
+    /// The deadline of the snapshot that is being written.
+    deadline: Option<Deadline>,
     /// Work that merges parts ahead of the writer, until it is handed out.
     merging: Option<BoxedWork<()>>,
 }
@@ -49,6 +52,11 @@ impl Snapshots {
             newest: Arc::new(snapshot),
             ..Self::default()
         }
+    }
+
+    /// The table that the newest snapshot added, if there is a snapshot.
+    pub(super) fn newest_table(&self) -> Option<Table> {
+        self.newest.tables.last().copied()
     }
 
     /// Queues the changes of the segment that has just ended, and its snapshot if one is due.
@@ -79,7 +87,8 @@ impl Maintainer {
     pub(super) fn snapshot_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let snapshots = &mut maintenance.snapshots;
         if let Some(merging) = snapshots.merging.take() {
-            return Some(self.task(MaintenanceKind::Checkpoint, merging, |_, ()| None));
+            let task = self.task(MaintenanceKind::Checkpoint, merging, |_, ()| None);
+            return Some(task.with_deadline(snapshots.deadline.clone()));
         }
         let segments = snapshots.cuts.front()?.0;
         let mut deltas = snapshots.deltas.range(..=segments);
@@ -108,7 +117,9 @@ impl Maintainer {
             drop(maintenance);
             None
         };
-        Some(self.task(MaintenanceKind::Checkpoint, writing, install))
+        maintenance.snapshots.deadline = self.snapshot_deadline(maintenance, segments);
+        let task = self.task(MaintenanceKind::Checkpoint, writing, install);
+        Some(task.with_deadline(maintenance.snapshots.deadline.clone()))
     }
 
     fn write_snapshot(
