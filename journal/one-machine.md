@@ -39,7 +39,8 @@ Accepting every machine's messages was at first caught by no test, because the n
 | Limit | One history | The other |
 |---|---|---|
 | Images | A site is down, and four machines must serve | Two of those four are images, and their originals serve with that site. Every byte and birth time is the same |
-| No founding files | A trial's directories are started again | Copies of them are. Nothing outside the directories is kept |
+| No founding files and no archive | A trial's directories are started again | Copies of them are. Nothing outside the directories is kept |
+| No founding files, and the same addresses | The same, with an archive | The copies run on another network that reaches the stores. Every byte, setting and object is the same. [With other addresses they are refused](known-by-addresses.md) |
 
 No default and no runbook leads to either: TLS always has a founding file, and the documents say to replace a machine, and never to image one.
 

@@ -824,4 +824,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S106](S106.md) | An import reports a payable line as refused, if no source has its last run | fixed |
 | [S107](S107.md) | A payment that a restore kept is fenced, and gets no first outcome | fixed |
 | [S108](S108.md) | `limits set` and `access deny` confirm a bank that does not exist | fixed |
+| [S126](S126.md) | A third anchor whose puts hang delays a cold start by a minute | fixed |
+| [S127](S127.md) | `mendlog dev` never pays on the data of 0.5.0, or after a rename | fixed |
+| [S140](S140.md) | A copy of a cluster with an archive and no founding files serves | fixed |
 | [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Closed by [one machine for each member](../one-machine.md).** A copy never runs, so it records nothing in any store: `a_copy_that_is_given_the_real_store_displaces_nobody`. The rest of this page is from before that.
+**Closed by [one machine for each member](../one-machine.md).** A copy never runs, so it records nothing in any store: `a_copy_that_is_given_the_real_store_displaces_nobody`. Without founding files, [the anchors' addresses](../known-by-addresses.md) stop it, and there is no waiver. The rest of this page is from before that.
 
 **Found by** an independent test of the fixes, by a model.
 

@@ -29,7 +29,7 @@ mod reader;
 mod roster;
 mod unreadable;
 
-pub use anchor::{Anchor, AnchorId, Reading, Record, Register, RegisterError};
+pub use anchor::{Anchor, AnchorId, Missed, Reading, Record, Register, RegisterError};
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use generation::{PLAN_BITS, generation};

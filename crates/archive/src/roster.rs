@@ -38,6 +38,13 @@ pub struct Addresses {
     pub client: Option<String>,
 }
 
+impl Addresses {
+    /// A hash that differs if any of the addresses does.
+    pub fn digest(&self) -> Hash {
+        Hash::of(&borsh::to_vec(self).expect("a Vec takes any write"))
+    }
+}
+
 /// One listing of a bucket's objects under `incarnations/`.
 pub struct Roster {
     keys: Vec<String>,
@@ -271,8 +278,7 @@ impl Archive {
     }
 
     fn addresses_key(&self, addresses: &Addresses) -> String {
-        let bytes = borsh::to_vec(addresses).expect("a Vec takes any write");
-        format!("{}{AT}{}", self.prefix().origin(), Hash::of(&bytes))
+        format!("{}{AT}{}", self.prefix().origin(), addresses.digest())
     }
 
     fn call_key(&self, number: u64) -> String {

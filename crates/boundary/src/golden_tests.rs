@@ -1060,6 +1060,7 @@ fn bodies() -> Vec<Body> {
             echo: Some(mendlog_vsr::BootId(4)),
             id: Some(mendlog_base::MachineId::of(&[0])),
             is_renamed: true,
+            addresses: 5,
             machines: machines(),
         })),
         Body::CommitRecorded { blocks: 1 },

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, select_all};
 use mendlog_client::api::{GetStatusResponse, Role};
-use mendlog_client::{Client, Options, Replica, Tls};
+use mendlog_client::{AccountId, Client, Options, Replica, Tls};
 use mendlog_replica::WaitKind;
 use mendlog_server::ArchiveUrl;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -19,6 +19,10 @@ use crate::error::{Context, Error, Result};
 
 /// How long the cluster has to become healthy, or its archive to catch up.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a start may wait for a store or for the operator before it is given up.
+const WAIT_PATIENCE: Duration = Duration::from_secs(20);
+/// How long one read may take while a start is awaited.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the replicas' status is polled while waiting for the cluster or its archive.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
@@ -110,6 +114,28 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Where `mendlog dev --tls` keeps the certificates, and so where the founding files are.
+    pub fn certs_directory(&self) -> PathBuf {
+        self.root.join("certs")
+    }
+
+    fn founding_file(&self, replica: usize) -> PathBuf {
+        let name = format!("replica-{replica}.founding");
+        self.certs_directory().join(name)
+    }
+
+    /// Lets the replicas start on other ports than last time, if they have founding files.
+    pub fn forget_peer_names(&self) -> Result {
+        for replica in 0..self.ports.len() {
+            let founding_file = self.founding_file(replica);
+            let path = founding_file.with_added_extension(format!("name-{replica}"));
+            if path.exists() {
+                fs::remove_file(&path).context(format!("cannot delete {}", path.display()))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The file that receives a replica's log output.
     pub fn log(&self, replica: usize) -> PathBuf {
         self.data(replica).with_extension("log")
@@ -136,7 +162,21 @@ impl LocalCluster {
     /// Starts every replica, and waits until the cluster is healthy.
     pub async fn start_all(&mut self) -> Result {
         (0..self.ports.len()).try_for_each(|replica| self.start(replica))?;
-        self.settle().await.map(drop)
+        let began = Instant::now();
+        // A view forms before a cold start has been cleared, so only an answer shows that it serves.
+        let client = self.client()?;
+        loop {
+            let primary = self.settle().await?;
+            let read = tokio::time::timeout(READ_TIMEOUT, client.account(AccountId(1))).await;
+            let is_late = began.elapsed() > WAIT_PATIENCE;
+            // Any other trouble, such as a lost entry, is there to be looked at.
+            if matches!(read, Ok(Ok(_))) || is_late && primary.wait.kind.is_empty() {
+                return Ok(());
+            } else if is_late && primary.wait.kind != WaitKind::Time.label() {
+                let why = format!("the cluster does not serve: {}", primary.trouble);
+                return Err(Error::new(why).help("or give --data another directory"));
+            }
+        }
     }
 
     /// Starts one replica's process.
@@ -161,6 +201,11 @@ impl LocalCluster {
             command.arg("--tls-key").arg(own.with_extension("key"));
         } else {
             command.arg("--insecure");
+            // A cluster that has once run with TLS knows its members by their founding files.
+            let founding_file = self.founding_file(replica);
+            if founding_file.exists() {
+                command.arg("--founding-file").arg(founding_file);
+            }
         }
         command.args([
             "--peers",
@@ -181,6 +226,7 @@ impl LocalCluster {
         for name in [
             "CONFIG",
             "ARCHIVE",
+            "ANCHOR",
             "TLS_CA",
             "TLS_CERT",
             "TLS_KEY",

@@ -19,6 +19,7 @@ mod local;
 mod logging;
 mod once;
 mod output;
+mod own_archive;
 mod own_machine;
 mod payment;
 mod proposing;

@@ -15,7 +15,7 @@ use mendlog_base::{Hash, MemberId, Timestamp};
 use crate::Outage;
 
 pub use register::Register;
-pub use sequence::Reading;
+pub use sequence::{Missed, Reading};
 
 /// The random number of one anchor. A bucket that has lost its records returns only with a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -52,6 +52,8 @@ pub struct Record {
     pub unsettled: Vec<u64>,
     /// The ID of each member's machine, as far as it is known.
     pub machines: Vec<(MemberId, u64)>,
+    /// A [digest](crate::Addresses::digest) of where each member that has no machine ID last served.
+    pub addresses: Vec<(MemberId, u64)>,
     /// The set of anchors.
     pub anchors: Vec<Anchor>,
     /// When it was written, by its writer's clock. Nothing but the daily record depends on that.

@@ -11,7 +11,7 @@
 use mendlog_base::Hash;
 use mendlog_store::LedgerId;
 
-use super::sequence::{Accepted, Entry};
+use super::sequence::{Accepted, Entry, Missed};
 use super::{Anchor, AnchorId, Reading, Record, RegisterError};
 use crate::metadata::MetadataError;
 use crate::{Identity, Outage, OutageCause, Task, generation};
@@ -127,6 +127,14 @@ impl Register {
     pub fn anchor_at(&self, url: &str) -> Option<Anchor> {
         let mut all = self.anchors().into_iter();
         all.find(|it| self.answers(it).any(|nth| self.readings[nth].url() == url))
+    }
+
+    /// The newest record, if the bucket at this URL is an anchor of its set and has an older one.
+    pub fn missed_by(&self, url: &str) -> Option<Missed> {
+        let newest = self.newest().filter(|it| it.previous.is_none())?;
+        let reading = self.readings.iter().find(|it| it.url() == url)?;
+        let anchor = self.anchor_at(url)?;
+        (reading.accepted() != Some(newest)).then(|| Missed(anchor.id, newest.clone()))
     }
 
     /// Gives the bucket at this URL an ID, which grants nothing until [`Self::write`] puts it in the set.

@@ -10,7 +10,7 @@ use super::{Anchor, AnchorId, Record, RegisterError};
 use crate::bucket::list_all;
 use crate::key::{self, ANCHOR};
 use crate::metadata::{self, MetadataError};
-use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use crate::{Bucket, BucketError, Outage, OutageCause, PutMode, generation};
 
 /// How many puts one append makes before the bucket counts as silent.
 const PUTS_TO_TRY: usize = 3;
@@ -37,6 +37,10 @@ pub(super) struct Accepted {
     pub previous: Option<Vec<Anchor>>,
     pub record: Record,
 }
+
+/// The newest record, for an anchor that has an older one. See [`Reading::catch_up`].
+#[derive(Clone, Debug)]
+pub struct Missed(pub(super) AnchorId, pub(super) Accepted);
 
 /// What one bucket has answered about its last object.
 #[derive(Clone, Debug)]
@@ -106,6 +110,31 @@ impl Reading {
         let keys = list_all(&*self.bucket, key::INCARNATIONS, "")?;
         let is_move = |key: &&String| key.contains("-home-") && !key.ends_with("-1");
         Ok(keys.iter().filter(is_move).count() as u32)
+    }
+
+    /// Gives the anchor a record that it has missed, as its writer's own put would have if it had come
+    /// late. So nothing is written if the anchor has promised a later ballot, or has been emptied.
+    pub fn catch_up(&mut self, missed: Missed, nonce: u64) -> Result<(), RegisterError> {
+        let Missed(anchor, accepted) = missed;
+        let ballot = accepted.version.0;
+        let is_older = |it: &Accepted| {
+            it.version < accepted.version
+                && generation(it.record.incarnation) <= generation(accepted.record.incarnation)
+        };
+        let takes_it = |it: &Entry| {
+            it.anchor == anchor
+                && it.promised <= ballot
+                && it.accepted.as_ref().is_some_and(is_older)
+        };
+        match self.last.clone().filter(takes_it) {
+            Some(last) => self.append(Entry {
+                nonce,
+                promised: ballot,
+                accepted: Some(accepted),
+                ..last
+            }),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn accepted(&self) -> Option<&Accepted> {

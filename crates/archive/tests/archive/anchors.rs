@@ -395,6 +395,15 @@ fn no_writer_succeeds_without_reading_the_last_that_did() {
                 let puts = world.draw() as usize % 5;
                 world.limit_puts(url, puts);
             }
+            if world.draw().is_multiple_of(3) {
+                for url in register.readings().iter().map(Reading::url) {
+                    let bucket = world.bucket(url.parse().unwrap());
+                    let mut fresh = Reading::read(bucket, LEDGER).unwrap();
+                    if let Some(missed) = register.missed_by(url) {
+                        _ = fresh.catch_up(missed, world.draw());
+                    }
+                }
+            }
             if world.draw().is_multiple_of(2) {
                 record.anchors.clear();
                 for url in pick(&mut world, 2).chars().map(String::from) {

@@ -14,6 +14,8 @@ pub struct MachineClaim {
     pub id: Option<MachineId>,
     /// Whether that machine last served this founding under another peer name.
     pub is_renamed: bool,
+    /// A digest of where the sender listens. It stands in for an ID in the anchors.
+    pub addresses: u64,
     /// The members' machines, as far as the sender knows.
     pub machines: Machines,
 }

@@ -15,6 +15,7 @@ use crate::archive::ArchiveFlags;
 use crate::error::{Context, Error, Result};
 use crate::local::{LocalCluster, Ports, accept_time};
 use crate::output::{print, table};
+use crate::own_archive;
 use crate::signals;
 
 const CLUSTER: &str = "dev";
@@ -157,6 +158,13 @@ impl Args {
             let restore = "to get the ledger back from its archive, see `mendlog restore --help`";
             return Err(Error::new(error).help(afresh).help(restore));
         }
+        if !self.no_archive && self.archive.urls()?.is_empty() {
+            let url = cluster.archive[0].parse().map_err(Error::new)?;
+            own_archive::anchor_here(&url)?;
+        }
+        if self.no_archive || self.archive.urls()?.is_empty() {
+            cluster.forget_peer_names()?;
+        }
         if self.tls {
             self.set_up_tls(&mut cluster)?;
         }
@@ -171,7 +179,7 @@ impl Args {
     /// client's `--config` file, and makes `cluster` use TLS.
     fn set_up_tls(&self, cluster: &mut LocalCluster) -> Result {
         // The paths are absolute, so that the files work from any directory.
-        let directory = std::path::absolute(self.data.join("certs"))?;
+        let directory = std::path::absolute(cluster.certs_directory())?;
         let banks = (1..=self.banks()).map(|bank| Identity::Client(Holder::Bank(BankId(bank))));
         let others = OTHER_HOLDERS.map(|it| it.parse().expect("each is a holder"));
         let clients: Vec<_> = banks.chain([Identity::OPERATOR]).chain(others).collect();

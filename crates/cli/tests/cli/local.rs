@@ -153,26 +153,64 @@ fn the_demo_repairs_all_that_it_breaks_and_leaves_nothing_behind() {
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
-#[tokio::test]
-async fn dev_starts_again_on_other_ports_with_no_further_command() {
+/// Runs `mendlog dev` on new ports, pays from account 1 once it says that it is ready, and stops it.
+fn pay_with_dev(directory: &Path, flags: &[&str]) {
+    let listen = format!("{}:{}", host(), ports());
+    let (mut child, welcome) = dev(directory, &[flags, &["--listen", &listen]].concat());
+    assert!(welcome.contains(&listen), "{welcome}");
+    let target = match flags.contains(&"--tls") {
+        true => "--config=mendlog-data/operator.toml".into(),
+        false => format!("--addresses={listen}"),
+    };
+    let run = |line: &str| {
+        let words = line.split(' ').chain([&*target]);
+        Ran::of(mendlog().current_dir(directory).args(words))
+    };
+    run("account create 1 2 --bank 1 --currency GBP --overdraft-limit 10000");
+    run("pay --from 1 --to 2 --amount 1").assert_ok();
+    // Give the archive time to be recorded in the log.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    signal(&child, Signal::INT);
+    assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn dev_starts_again_on_other_ports_with_no_further_command() {
     let directory = TempDir::new().unwrap();
-    for _ in 0..2 {
-        let listen = format!("{}:{}", host(), ports());
-        let (mut child, welcome) = dev(directory.path(), &["--replicas", "1", "--listen", &listen]);
-        assert!(welcome.contains(&listen), "{welcome}");
-        eventually(async || {
-            let objects = directory
-                .path()
-                .join("mendlog-data/archive/incarnations")
-                .read_dir();
-            let mut objects = objects.into_iter().flatten().flatten();
-            let is_there = objects.any(|it| it.file_name().to_string_lossy().contains("-at-"));
-            is_there
-                .then_some(())
-                .ok_or("no address is recorded".into())
-        })
-        .await;
-        signal(&child, Signal::INT);
-        assert!(child.wait().unwrap().success());
+    let tls = &["--tls"][..];
+    for flags in [&["--replicas", "1"], &[][..], tls, tls, &[]] {
+        pay_with_dev(directory.path(), flags);
     }
+}
+
+/// Bug S127.
+#[test]
+fn dev_pays_after_its_directory_has_been_renamed() {
+    let directory = TempDir::new().unwrap();
+    pay_with_dev(directory.path(), &["--replicas", "3"]);
+
+    let [old, new] = ["mendlog-data", "renamed"].map(|it| directory.path().join(it));
+    std::fs::rename(old, new).unwrap();
+
+    pay_with_dev(directory.path(), &["--data", "renamed"]);
+}
+
+/// Bug S127.
+#[test]
+fn dev_pays_on_the_data_of_0_5_0() {
+    let unpacked = crate::migration::unpack("dev", 0);
+
+    pay_with_dev(unpacked.root(), &[]);
+}
+
+#[test]
+fn dev_says_why_a_copy_with_the_originals_archive_does_not_serve() {
+    let directory = TempDir::new().unwrap();
+    let archive = format!("--archive=file://{}/store", directory.path().display());
+    pay_with_dev(directory.path(), &["--replicas", "1", &archive]);
+
+    let listen = format!("--listen={}:{}", host(), ports());
+    let again = ["dev", &archive, &listen];
+
+    Ran::of(mendlog().current_dir(&directory).args(again)).assert_fails(1, "this may be a copy");
 }

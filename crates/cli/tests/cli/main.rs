@@ -35,6 +35,7 @@ mod members;
 mod metrics;
 mod migration;
 mod mistakes;
+mod moves;
 mod nonces;
 mod old_ids;
 mod old_keys;

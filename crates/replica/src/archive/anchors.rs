@@ -10,11 +10,11 @@ mod writing;
 
 use std::sync::Arc;
 
-use mendlog_archive::{Bucket, Outage, Reading, Register, generation};
+use mendlog_archive::{Bucket, Missed, Outage, Reading, Register, generation};
 use mendlog_base::{Instant, Level, MemberId, Timestamp};
 use mendlog_ledger::{StoreName, StoreSet, StoreState};
 
-pub(crate) use facts::AnchorFacts;
+pub(crate) use facts::{AnchorFacts, Hosts};
 pub(super) use upkeep::StoreFacts;
 pub(crate) use upkeep::{Readiness, Serving};
 use writing::{Change, Failure};
@@ -61,6 +61,8 @@ struct Slot {
     asked_at: Option<Instant>,
     /// Whether a settled set of this incarnation's has been seen to name the bucket.
     is_named: bool,
+    /// A record that the bucket lacks, and is to be given after its next read.
+    missed: Option<Missed>,
 }
 
 /// A bucket's last record, and below level 6, its [count of moves](Reading::level_5_moves).
@@ -101,6 +103,7 @@ impl Anchors {
             answer: None,
             asked_at: None,
             is_named: false,
+            missed: None,
         };
         Self {
             slots: buckets.map(slot).collect(),
@@ -143,7 +146,7 @@ impl Anchors {
         };
         let counts_moves = cx.levels.in_force() < Level::V6;
         for (nth, slot) in self.slots.iter_mut().enumerate() {
-            let is_eager = is_starting || !slot.is_named;
+            let is_eager = is_starting || !slot.is_named || slot.missed.is_some();
             let period = if is_eager {
                 MAX_BUCKET_RETRY_WAIT
             } else {
@@ -159,8 +162,13 @@ impl Anchors {
             }
             slot.asked_at = Some(cx.now);
             let bucket = slot.bucket.clone();
+            let missed = slot.missed.take().map(|it| (it, draw(cx, nth)));
             run(cx, "read anchor", move || {
-                let answer = Reading::read(bucket, founding.ledger).and_then(|it| {
+                let answer = Reading::read(bucket, founding.ledger).and_then(|mut it| {
+                    if let Some((missed, nonce)) = missed {
+                        // The next review asks again if this fails.
+                        it.catch_up(missed, nonce).ok();
+                    }
                     let moves = if counts_moves { it.level_5_moves()? } else { 0 };
                     Ok(Answer(it, moves))
                 });
@@ -281,7 +289,7 @@ impl Anchors {
         cx: &mut Context,
         start: u64,
         facts: AnchorFacts,
-        machines: &[(MemberId, u64)],
+        hosts: &Hosts,
         time: Timestamp,
     ) {
         let mut record = facts.next_record(time);
@@ -289,9 +297,10 @@ impl Anchors {
         record.unsettled.clear();
         // Only a cluster that is serving may put a member on another machine.
         let is_new = |it: &&(MemberId, u64)| record.machines.iter().all(|known| known.0 != it.0);
-        let new = Vec::from_iter(machines.iter().filter(is_new).copied());
+        let new = Vec::from_iter(hosts.machines.iter().filter(is_new).copied());
         record.machines.extend(new);
         record.machines.sort();
+        hosts.record_addresses(&mut record);
         // If a plan has given up every store and left the third anchor, the new stores join it.
         let has_no_store = record.anchors.iter().all(|it| !it.is_store);
         let founders = self.slots.iter().filter(|it| {
@@ -304,7 +313,19 @@ impl Anchors {
         let added = founders
             .map(|it| (it.url().to_owned(), it.is_store))
             .collect();
-        let register = facts.register;
+        // A write waits for every anchor that it tries. Both stores have just taken the comparison's
+        // put, but the third may hang on one. So it gets the record later, unless a store fails.
+        let mut register = facts.register;
+        if let Some(third) = self.slots.iter().find(|it| !it.is_store) {
+            let mut stores_only = register.clone();
+            stores_only.exclude(third.url());
+            if stores_only.has_majority()
+                && !register.anchors().is_empty()
+                && self.failure.is_none()
+            {
+                register = stores_only;
+            }
+        }
         self.write(
             cx,
             Some(start),

@@ -71,12 +71,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::Archive;
-use mendlog_base::{Hash, Instant, Level, MemberId, Timestamp};
+use mendlog_base::{Hash, Instant, Level, Timestamp};
 use mendlog_ledger::{Control, RecordStore, StoreSet, StoreState};
 use mendlog_state::{ArchiveMarks, Checkpoint};
 use mendlog_store::{Address, Damage, FileName, Store};
 
-pub(crate) use anchors::{AnchorFacts, Readiness, Serving};
+pub(crate) use anchors::{AnchorFacts, Hosts, Readiness, Serving};
 use anchors::{Anchors, StoreFacts};
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
@@ -223,10 +223,10 @@ impl Archiver {
         cx: &mut Context,
         start: u64,
         facts: AnchorFacts,
-        machines: &[(MemberId, u64)],
+        hosts: &Hosts,
         time: Timestamp,
     ) {
-        self.anchors.record_start(cx, start, facts, machines, time);
+        self.anchors.record_start(cx, start, facts, hosts, time);
     }
 
     /// Whether [`Self::review_anchors`] has anything to do.

@@ -7,7 +7,7 @@ use mendlog_ledger::StoreName;
 
 use super::gate::{Anchors, Doubt, Machines};
 use super::stores::{Answers, Awaited, Recorded};
-use crate::archive::AnchorFacts;
+use crate::archive::{AnchorFacts, Hosts};
 use crate::context::Context;
 use crate::message::Verdict;
 use crate::{Decision, Wait, WaitKind};
@@ -22,8 +22,8 @@ pub(crate) struct StartFacts {
     pub recorded: Option<Recorded>,
     /// What the anchors have answered.
     pub anchors: AnchorFacts,
-    /// The machine of each member, as far as it is known.
-    pub machines: Vec<(MemberId, u64)>,
+    /// Where the members run.
+    pub hosts: Hosts,
     /// Whether a witness set of the voters have the peer names under which they last served.
     pub keeps_names: bool,
     /// Whether anything else keeps a cold start from serving.
@@ -68,20 +68,33 @@ impl StartFacts {
         })
     }
 
-    /// Compares the machines of the view's `members` with those that the anchors list.
+    /// Compares the machines of the view's `members`, or else their addresses, with those that the anchors list.
     pub(super) fn machines_of(&self, cx: &Context, members: ReplicaSet) -> Machines {
-        let listed = self.anchors.own_record().map_or(&[][..], |it| &it.machines);
+        let record = self.anchors.own_record();
+        let listed = record.map_or(&[][..], |it| &it.machines);
         let find = |table: &[(MemberId, u64)], place: ReplicaId| {
             let member = cx.roster.holder(place)?;
             table.iter().find(|it| it.0 == member).map(|it| it.1)
         };
         let is_majority = |test: &dyn Fn(Option<u64>, Option<u64>) -> bool| {
             let passes =
-                |&place: &ReplicaId| test(find(listed, place), find(&self.machines, place));
+                |&place: &ReplicaId| test(find(listed, place), find(&self.hosts.machines, place));
             cx.members
                 .is_majority(members.iter().filter(passes).collect())
         };
-        if listed.is_empty() || is_majority(&|listed, own| listed.is_some() && listed == own) {
+        // This start's record will move every member that has been heard. If those are a majority, the
+        // processes that they leave behind are too few to pass this test for another start.
+        let recorded = record.map_or(&[][..], |it| &it.addresses);
+        let addresses = |place| find(&self.hosts.addresses, place);
+        let heard = members.iter().filter(|&it| addresses(it).is_some());
+        let has_stayed = |&place: &ReplicaId| {
+            find(recorded, place).is_none_or(|it| Some(it) == addresses(place))
+        };
+        let stayed = heard.clone().filter(has_stayed).collect();
+        if !cx.members.is_majority(heard.collect()) || !cx.members.is_witness_set(stayed) {
+            Machines::Others
+        } else if listed.is_empty() || is_majority(&|listed, own| listed.is_some() && listed == own)
+        {
             Machines::Listed
         } else if is_majority(&|listed, own| listed.is_none() || listed == own) {
             Machines::Unlisted
@@ -97,7 +110,8 @@ impl StartFacts {
         register: &Register,
         silent: &[Awaited],
     ) -> Option<Wait> {
-        const COPY: &str = "so this may be a copy; start the cluster where it last ran, and give a copy no real store";
+        const COPY: &str = "so this may be a copy; start the cluster where it last ran, and give a copy no real store; \
+            to move it, see \"Moving a stopped cluster\" in docs/operations.md";
         let (kind, doubt) = match doubt {
             Doubt::Forming => return None,
             Doubt::Silence => return Some(self.silence(register, silent)),
@@ -107,7 +121,7 @@ impl StartFacts {
             ),
             Doubt::OtherMachines => (
                 WaitKind::Move,
-                format!("the anchors say that this ledger last ran on other machines, {COPY}"),
+                format!("the anchors say that this ledger last ran on other machines or at other addresses, {COPY}"),
             ),
             Doubt::Unanchored => (
                 WaitKind::Store,

@@ -32,7 +32,8 @@ pub(super) enum Machines {
     Listed,
     /// A majority are listed or unknown to the record. Only level 6 can vouch for the unknown ones.
     Unlisted,
-    /// No majority is left without the members that the record puts on other machines.
+    /// No majority is left without the members that the record puts on other machines, or too few members
+    /// are at the addresses that it has for those with no machine ID.
     Others,
 }
 

@@ -5,7 +5,8 @@
 //! has none. The resulting table is [`Context::machines`]. An entry never changes, so a replica may
 //! take entries from its superblock, its applied log or a peer, in any order.
 //!
-//! A cluster in which no process has a state directory sends no message about machines.
+//! A member with no state directory has no ID, so the anchors record its addresses instead. A cluster
+//! with neither state directories nor an archive sends no message about machines.
 
 use std::collections::BTreeMap;
 
@@ -14,10 +15,11 @@ use mendlog_ledger::Control;
 use mendlog_state::StateMachine;
 use mendlog_vsr::BootId;
 
+use crate::archive::Hosts;
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::message::{Body, MachineClaim};
-use crate::{Event, Founding, Message, StopReason};
+use crate::{ArchiveConfig, Event, Founding, Message, StopReason};
 
 /// How many processes are remembered for each member. A copy's messages, or late ones from before a
 /// restart, must not make this replica forget the real process.
@@ -34,6 +36,9 @@ pub(crate) struct MachineClaims {
     renamed_since: Option<Founding>,
     /// See [`Machine::sealed`](crate::Machine::sealed).
     sealed: Option<Founding>,
+    /// See [`MachineClaim::addresses`].
+    addresses: u64,
+    has_archive: bool,
     told: Option<(BootId, Option<Founding>, MachineClaim)>,
     tell_at: Instant,
 }
@@ -81,10 +86,17 @@ fn objection(cx: &Context, table: &Machines) -> Option<StopReason> {
 
 impl MachineClaims {
     /// See [`Machine::renamed_since`](crate::Machine::renamed_since).
-    pub fn new(renamed_since: Option<Founding>, sealed: Option<Founding>) -> Self {
+    pub fn new(
+        renamed_since: Option<Founding>,
+        sealed: Option<Founding>,
+        archive: &ArchiveConfig,
+    ) -> Self {
+        let addresses = archive.addresses.as_ref();
         Self {
             renamed_since,
             sealed,
+            addresses: addresses.map_or(0, |it| it.digest().short()),
+            has_archive: !archive.buckets.is_empty(),
             ..Self::default()
         }
     }
@@ -178,13 +190,25 @@ impl MachineClaims {
     }
 
     /// The table, together with the machines of this member and of those in touch that it lacks.
-    pub fn present(&self, cx: &Context) -> Machines {
+    fn present(&self, cx: &Context) -> Machines {
         let answering = self.answering(cx).map(|(member, it)| (member, it.claim.id));
         let all = answering.chain([(cx.member, cx.machine)]);
         let members = all.filter(|it| cx.roster.place_of(it.0).is_some());
         let mut present = cx.machines;
         present.extend(members.filter_map(|(member, id)| Some((member, id?))));
         present
+    }
+
+    /// Where this member and the others run, as far as it is known.
+    pub fn hosts(&self, cx: &Context) -> Hosts {
+        let answering = self.answering(cx).map(|it| (it.0, it.1.claim.addresses));
+        let addresses = answering.chain([(cx.member, self.addresses)]);
+        let is_member = |it: &(MemberId, u64)| cx.roster.place_of(it.0).is_some();
+        let machines = self.present(cx);
+        Hosts {
+            machines: machines.iter().map(|it| (it.0, it.1.get())).collect(),
+            addresses: addresses.filter(is_member).collect(),
+        }
     }
 
     /// How many of these processes keep the peer name under which their machines last served. A cold
@@ -207,7 +231,7 @@ impl MachineClaims {
     }
 
     fn is_in_use(&self, cx: &Context) -> bool {
-        cx.machine.is_some() || !self.heard.is_empty()
+        cx.machine.is_some() || self.has_archive || !self.heard.is_empty()
     }
 
     /// The founding that this machine has yet to serve under its new peer name, if any.
@@ -319,6 +343,7 @@ impl MachineClaims {
             echo,
             id: cx.machine,
             is_renamed: self.is_renamed(cx),
+            addresses: self.addresses,
             machines: cx.machines,
         }
     }

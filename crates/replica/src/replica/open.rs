@@ -96,6 +96,12 @@ impl Replica {
             receipt_key,
             offered,
         } = config;
+        let renamed_since = match earlier {
+            Some(earlier) => earlier.machines().renamed_since(),
+            None => machine.and_then(|it| it.renamed_since),
+        };
+        let sealed = machine.and_then(|it| it.sealed);
+        let machine_claims = MachineClaims::new(renamed_since, sealed, &archive);
         let archiver = Archiver::new(archive, cluster.clone());
         found.recovered.doubt_pruning(|epoch| {
             archiver.is_configured() && now.wall - epoch.end.time >= archiver.keep()
@@ -151,10 +157,6 @@ impl Replica {
         let own = founding.filter(|&own| expected_founding.is_none_or(|it| it.admits(own)));
         let is_own = |it: &Machines| own.is_some_and(|own| own.incarnation == it.incarnation());
         let machines = state.critical.machines.filter(is_own);
-        let renamed_since = match earlier {
-            Some(earlier) => earlier.machines().renamed_since(),
-            None => machine.and_then(|it| it.renamed_since),
-        };
         let mut cx = Context {
             me,
             member,
@@ -244,12 +246,7 @@ impl Replica {
                 cluster,
                 apply,
                 upkeep,
-                members: Members::new(
-                    known,
-                    stored.roster,
-                    addresses,
-                    MachineClaims::new(renamed_since, machine.and_then(|it| it.sealed)),
-                ),
+                members: Members::new(known, stored.roster, addresses, machine_claims),
                 fencing,
                 permits: Permits::NONE,
             },

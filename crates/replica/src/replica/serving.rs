@@ -1,7 +1,7 @@
 //! Gathers the facts from which [`Permits`] are decided, and routes the operator's decisions.
 
 use mendlog_archive::BucketId;
-use mendlog_base::{Head, MemberId};
+use mendlog_base::Head;
 use mendlog_state::StateMachine;
 
 use super::Replica;
@@ -150,7 +150,7 @@ impl Replica {
                 facts.anchors.register = register;
                 let time = self.support.cluster.clocks().own_wall();
                 let archiver = self.support.upkeep.archiver_mut();
-                archiver.record_start(&mut self.cx, name, facts.anchors, &facts.machines, time);
+                archiver.record_start(&mut self.cx, name, facts.anchors, &facts.hosts, time);
             }
             None => {}
         }
@@ -187,7 +187,7 @@ impl Replica {
                 .map_or(Vec::new(), |it| archiver.verdicts(Subject::Start(it))),
             recorded: self.recorded_stores(start),
             anchors: archiver.anchor_facts(cx, stores.as_deref(), false),
-            machines: self.machines(),
+            hosts: support.members.machines().hosts(cx),
             keeps_names: support
                 .members
                 .machines()
@@ -197,21 +197,11 @@ impl Replica {
         }
     }
 
-    /// The machine of each member, as far as it is known.
-    fn machines(&self) -> Vec<(MemberId, u64)> {
-        let present = self.support.members.machines().present(&self.cx);
-        present
-            .iter()
-            .map(|(member, id)| (member, id.get()))
-            .collect()
-    }
-
     /// Lets the archiver keep the anchors up to date, while this replica serves and has applied its view's log.
     fn review_anchors(&mut self) {
         if !self.support.upkeep.archiver().are_anchors_due(&mut self.cx) {
             return;
         }
-        let machines = self.machines();
         let support = &mut self.support;
         let is_serving = support.upkeep.archiver().is_up_to_date();
         let state_machine = support.apply.state_machine().filter(|_| is_serving);
@@ -219,7 +209,7 @@ impl Replica {
             let serving = Serving {
                 is_primary: self.replication.leadership().is_some(),
                 peers_stores: support.fencing.peers_stores(&self.cx),
-                machines,
+                hosts: support.members.machines().hosts(&self.cx),
                 time: support.cluster.clocks().own_wall(),
             };
             (serving, it.stores())

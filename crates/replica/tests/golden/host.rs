@@ -219,6 +219,7 @@ pub fn found_anchor(disk: &Arc<MemoryDisk>, bucket: &Arc<MemoryBucket>) {
         token: None,
         unsettled: Vec::new(),
         machines: Vec::new(),
+        addresses: Vec::new(),
         anchors: vec![register.enrol(bucket.name(), true, 2).unwrap()],
         time: FOUNDED_AT,
         level_5_moves,

@@ -55,6 +55,8 @@ pub struct Service {
     pub time_per_mebibyte: Duration,
     /// The replicas whose calls hang until they time out.
     pub hangs_for: ReplicaSet,
+    /// Whether every put hangs until it times out, although reads are answered.
+    pub puts_hang: bool,
     /// How long a hanging call takes to time out.
     pub timeout: Duration,
     /// If set, calls fail for this reason without waiting for the timeout. [`OutageCause::Full`]
@@ -109,6 +111,7 @@ impl SimulatedBucket {
             latency: millis(10),
             time_per_mebibyte: millis(10),
             hangs_for: ReplicaSet::NONE,
+            puts_hang: false,
             timeout: seconds(10),
             outage: None,
             room: None,
@@ -241,6 +244,7 @@ impl SimulatedBucket {
     pub fn heal(&self) {
         let mut service = self.service();
         service.hangs_for = ReplicaSet::NONE;
+        service.puts_hang = false;
         service.outage = None;
         service.lies.clear();
         // A bucket in which no object at all can be read is having an outage.
@@ -259,6 +263,7 @@ impl Service {
     pub(crate) fn is_faulty(&self) -> bool {
         self.outage.is_some()
             || !self.hangs_for.is_empty()
+            || self.puts_hang
             || !self.lies.is_empty()
             || self.is_harmed
             || self.foreign_objects.is_some()
@@ -304,7 +309,7 @@ impl BucketLink {
         let mut service = self.bucket.service();
         let latency = service.latency;
         let timeout = service.timeout;
-        if service.hangs_for.contains(self.replica) {
+        if service.hangs_for.contains(self.replica) || is_put && service.puts_hang {
             service.time_spent += timeout;
             return Err(Outage::new(OutageCause::Unreachable, "the call timed out"));
         }

@@ -389,7 +389,11 @@ impl World {
             scratch: Some(Arc::new(MemoryScratch {
                 room: self.replay_room,
             })),
-            addresses: None,
+            addresses: Some(mendlog_archive::Addresses {
+                replica: me.0,
+                peer: format!("r{me}-{}:7500", self.machines[me.index()].identity.name),
+                client: None,
+            }),
             anchor: anchor.map(|it| it.link(me)),
         };
         let offered = self.machine(me).offered;

@@ -516,6 +516,93 @@ fn a_cold_start_needs_three_voters_that_have_kept_their_peer_names() {
     }
 }
 
+/// A running cluster with three anchors and no machine IDs.
+fn known_by_addresses() -> Cluster {
+    let mut cluster = Cluster::formatted(Setup {
+        buckets: 2,
+        ..Setup::of(6)
+    });
+    cluster.world.add_anchor();
+    let accounts = (1..=4).map(|id| Operation::Account(mendlog_sim::account(id)));
+    cluster.start(ALL).commit_all(accounts);
+    cluster.assert_archived().run_for(seconds(3));
+    cluster
+}
+
+/// Gives these members the addresses with this number, from their next start. They begin with 0.
+fn listen_at<const N: usize>(cluster: &mut Cluster, whom: [u8; N], name: u64) -> &mut Cluster {
+    whom.iter()
+        .for_each(|&it| cluster.world.machine(ReplicaId(it)).identity.name = name);
+    cluster
+}
+
+#[test]
+fn without_machine_ids_a_copy_at_other_addresses_neither_serves_nor_displaces_the_cluster() {
+    let mut cluster = known_by_addresses();
+
+    listen_at(cluster.crash(ALL), [A, B, C, D], 1)
+        .start(ALL)
+        .run_for(seconds(30))
+        .assert_waits(WaitKind::Move);
+
+    listen_at(cluster.crash(ALL), ALL, 0)
+        .start(ALL)
+        .assert_serves();
+}
+
+#[test]
+fn without_machine_ids_a_start_that_moves_a_member_leaves_too_few_behind_for_another() {
+    let mut cluster = known_by_addresses();
+    listen_at(cluster.crash(ALL), [D], 1).start([A, B, C, D]);
+    let first = record(&cluster).start;
+    cluster.run_until("it has started", |it| record(it).start != first);
+
+    listen_at(listen_at(cluster.crash(ALL), [D], 0), [A], 1).start([A, D, E, F]);
+
+    cluster.run_for(seconds(30)).assert_waits(WaitKind::Move);
+}
+
+#[test]
+fn without_machine_ids_a_rolling_restart_changes_every_address() {
+    let mut cluster = known_by_addresses();
+
+    restart_in_turn(listen_at(&mut cluster, ALL, 1)).run_for(seconds(3));
+
+    cluster.reboot(ALL).assert_serves();
+    listen_at(cluster.crash(ALL), ALL, 0)
+        .start(ALL)
+        .assert_waits(WaitKind::Move);
+}
+
+#[test]
+fn a_running_cluster_gives_an_anchor_that_was_put_back_its_newest_record() {
+    for nth in 0..3 {
+        let mut cluster = three();
+        let backup = anchor(&cluster, nth).keys(ANCHOR_KEYS);
+        cluster.reboot(ALL).assert_serves().run_for(seconds(10));
+        let keys = anchor(&cluster, nth).keys(ANCHOR_KEYS);
+        for key in keys.iter().filter(|it| !backup.contains(it)) {
+            anchor(&cluster, nth).remove(key);
+        }
+
+        cluster.run_for(seconds(15));
+
+        let register = cluster.world.register().unwrap();
+        assert_eq!(Vec::from_iter(register.records()), [&record(&cluster); 3]);
+    }
+}
+
+/// Bug S126.
+#[test]
+fn a_third_anchor_whose_puts_hang_does_not_delay_a_start() {
+    let mut cluster = three();
+    anchor(cluster.crash(ALL), 2).service().puts_hang = true;
+
+    let primary = cluster.start(ALL).run_for(seconds(3)).primary();
+
+    assert_eq!(cluster.status(primary).blocked, None);
+}
+
 /// Bug W64.
 #[test]
 fn a_machine_that_joined_while_the_stores_were_down_counts_in_a_cold_start() {
@@ -538,7 +625,16 @@ fn a_machine_that_joined_while_the_stores_were_down_counts_in_a_cold_start() {
         .assert_serves()
         .run_for(seconds(3));
 
-    assert!(record(&cluster).machines.iter().any(|it| it.0.0 == 8));
+    let listed = Vec::from_iter(record(&cluster).machines.iter().map(|it| it.0.0));
+    assert!([6, 7, 8].iter().all(|it| listed.contains(it)), "{listed:?}");
+    let roster = cluster.status(primary).roster;
+    for leaver in leavers {
+        // A retired member stays listed, since it may yet be given a seat again.
+        assert_eq!(
+            listed.contains(&leaver),
+            roster.place_of(ReplicaId(leaver)).is_some()
+        );
+    }
 }
 
 fn raise_request(cluster: &mut Cluster) -> Call {

@@ -4,6 +4,26 @@ use mendlog_archive::{Anchor, Outage, Record, Register};
 use mendlog_base::{MemberId, Timestamp};
 use mendlog_ledger::StoreName;
 
+/// Where the members run, as far as one replica knows.
+pub(crate) struct Hosts {
+    /// Each member's machine ID.
+    pub machines: Vec<(MemberId, u64)>,
+    /// A digest of the addresses of each member that is in touch.
+    pub addresses: Vec<(MemberId, u64)>,
+}
+
+impl Hosts {
+    /// Brings a record's addresses up to date. A member whose machine it lists needs none, since that
+    /// machine remembers its own name.
+    pub(super) fn record_addresses(&self, record: &mut Record) {
+        let lacks = |table: &[(MemberId, u64)], member| table.iter().all(|it| it.0 != member);
+        record.addresses.retain(|it| lacks(&self.addresses, it.0));
+        record.addresses.extend(&self.addresses);
+        record.addresses.retain(|it| lacks(&record.machines, it.0));
+        record.addresses.sort();
+    }
+}
+
 /// A snapshot of what one replica knows of the anchors.
 pub(crate) struct AnchorFacts {
     pub(super) incarnation: u64,

@@ -5,14 +5,15 @@
 //! | A store that every peer has, and that has agreed with the log, or a third bucket | A set with that bucket, under a new ID |
 //! | An anchor that has lost its records | The same, if a majority of the others answers |
 //! | A store that has been dropped, or an anchor that has been declared lost | A set without it, and without the third if a dropped store leaves only one |
-//! | Other URLs, other machines, or a record that is a day old | A record with the present ones |
+//! | Other URLs, machines or addresses, or a record that is a day old | A record with the present ones |
+//! | An anchor that has missed the newest record, or has been put back from a backup | That record, to that anchor alone |
 
 use mendlog_archive::{Anchor, BucketId, Record, Register};
 use mendlog_base::{Instant, MemberId, Timestamp};
 use mendlog_ledger::{StoreName, StoreSet, StoreState};
 
 use super::writing::Change;
-use super::{AnchorFacts, Anchors};
+use super::{AnchorFacts, Anchors, Hosts};
 use crate::config::{ANCHOR_RECORD_PERIOD, ANCHOR_WARNING_DELAY, MAX_BUCKET_RETRY_WAIT};
 use crate::context::Context;
 use crate::message::Verdict;
@@ -25,8 +26,7 @@ pub(crate) struct Serving<'a> {
     pub is_primary: bool,
     /// What each other voter has said of its stores, if it has said anything.
     pub peers_stores: Vec<Option<&'a [(String, Verdict)]>>,
-    /// The machine of each member, as far as it is known.
-    pub machines: Vec<(MemberId, u64)>,
+    pub hosts: Hosts,
     pub time: Timestamp,
 }
 
@@ -117,7 +117,7 @@ impl Anchors {
         let may_found = cx.levels.in_force() < mendlog_base::Level::V6
             || log.required().all(|it| facts.is_lost(it.name.as_str()));
         let is_all_read = facts.unread.is_empty() || log.required().count() == 0;
-        let is_anothers = facts.lists_other_machines(&serving.machines);
+        let is_anothers = facts.lists_other_machines(&serving.hosts.machines);
         let may_write = facts.register.has_majority()
             && !is_anothers
             && stores.iter().any(|it| it.agreed.is_some())
@@ -146,6 +146,11 @@ impl Anchors {
         };
         let since = self.upkeep.trouble.take().map_or(cx.now, |it| it.1);
         self.upkeep.trouble = trouble.map(|it| (it, since));
+        if is_done && serving.is_primary && may_write {
+            for slot in &mut self.slots {
+                slot.missed = facts.register.missed_by(slot.bucket.name());
+            }
+        }
         if is_done || !serving.is_primary {
             self.failure = None;
         } else if may_write {
@@ -198,11 +203,13 @@ impl Anchors {
         let is_outdated = |(member, _): &(MemberId, u64)| {
             facts.has_level_5_move()
                 || cx.roster.place_of(*member).is_none()
-                || serving.machines.iter().any(|it| it.0 == *member)
+                || serving.hosts.machines.iter().any(|it| it.0 == *member)
         };
         record.machines.retain(|it| !is_outdated(it));
-        record.machines.extend(&serving.machines);
+        record.addresses.retain(|it| !is_outdated(it));
+        record.machines.extend(&serving.hosts.machines);
         record.machines.sort();
+        serving.hosts.record_addresses(&mut record);
 
         let mut added = Vec::new();
         let keeps_a_store = stores
