@@ -28,6 +28,7 @@ pub struct Position(pub u64);
 impl Add<u64> for Position {
     type Output = Self;
 
+    #[inline]
     fn add(self, entries: u64) -> Self {
         Self(self.0.saturating_add(entries))
     }
@@ -36,6 +37,7 @@ impl Add<u64> for Position {
 impl Sub for Position {
     type Output = u64;
 
+    #[inline]
     fn sub(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
     }

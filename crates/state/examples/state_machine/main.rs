@@ -18,7 +18,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{Builder, Scope, sleep};
 use std::time::{Duration, Instant};
 
-use mendlog_base::{Head, Level, View};
+use mendlog_base::{Head, Level, Timestamp, View};
 use mendlog_ledger::{Outcome, Request, Transfer};
 use mendlog_state::{
     Handles, MaintenanceTask, Manifest, RequestResult, Resolved, StateMachine, seal,
@@ -27,7 +27,7 @@ use mendlog_store::{BLOCK_SIZE, Batch, FileName, Geometry, LedgerId, MemoryDisk,
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::traffic::{Settings, Traffic};
+use self::traffic::{EXPIRY_DELAY, Settings, Traffic};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -76,7 +76,10 @@ fn main() {
     for (what, count) in [("warming", warming), ("transfers", settings.transfers)] {
         bench.run(what, &mut head, count, || traffic.next_batch());
     }
-    bench.report_state(head);
+    if settings.reload {
+        bench.reload(head);
+    }
+    bench.report_digests();
 }
 
 impl Bench {
@@ -94,10 +97,12 @@ impl Bench {
         let (tasks, to_run) = sync_channel(64);
         let to_run = Mutex::new(to_run);
         std::thread::scope(|scope| {
-            spawn(scope, "resolve", || self.resolve(to_resolve, resolved));
-            spawn(scope, "apply", || self.apply(to_apply, tasks));
+            spawn(scope, ("resolve", what), || {
+                self.resolve(to_resolve, resolved)
+            });
+            spawn(scope, ("apply", what), || self.apply(to_apply, tasks));
             for _ in 0..BACKGROUND_THREADS {
-                spawn(scope, "background", || self.maintain(&to_run));
+                spawn(scope, ("tasks", what), || self.maintain(&to_run));
             }
             while head.position - start < count {
                 let (requests, expiries) = next();
@@ -136,12 +141,18 @@ impl Bench {
 
     fn apply(&self, batches: Receiver<Resolved>, tasks: SyncSender<MaintenanceTask>) {
         let reader = &self.handles.reader;
+        let mut searched_at = Timestamp(0);
         for batch in batches {
             let time = batch.batch().head().time;
             let results = self.timed("Applying", move || {
                 self.handles.writer.apply(&batch).unwrap()
             });
-            let due = self.timed("Expiring", || reader.expiries(time));
+            // As in a primary, a search waits for the expiries of the last one.
+            let mut due = Vec::new();
+            if time >= searched_at + EXPIRY_DELAY {
+                due = self.timed("Expiring", || reader.expiries(time));
+                searched_at = time;
+            }
             self.answers.lock().add(&results, &due);
             loop {
                 while let Some(task) = self.handles.maintainer.next_task() {
@@ -181,7 +192,7 @@ impl Bench {
         result
     }
 
-    fn report_state(&self, head: Head) {
+    fn reload(&self, head: Head) {
         if let Some(manifest) = self.checkpoint.lock().clone() {
             let start = Instant::now();
             let behind = head.position - manifest.checkpoint.head.position;
@@ -193,6 +204,9 @@ impl Bench {
             );
             loaded.unwrap();
         }
+    }
+
+    fn report_digests(&self) {
         let answers = self.answers.lock().digest.finalize();
         let (_, state) = self.handles.reader.state_hash().finish().unwrap();
         println!("answers {:.16}, state {state:?}", answers.to_hex());
@@ -215,7 +229,8 @@ impl Answers {
     }
 }
 
-fn spawn<'a>(scope: &'a Scope<'a, '_>, name: &str, run: impl FnOnce() + Send + 'a) {
-    let builder = Builder::new().name(name.to_owned());
+/// Starts a thread that a profile names by its job and the phase.
+fn spawn<'a>(scope: &'a Scope<'a, '_>, (job, what): (&str, &str), run: impl FnOnce() + Send + 'a) {
+    let builder = Builder::new().name(format!("{job}-{what:.5}"));
     builder.spawn_scoped(scope, run).unwrap();
 }

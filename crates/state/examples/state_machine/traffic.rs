@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
 
 use fastrand::Rng;
 use mendlog_base::{Position, Timestamp};
@@ -15,6 +16,8 @@ const RATE: u64 = 1_000_000;
 const START: Timestamp = Timestamp(1_800_000_000_000_000_000);
 /// How many entries go by before other accounts become the busy ones.
 const HOT_ENTRIES: u64 = 9_000_000;
+/// How long after its deadline a hold's expiry is logged.
+pub const EXPIRY_DELAY: Duration = Duration::from_millis(20);
 const RECENT_IDS: usize = 1 << 16;
 
 /// What the command line can set, as `NAME=VALUE`.
@@ -24,6 +27,8 @@ pub struct Settings {
     /// How many entries are timed.
     pub transfers: u64,
     pub level: u8,
+    /// Whether to time the loading of the last checkpoint.
+    pub reload: bool,
     banks: u64,
     /// The Zipf exponents of the banks, and of the accounts in a bank.
     bank_skew: f64,
@@ -56,6 +61,7 @@ impl Settings {
             accounts: take("accounts", 10e6) as u64,
             transfers: take("transfers", 12e6) as u64,
             level: take("level", mendlog_base::Level::NEWEST.0.into()) as u8,
+            reload: take("reload", 0.0) != 0.0,
             banks: take("banks", 900.0) as u64,
             bank_skew: take("bank_skew", 1.3),
             account_skew: take("account_skew", 1.0),
@@ -233,7 +239,9 @@ impl Traffic {
         payment.kind = TransferKind::Hold { timeout_seconds };
         let hold = (payment.id, payment.debit, payment.credit, payment.amount);
         if is_short && self.rng.u8(..4) > 0 {
-            let due = self.entries + u64::from(timeout_seconds) * RATE + RATE / 50;
+            let due = self.entries
+                + u64::from(timeout_seconds) * RATE
+                + EXPIRY_DELAY.as_millis() as u64 * RATE / 1000;
             self.expiring.push(Reverse((due, hold)));
         } else {
             let ready = self.entries + self.settings.hold_entries;
