@@ -1,16 +1,15 @@
-//! A growable array whose elements never move.
+//! A growable array that does not pause to grow.
 //!
-//! It grows by adding a chunk as large as all the others together. The kernel backs a chunk with
-//! memory only as it fills. So growing copies nothing, a small slab uses little memory, and a large
-//! one wastes only address space.
+//! It doubles its [room](Buffer) without copying, and the kernel backs that with memory only as it
+//! fills. So a small slab uses little memory, and a large one wastes only address space.
 
 mod builder;
 
-use std::ops;
+use std::{ops, slice};
 
 pub use self::builder::{SlabBuilder, SlabRange};
 use super::Slot;
-use crate::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
+use crate::memory::{Buffer, HUGE_PAGE, will_write};
 
 /// How far beyond its last element a large slab prefaults memory, in bytes.
 const LEAD: usize = 8 * HUGE_PAGE;
@@ -27,8 +26,8 @@ pub enum Pages {
 /// An append-only array, indexed by [`Slot`].
 pub struct Slab<T> {
     pages: Pages,
-    /// The storage. Chunk `k` has room for 2^k elements.
-    chunks: Vec<Vec<T>>,
+    /// The first `len` items are initialized.
+    buffer: Buffer<T>,
     len: Slot,
     /// Slots below this number have been allocated and, with huge pages, queued for prefaulting.
     ready: usize,
@@ -39,13 +38,14 @@ impl<T> Slab<T> {
     pub fn new(pages: Pages) -> Self {
         Self {
             pages,
-            chunks: Vec::new(),
+            buffer: Buffer::new(pages == Pages::Huge),
             len: 0,
             ready: 0,
         }
     }
 
     /// Returns the number of elements.
+    #[inline(always)]
     pub fn len(&self) -> Slot {
         self.len
     }
@@ -60,61 +60,80 @@ impl<T> Slab<T> {
         self.len as usize * size_of::<T>()
     }
 
+    /// Returns the elements.
+    #[inline(always)]
+    pub fn as_slice(&self) -> &[T] {
+        // SAFETY: That many are initialized, and the buffer cannot grow while they are borrowed.
+        unsafe { slice::from_raw_parts(self.buffer.start(), self.len as usize) }
+    }
+
+    /// Returns the elements, for changing.
+    #[inline(always)]
+    pub fn as_mut_slice(&mut self) -> &mut [T] {
+        // SAFETY: As in `as_slice`, and the slab is their only owner.
+        unsafe { slice::from_raw_parts_mut(self.buffer.start(), self.len as usize) }
+    }
+
     /// Appends an element, and returns its slot.
     #[inline]
     pub fn push(&mut self, value: T) -> Slot {
         let slot = self.len;
-        self.len = slot
-            .checked_add(1)
-            .expect("a table holds fewer than 2^32 records");
+        let len = slot.checked_add(1);
+        let len = len.expect("a table holds fewer than 2^32 records");
         let lead = (slot as usize / 4).min(LEAD / size_of::<T>());
-        if slot as usize + lead >= self.ready {
+        while slot as usize + lead >= self.ready {
             self.prepare();
         }
-        self.chunks[locate(slot as usize).0].push(value);
+        // SAFETY: The slot is below `ready`, and so within the buffer.
+        unsafe { self.buffer.start().add(slot as usize).write(value) };
+        self.len = len;
         slot
     }
 
-    /// Prepares the next slots for use: a huge page's worth, or as many as are left in their chunk.
+    /// Prepares the next slots for use: a huge page's worth, or as many as the buffer has left.
     #[cold]
     fn prepare(&mut self) {
-        let (number, offset) = locate(self.ready);
-        if number == self.chunks.len() {
-            let mut chunk = Vec::with_capacity(1 << number);
-            if self.pages == Pages::Huge {
-                prefer_huge_pages(chunk.spare_capacity_mut());
-            }
-            self.chunks.push(chunk);
+        if self.ready == self.buffer.capacity() {
+            self.buffer.grow((self.ready + 1).next_power_of_two());
         }
-        let count = ((1 << number) - offset).min(HUGE_PAGE / size_of::<T>());
+        let count = (self.buffer.capacity() - self.ready).min(HUGE_PAGE.div_ceil(size_of::<T>()));
         if self.pages == Pages::Huge {
-            let start = offset - self.chunks[number].len();
-            will_write(&self.chunks[number].spare_capacity_mut()[start..][..count]);
+            let start = self.buffer.start().wrapping_add(self.ready);
+            // SAFETY: The range is within the buffer, and beyond the elements.
+            will_write::<T>(unsafe { slice::from_raw_parts(start.cast(), count) });
         }
         self.ready += count;
     }
 }
 
-#[inline]
-fn locate(slot: usize) -> (usize, usize) {
-    let chunk = (slot + 1).ilog2();
-    (chunk as usize, slot + 1 - (1 << chunk))
-}
-
 impl<T> ops::Index<Slot> for Slab<T> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, slot: Slot) -> &T {
-        let (chunk, offset) = locate(slot as usize);
-        &self.chunks[chunk][offset]
+        &self.as_slice()[slot as usize]
     }
 }
 
 impl<T> ops::IndexMut<Slot> for Slab<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
-        let (chunk, offset) = locate(slot as usize);
-        &mut self.chunks[chunk][offset]
+        &mut self.as_mut_slice()[slot as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn elements_survive_the_move_to_a_mapping_and_its_growth() {
+        for pages in [Pages::Small, Pages::Huge] {
+            let mut slab = Slab::new(pages);
+            let item = |slot: Slot| [slot, !slot, 7];
+            (0..1_500_000).for_each(|slot| assert_eq!(slab.push(item(slot)), slot));
+            assert!((0..slab.len()).all(|slot| slab[slot] == item(slot)));
+            assert!(slab.as_slice().as_ptr().addr().is_multiple_of(HUGE_PAGE));
+        }
     }
 }

@@ -1,9 +1,11 @@
 //! Memory hints for the processor and the kernel. They affect only speed, never results.
 
+mod buffer;
 mod cache;
 mod huge_array;
 mod pages;
 
+pub(crate) use buffer::Buffer;
 pub use cache::{Burst, prefetch, prefetch_all, prefetch_beyond};
 pub use huge_array::HugeArray;
 pub use pages::{HUGE_PAGE, prefault_forever, prefer_huge_pages, will_write};

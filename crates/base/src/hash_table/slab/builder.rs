@@ -5,29 +5,24 @@
 use std::ops::{self, Range};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use super::{Pages, Slab, Slot, locate};
-use crate::memory::prefer_huge_pages;
+use super::{Pages, Slab, Slot};
+use crate::memory::Buffer;
 
 /// A slab whose slots are divided into equal ranges, each of which one thread at a time may fill.
 pub struct SlabBuilder<T> {
-    /// Each chunk has its full capacity, and a length of 0 until `finish`.
-    chunks: Vec<Vec<T>>,
-    /// Where each chunk begins.
-    starts: Vec<*mut T>,
+    buffer: Buffer<T>,
     /// How many slots of each range are filled.
     filled: Vec<Mutex<Slot>>,
     range_size: Slot,
     len: Slot,
 }
 
-// SAFETY: The pointers are into `chunks`, which the builder owns.
-unsafe impl<T: Send> Send for SlabBuilder<T> {}
 // SAFETY: A slot is reached only through the lock of its range.
 unsafe impl<T: Send> Sync for SlabBuilder<T> {}
 
 /// One range of a [`SlabBuilder`]. It is indexed from its own start.
 pub struct SlabRange<'a, T> {
-    starts: &'a [*mut T],
+    buffer: &'a Buffer<T>,
     slots: Range<Slot>,
     filled: MutexGuard<'a, Slot>,
     /// A copy of `filled`, which shares its cache line with other threads' ranges.
@@ -37,14 +32,10 @@ pub struct SlabRange<'a, T> {
 impl<T: Copy> SlabBuilder<T> {
     /// Reserves huge pages for `len` slots, in ranges of `range_size`.
     pub fn new(len: Slot, range_size: Slot) -> Self {
-        let count = len.checked_sub(1).map_or(0, |it| locate(it as usize).0 + 1);
-        let mut chunks = Vec::from_iter((0..count).map(|it| Vec::with_capacity(1 << it)));
-        for chunk in &mut chunks {
-            prefer_huge_pages(chunk.spare_capacity_mut());
-        }
+        let mut buffer = Buffer::new(true);
+        buffer.grow((len as usize).next_power_of_two());
         Self {
-            starts: chunks.iter_mut().map(Vec::as_mut_ptr).collect(),
-            chunks,
+            buffer,
             filled: Vec::from_iter((0..len.div_ceil(range_size)).map(|_| Mutex::new(0))),
             range_size,
             len,
@@ -57,27 +48,20 @@ impl<T: Copy> SlabBuilder<T> {
         let filled = filled.unwrap_or_else(PoisonError::into_inner);
         let start = number * self.range_size;
         SlabRange {
-            starts: &self.starts,
+            buffer: &self.buffer,
             slots: start..self.len.min(start.saturating_add(self.range_size)),
             len: *filled,
             filled,
         }
     }
 
-    /// Returns the slab, which will grow with `pages`. Every slot must be filled.
-    pub fn finish(mut self, pages: Pages) -> Slab<T> {
+    /// Returns the slab, which will prefault as it grows if `pages` are huge. Every slot must be filled.
+    pub fn finish(self, pages: Pages) -> Slab<T> {
         let is_full = (0..self.filled.len() as u32).all(|it| self.range(it).room() == 0);
         assert!(is_full, "a slab has a slot that was never filled");
-        let mut left = self.len as usize;
-        for (number, chunk) in self.chunks.iter_mut().enumerate() {
-            let len = left.min(1 << number);
-            // SAFETY: That is within the chunk's capacity, and every range is full.
-            unsafe { chunk.set_len(len) };
-            left -= len;
-        }
         Slab {
             pages,
-            chunks: self.chunks,
+            buffer: self.buffer,
             len: self.len,
             ready: self.len as usize,
         }
@@ -101,8 +85,7 @@ impl<T> SlabRange<'_, T> {
 
     #[inline]
     fn pointer(&self, place: Slot) -> *mut T {
-        let (chunk, offset) = locate((self.slots.start + place) as usize);
-        self.starts[chunk].wrapping_add(offset)
+        (self.buffer.start()).wrapping_add((self.slots.start + place) as usize)
     }
 }
 
