@@ -1,13 +1,18 @@
 //! The table of open holds. They are indexed by sender and ID, for posting and voiding, and queued
-//! by deadline, for expiry.
+//! by deadline, for expiry. A [recent] hold joins its queue only if it stays open for a while.
 //!
 //! A hold's slot depends on which slots were freed earlier, which a snapshot does not preserve. So
 //! no result may depend on slots: both expiries and snapshots use the order of [`ExpiryKey`].
 
-use mendlog_base::Timestamp;
+mod counts;
+mod recent;
+
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
 use mendlog_base::memory::Burst;
+use mendlog_base::{Position, Timestamp};
 
+use self::counts::OpenCounts;
+use self::recent::RecentHolds;
 use crate::expiry::{ExpiryCursor, ExpiryKey, ExpiryQueues, QueueId};
 use crate::incoming_holds::{IncomingHolds, Key};
 use crate::{BankId, Caller, TransferId};
@@ -17,6 +22,11 @@ use crate::{BankId, Caller, TransferId};
 const SLOTS_PER_TURN: Slot = 8192;
 /// Indexing a hold that the search has found takes as long as reading this many slots.
 const SLOTS_PER_FIND: Slot = 32;
+
+/// How many holds join their queues together, so that their cache misses overlap.
+const QUEUED_TOGETHER: usize = 64;
+/// How far down the stack of free slots a record is prefetched.
+const VACANT_LEAD: Slot = 12;
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
 #[derive(Clone, Copy)]
@@ -40,11 +50,18 @@ impl Hold {
     }
 }
 
-/// A hold in a cache line of its own.
+/// A hold in a cache line of its own. A vacant slot has its last hold, with an amount of 0.
 #[repr(align(64))]
 struct Record(Hold);
 
 const _: () = assert!(size_of::<Record>() == 64);
+
+impl Record {
+    #[inline(always)]
+    fn open(&self) -> Option<&Hold> {
+        (self.0.amount != 0).then_some(&self.0)
+    }
+}
 
 /// All open holds.
 pub(crate) struct Holds {
@@ -53,6 +70,8 @@ pub(crate) struct Holds {
     vacant: Slab<Slot>,
     index: Index,
     hasher: Hasher<3>,
+    counts: OpenCounts,
+    recent: RecentHolds,
     queues: ExpiryQueues,
     incoming: IncomingHolds,
 }
@@ -66,6 +85,8 @@ impl Holds {
             vacant: Slab::new(Pages::Small),
             index: Index::new(Pages::Huge),
             hasher,
+            counts: OpenCounts::default(),
+            recent: RecentHolds::new(),
             queues: ExpiryQueues::new(),
             incoming: IncomingHolds::default(),
         }
@@ -79,7 +100,7 @@ impl Holds {
     /// Returns the number of open holds.
     #[inline]
     pub fn len(&self) -> usize {
-        self.queues.len()
+        self.counts.all()
     }
 
     /// Returns the open hold that `sender` placed with this ID.
@@ -90,32 +111,36 @@ impl Holds {
 
     /// Iterates over the open holds, in an order that differs between replicas.
     pub fn unordered(&self) -> impl Iterator<Item = &Hold> {
-        let records = (0..self.records.len()).map(|slot| (slot, &self.records[slot].0));
-        records
-            .filter(|&(slot, it)| self.find(it.sender(), it.id) == Some(slot))
-            .map(|it| it.1)
+        self.records.as_slice().iter().filter_map(Record::open)
     }
 
     /// Adds a hold. Its sender must have no open hold with the same ID.
-    #[inline]
+    #[inline(always)]
     pub fn open(&mut self, hold: Hold) {
         let slot = match self.vacant_count().checked_sub(1) {
             Some(top) => {
                 let slot = self.vacant[top];
                 self.records[slot] = Record(hold);
+                (self.records).prefetch(self.vacant[top.saturating_sub(VACANT_LEAD)]);
                 slot
             }
             None => self.records.push(Record(hold)),
         };
         self.index.insert(self.tag(hold.sender(), hold.id), slot);
-        self.queues.insert(hold.expiry_key, slot);
+        self.counts.add(hold.expiry_key.queue);
+        let (deadline, position) = hold.expiry_key.key();
+        if self.recent.covers(position) {
+            self.recent.insert(position, deadline, slot);
+        } else {
+            self.queues.insert(hold.expiry_key, slot);
+        }
         if !self.incoming.is_empty() {
             self.incoming.open(hold.payee, hold.expiry_key.key(), slot);
         }
     }
 
     /// Removes the open hold in `slot`.
-    #[inline]
+    #[inline(always)]
     pub fn close(&mut self, slot: Slot) {
         let hold = &self.records[slot].0;
         self.index.remove(self.tag(hold.sender(), hold.id), slot);
@@ -126,7 +151,73 @@ impl Holds {
             top if top < self.vacant.len() => self.vacant[top] = slot,
             _ => _ = self.vacant.push(slot),
         }
-        self.queues.remove(self.records[slot].0.expiry_key, slot);
+        let hold = &mut self.records[slot].0;
+        hold.amount = 0;
+        self.counts.remove(hold.expiry_key.queue);
+        if self.recent.covers(hold.expiry_key.position) {
+            self.recent.remove(hold.expiry_key.position);
+        } else {
+            self.queues.remove(hold.expiry_key, slot);
+        }
+    }
+
+    /// Whether an open hold at this position has yet to join its queue.
+    #[inline(always)]
+    pub fn is_recent(&self, position: Position) -> bool {
+        self.recent.covers(position)
+    }
+
+    /// Iterates over those holds, in order of position.
+    pub fn recent(&self) -> impl Iterator<Item = &Hold> {
+        let slots = Vec::from_iter(self.recent.slots());
+        slots.into_iter().map(|slot| self.in_slot(slot))
+    }
+
+    /// Prepares for a request of `count` entries from `first`. Returns a position if the holds before it
+    /// must be [queued](Self::queue_before) first, and must then be called again.
+    #[inline(always)]
+    pub fn begin_request(&mut self, first: Position, count: usize) -> Option<Position> {
+        self.recent.begin_request(first, count)
+    }
+
+    /// A position that every recent hold which is due at `now` is before, if any may be due.
+    pub fn end_of_recent_due(&self, now: Timestamp) -> Option<Position> {
+        self.recent.end_of_due(now)
+    }
+
+    /// Adds the recent holds before `limit` to their queues, and shows them to `visit` in order.
+    pub fn queue_before(&mut self, limit: Position, mut visit: impl FnMut(&Hold)) {
+        let mut slots = Vec::new();
+        self.recent.take_before(limit, &mut slots);
+        for slots in slots.chunks(QUEUED_TOGETHER) {
+            for &slot in slots {
+                self.records.prefetch(slot);
+                self.queues.prefetch_place(slot);
+            }
+            let queue_of = |&slot: &Slot| self.in_slot(slot).expiry_key.queue;
+            for step in 0..3 {
+                for alike in slots.chunk_by(|a, b| queue_of(a) == queue_of(b)) {
+                    self.queues.prefetch_queue(queue_of(&alike[0]), step);
+                }
+            }
+            for &slot in slots {
+                let hold = &self.records[slot].0;
+                self.queues.insert(hold.expiry_key, slot);
+                visit(hold);
+            }
+        }
+    }
+
+    /// Returns the earliest time at which any open hold is due.
+    pub fn next_deadline(&mut self) -> Option<Timestamp> {
+        let deadline_in = |slot| self.records[slot].0.expiry_key.deadline;
+        (self.recent).earliest(self.queues.next_deadline(), deadline_in)
+    }
+
+    /// Returns the counts of open holds.
+    #[inline(always)]
+    pub fn counts(&self) -> &OpenCounts {
+        &self.counts
     }
 
     #[inline]
@@ -135,7 +226,7 @@ impl Holds {
     }
 
     /// Makes every hold on a bank's accounts due at once, or restores their normal deadlines. See
-    /// [`ExpiryQueues::set_released`].
+    /// [`ExpiryQueues::set_released`]. No hold may be recent, and a released bank can open none.
     pub fn set_released(&mut self, bank: BankId, is_released: bool) {
         self.queues.set_released(bank, is_released);
     }
@@ -146,7 +237,7 @@ impl Holds {
         &self.queues
     }
 
-    /// Iterates over the holds whose keys are above the given one, in order.
+    /// Iterates over the holds whose keys are above the given one, in order. It leaves out recent ones.
     pub fn after(&self, expiry_key: ExpiryKey) -> impl Iterator<Item = &Hold> {
         self.queues
             .after(expiry_key)
@@ -160,9 +251,7 @@ impl Holds {
         let end = slot.saturating_add(SLOTS_PER_TURN);
         let mut found = Vec::new();
         while slot < slots && slot + found.len() as Slot * SLOTS_PER_FIND < end {
-            // A vacant slot still has the record of its last hold.
-            let hold = self.in_slot(slot);
-            if hold.payee == bank && self.find(hold.sender(), hold.id) == Some(slot) {
+            if let Some(hold) = self.records[slot].open().filter(|it| it.payee == bank) {
                 found.push((hold.expiry_key.key(), slot));
             }
             slot += 1;
@@ -182,7 +271,7 @@ impl Holds {
         )
     }
 
-    /// Returns up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
+    /// Returns up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`]. No such hold may be recent.
     pub fn due(
         &self,
         now: Timestamp,
@@ -197,32 +286,58 @@ impl Holds {
     }
 
     /// Prefetches the index bucket for a hold, and returns the hold's tag.
-    #[inline]
-    pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) -> Tag {
+    #[inline(always)]
+    pub fn prefetch_index(&self, sender: Caller, id: TransferId) -> Tag {
         let tag = self.tag(sender, id);
-        self.index.prefetch(tag, burst);
+        self.index.prefetch_home(tag);
         tag
     }
 
-    /// Prefetches the first record with this tag, and returns its slot. Call
-    /// [`Self::prefetch_index`] well before it.
+    /// Like [`Self::prefetch_index`], as part of a burst.
     #[inline]
-    pub fn prefetch_record(&self, tag: Tag, burst: &mut Burst) -> Option<Slot> {
-        let slot = self.index.find(tag, |_| true)?;
-        burst.add(&self.records[slot]);
-        burst.add(self.queues.place(slot));
-        Some(slot)
+    pub fn gather_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
+        self.index.prefetch(self.tag(sender, id), burst);
     }
 
-    /// Prefetches the free slots that `count` new holds will take, after `earlier` others.
-    #[inline]
-    pub fn prefetch_vacant(&self, earlier: Slot, count: Slot, burst: &mut Burst) {
-        let end = self.vacant_count().saturating_sub(earlier);
-        for nth in end.saturating_sub(count)..end {
-            let slot = self.vacant[nth];
-            burst.add(&self.records[slot]);
-            burst.add(self.queues.place(slot));
+    /// The slot that the hold with this tag is likely to be in, or `Slot::MAX`. Call
+    /// [`Self::prefetch_index`] well before it.
+    #[inline(always)]
+    pub fn likely_slot(&self, tag: Tag) -> Slot {
+        self.index.find_at_home(tag)
+    }
+
+    /// Prefetches the record in any slot.
+    #[inline(always)]
+    pub fn prefetch_record(&self, slot: Slot) {
+        self.records.prefetch(slot);
+    }
+
+    /// Prefetches the place of the hold in any slot, if it is in a queue. Call
+    /// [`Self::prefetch_record`] well before it.
+    #[inline(always)]
+    pub fn prefetch_place(&self, slot: Slot) {
+        if self.is_queued(slot) {
+            self.queues.prefetch_place(slot);
         }
+    }
+
+    /// Likewise prefetches its chunk. Call [`Self::prefetch_place`] well before it.
+    #[inline(always)]
+    pub fn prefetch_chunk(&self, slot: Slot) {
+        if self.is_queued(slot) {
+            self.queues.prefetch_chunk(slot);
+        }
+    }
+
+    #[inline(always)]
+    fn is_queued(&self, slot: Slot) -> bool {
+        let records = self.records.as_slice();
+        let Some(last) = records.len().checked_sub(1) else {
+            return false;
+        };
+        // This is one branch, since whether the slot exists is unpredictable and the result is not.
+        let hold = &records[last.min(slot as usize)].0;
+        (slot as usize <= last) & (hold.amount != 0) & !self.is_recent(hold.expiry_key.position)
     }
 
     /// Whether any open hold was placed by any bank, if `sender` is a bank, or by the operator, if
@@ -232,8 +347,8 @@ impl Holds {
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {
-            Caller::Bank(_) => self.queues.opened_by_banks() > 0,
-            Caller::Operator => self.queues.opened_by_banks() < self.len(),
+            Caller::Bank(_) => self.counts.opened_by_banks() > 0,
+            Caller::Operator => self.counts.opened_by_banks() < self.len(),
         }
     }
 
@@ -243,8 +358,14 @@ impl Holds {
         &self.records[slot].0
     }
 
+    /// Returns the open hold in `slot`, if there is such a slot and it is not vacant.
+    #[inline(always)]
+    pub fn open_in(&self, slot: Slot) -> Option<&Hold> {
+        self.records.as_slice().get(slot as usize)?.open()
+    }
+
     /// Returns the slot of the open hold that `sender` placed with this ID.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, sender: Caller, id: TransferId) -> Option<Slot> {
         if !self.may_have_any_from(sender) {
             return None;
@@ -255,7 +376,7 @@ impl Holds {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn tag(&self, sender: Caller, id: TransferId) -> Tag {
         self.hasher
             .tag([id.0 as u64, (id.0 >> 64) as u64, sender.number()])

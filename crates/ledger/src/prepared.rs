@@ -30,6 +30,8 @@ pub struct PreparedBatch {
     reference_ends: Vec<u32>,
     /// Whether any operation opens an account, or is only proposed.
     has_others: bool,
+    /// Whether any transfer opens or closes a hold.
+    pub(crate) names_holds: bool,
 }
 
 /// One operation of a [`PreparedBatch`].
@@ -291,6 +293,7 @@ impl PreparedBatch {
                 (Kind::Return, self.originals.len() as u32 - 1)
             }
         };
+        self.names_holds |= kind.closes_hold() | matches!(kind, Kind::Hold | Kind::FirmHold);
         (self.references).extend_from_slice(transfer.reference.as_bytes());
         prefetch_beyond(&self.operations);
         self.operations.push(Prepared::Transfer(PreparedTransfer {

@@ -14,13 +14,17 @@ use std::collections::BTreeSet;
 
 pub use self::builder::IndexBuilder;
 use super::{Pages, Slab, Slot, Tag};
-use crate::memory::Burst;
+use crate::memory::{Burst, prefetch};
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 const BUCKET_SIZE: usize = 7;
 /// The most low bits of a tag that may select its page. The other bits select the bucket.
 const MAX_DEPTH: u8 = (Tag::BITS - BUCKET_BITS) as u8;
+
+/// An index is kept sparse while it is small, so that a search seldom leaves its first bucket. This many
+/// pages take 8 MiB.
+const SPARSE_PAGES: u32 = 256;
 
 /// A multimap from [`Tag`] to [`Slot`]. The caller compares the actual keys.
 pub struct Index {
@@ -86,6 +90,26 @@ impl Index {
         burst.add(&buckets[(home(tag) + 1) % BUCKETS]);
     }
 
+    /// Prefetches the bucket in which `tag` is looked for first.
+    #[inline(always)]
+    pub fn prefetch_home(&self, tag: Tag) {
+        prefetch(self.home_bucket(tag));
+    }
+
+    /// Returns the first slot with this tag in that bucket, or else `Slot::MAX`. It takes no branch.
+    #[inline(always)]
+    pub fn find_at_home(&self, tag: Tag) -> Slot {
+        let bucket = self.home_bucket(tag);
+        let lanes = bucket.lanes_with(tag);
+        let lane = (lanes | 1 << (BUCKET_SIZE - 1)).trailing_zeros() as usize;
+        std::hint::select_unpredictable(lanes != 0, bucket.slots[lane], Slot::MAX)
+    }
+
+    #[inline(always)]
+    fn home_bucket(&self, tag: Tag) -> &Bucket {
+        &self.pages[self.page_of(tag)].0[home(tag)]
+    }
+
     /// Adds a slot under `tag`, splitting its page first if the page has reached its capacity.
     #[inline]
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
@@ -104,6 +128,7 @@ impl Index {
     }
 
     /// Removes a slot, which must have been inserted under `tag`.
+    #[inline]
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
         if !self.overflow.is_empty() && self.overflow.remove(&(tag, slot)) {
             return;
@@ -152,10 +177,12 @@ impl Index {
 
 /// Returns how many tags page number `page` may hold before it splits, which is from 60% to 85% of
 /// its room. The limit differs between pages because they all fill at the same rate, so with a
-/// single limit they would all split at once.
+/// single limit they would all split at once. The first pages may hold half as many.
+#[inline]
 fn capacity(page: u32) -> u16 {
     const ROOM: usize = BUCKETS * BUCKET_SIZE;
-    (ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4)) as u16
+    let usual = ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4);
+    (usual >> u32::from(page < SPARSE_PAGES)) as u16
 }
 
 #[derive(Clone, Copy)]
@@ -176,6 +203,17 @@ struct Bucket {
 
 const _: () = assert!(size_of::<Bucket>() == 64);
 
+impl Bucket {
+    /// A bit for each lane that holds `tag`.
+    #[inline(always)]
+    fn lanes_with(&self, tag: Tag) -> u32 {
+        let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {
+            bits | u32::from(self.tags[lane] == tag) << lane
+        });
+        equal & ((1 << self.len) - 1)
+    }
+}
+
 impl Page {
     const EMPTY: Self = Self(
         [Bucket {
@@ -191,10 +229,7 @@ impl Page {
     fn find(&self, tag: Tag, mut wanted: impl FnMut(Slot) -> bool) -> Option<(usize, usize)> {
         for at in probe(tag) {
             let bucket = &self.0[at];
-            let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {
-                bits | u32::from(bucket.tags[lane] == tag) << lane
-            });
-            let mut lanes = equal & ((1 << bucket.len) - 1);
+            let mut lanes = bucket.lanes_with(tag);
             while lanes != 0 {
                 let lane = lanes.trailing_zeros() as usize;
                 if wanted(bucket.slots[lane]) {
@@ -224,6 +259,7 @@ impl Page {
         unreachable!("a page splits before it is full");
     }
 
+    #[inline]
     fn remove(&mut self, tag: Tag, slot: Slot) {
         let (found, lane) = self
             .find(tag, |other| other == slot)
@@ -287,7 +323,7 @@ mod tests {
         let mut index = Index::new(Pages::Small);
         let hasher = Hasher::new(1);
         for round in 0..50 {
-            let slots = round * 2000..(round + 1) * 2000;
+            let slots = round * 1000..(round + 1) * 1000;
             slots
                 .clone()
                 .for_each(|slot| index.insert(hasher.tag([slot.into()]), slot));

@@ -74,8 +74,9 @@ pub fn prefetch_beyond<T>(list: &[T]) {
     }
 }
 
+/// Like [`prefetch`], for any address.
 #[inline(always)]
-fn prefetch_address(address: *const i8) {
+pub(crate) fn prefetch_address(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can
     // see.

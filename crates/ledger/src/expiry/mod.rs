@@ -2,8 +2,7 @@
 //!
 //! Each bank has a queue of its own, ordered by deadline, and queues with overdue holds are served
 //! in turn. With a single queue, one bank with millions of overdue holds would delay every other
-//! bank's expiries. The length of a bank's queue also serves as its count of open holds, for the
-//! limit on open holds.
+//! bank's expiries. A [recent hold](crate::holds) has not joined its queue yet.
 //!
 //! When the operator releases a bank's holds, every hold on the bank's accounts is treated as
 //! overdue, whatever its deadline. The holds then expire like any others, in bounded batches.
@@ -19,7 +18,7 @@ use mendlog_base::{Position, Timestamp};
 use crate::bank_map::BankMap;
 use crate::{BankId, Caller};
 use queue::{Key, Queues};
-use tournament::Tournament;
+pub(crate) use tournament::Tournament;
 
 /// How many holds a queue with a backlog contributes in one turn.
 const LONG_TURN: usize = 64;
@@ -58,8 +57,15 @@ impl QueueId {
         }
     }
 
+    /// A number that no other queue has. A bank's own queue has the bank's number.
     #[inline]
-    fn is_operators(self) -> bool {
+    pub(crate) fn number(self) -> u64 {
+        self.0
+    }
+
+    /// Whether the operator opened the holds in this queue.
+    #[inline]
+    pub(crate) fn is_operators(self) -> bool {
         self.0 & Self::OPERATORS != 0
     }
 
@@ -121,8 +127,6 @@ pub(crate) struct ExpiryQueues {
     /// The banks whose holds the operator has released. Every hold that debits one of their
     /// accounts is due to expire at once.
     released: BTreeSet<BankId>,
-    len: usize,
-    opened_by_banks: usize,
 }
 
 impl ExpiryQueues {
@@ -135,41 +139,10 @@ impl ExpiryQueues {
             ordered: BTreeMap::new(),
             earliest: Tournament::default(),
             released: BTreeSet::new(),
-            len: 0,
-            opened_by_banks: 0,
         }
     }
 
-    /// Returns the number of open holds.
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    /// How many open holds were opened by a bank, and not by the operator.
-    #[inline]
-    pub fn opened_by_banks(&self) -> usize {
-        self.opened_by_banks
-    }
-
-    /// Returns how many open holds `bank` has opened.
-    #[inline]
-    pub fn opened_by(&self, bank: BankId) -> usize {
-        self.find(QueueId::of(Caller::Bank(bank), bank))
-            .map_or(0, |number| self.queues.len(number))
-    }
-
-    /// The banks that have opened holds which are still open, in order of bank, and how many each
-    /// has. The operator's holds are not counted.
-    pub fn counts_by_bank(&self) -> impl Iterator<Item = (BankId, usize)> {
-        self.ordered
-            .iter()
-            .take_while(|(id, _)| !id.is_operators())
-            .map(|(id, &number)| (id.bank(), self.queues.len(number)))
-            .filter(|&(_, count)| count > 0)
-    }
-
-    /// Prefetches what opening or closing a hold reads of its queue. Each `step`, from 0 to 2, reads
+    /// Prefetches what [`Self::insert`] reads of a queue. Each `step`, from 0 to 2, reads
     /// what the step before it fetched.
     #[inline]
     pub fn prefetch_queue(&self, id: QueueId, step: usize) {
@@ -201,20 +174,18 @@ impl ExpiryQueues {
         {
             self.earliest.set(number, Some(due_at));
         }
-        self.len += 1;
-        self.opened_by_banks += usize::from(!expiry_key.queue.is_operators());
     }
 
-    /// The first thing that [`Self::remove`] reads, for prefetching.
+    /// Prefetches the first thing that [`Self::remove`] reads, which [`Self::insert`] writes.
     #[inline]
-    pub fn place(&self, slot: Slot) -> &impl Sized {
-        self.queues.place(slot)
+    pub fn prefetch_place(&self, slot: Slot) {
+        self.queues.prefetch_place(slot);
     }
 
-    /// The second. Prefetch [`Self::place`] well before calling this.
+    /// Prefetches the second, for a hold that is in its queue. Call [`Self::prefetch_place`] well before it.
     #[inline]
-    pub fn chunk(&self, slot: Slot) -> &impl Sized {
-        self.queues.chunk(slot)
+    pub fn prefetch_chunk(&self, slot: Slot) {
+        self.queues.prefetch_chunk(slot);
     }
 
     /// Removes the hold in `slot` from its queue. It must be there.
@@ -224,8 +195,6 @@ impl ExpiryQueues {
         if self.earliest.get(number) == Some(self.due_at(expiry_key.queue, expiry_key.deadline)) {
             self.update_earliest(number);
         }
-        self.len -= 1;
-        self.opened_by_banks -= usize::from(!expiry_key.queue.is_operators());
     }
 
     /// If `is_released`, makes every hold on a bank's accounts due immediately. Otherwise restores
@@ -245,12 +214,6 @@ impl ExpiryQueues {
     #[inline]
     pub fn is_released(&self, queue: QueueId) -> bool {
         self.released.contains(&queue.bank())
-    }
-
-    /// Whether any open hold debits an account of `bank`, whoever opened it.
-    pub fn has_any_on(&self, bank: BankId) -> bool {
-        let mut numbers = self.queues_on(bank).into_iter().flatten();
-        numbers.any(|number| self.queues.len(number) > 0)
     }
 
     fn queues_on(&self, bank: BankId) -> [Option<usize>; 2] {

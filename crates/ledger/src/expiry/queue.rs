@@ -55,7 +55,6 @@ struct Body {
 
 #[repr(align(64))]
 struct Queue {
-    len: usize,
     first: ChunkId,
     last: ChunkId,
     /// The chunk that the directory last gave. It serves a bank with two usual timeouts.
@@ -80,7 +79,7 @@ impl Queues {
         Self {
             queues: Vec::new(),
             headers: Slab::new(Pages::Huge),
-            bodies: Slab::new(Pages::Small),
+            bodies: Slab::new(Pages::Huge),
             vacant: Vec::new(),
             places: Slab::new(Pages::Huge),
         }
@@ -97,19 +96,12 @@ impl Queues {
             lowest: Key::default(),
         });
         self.queues.push(Queue {
-            len: 0,
             first: chunk,
             last: chunk,
             recent: chunk,
             directory: BTreeMap::from([(Key::default(), chunk)]),
         });
         number
-    }
-
-    /// Returns the number of holds in a queue.
-    #[inline]
-    pub fn len(&self, queue: usize) -> usize {
-        self.queues[queue].len
     }
 
     /// Returns the earliest deadline in a queue.
@@ -132,7 +124,6 @@ impl Queues {
         while self.places.len() <= slot {
             self.places.push(0);
         }
-        self.queues[queue].len += 1;
         let mut chunk = self.queues[queue].last;
         if key < self.headers[chunk].lowest {
             chunk = self.earlier_chunk_for(queue, key);
@@ -149,14 +140,13 @@ impl Queues {
         let chunk = self.take(slot);
         let header = &self.headers[chunk];
         let queue = header.queue as usize;
-        self.queues[queue].len -= 1;
         if header.len() <= LANES / 2 && header.len().is_multiple_of(MERGE_CHECK_INTERVAL) {
             self.merge_if_sparse(chunk);
         }
         queue
     }
 
-    /// Prefetches a queue's length and ends.
+    /// Prefetches a queue's ends.
     #[inline]
     pub fn prefetch_queue(&self, queue: usize) {
         prefetch(&self.queues[queue]);
@@ -170,16 +160,16 @@ impl Queues {
         prefetch_all(&self.bodies[chunk]);
     }
 
-    /// The first thing that [`Self::remove`] reads, for prefetching.
+    /// Prefetches the first thing that [`Self::remove`] reads.
     #[inline]
-    pub fn place(&self, slot: Slot) -> &impl Sized {
-        &self.places[slot]
+    pub fn prefetch_place(&self, slot: Slot) {
+        self.places.prefetch(slot);
     }
 
-    /// The second. Prefetch [`Self::place`] well before calling this.
+    /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
     #[inline]
-    pub fn chunk(&self, slot: Slot) -> &impl Sized {
-        &self.headers[self.places[slot] / LANES]
+    pub fn prefetch_chunk(&self, slot: Slot) {
+        self.headers.prefetch(self.places[slot] / LANES);
     }
 
     fn holds_in(&self, chunk: ChunkId) -> impl ExactSizeIterator<Item = (Key, Slot)> {
@@ -346,6 +336,10 @@ mod tests {
 
     use super::*;
 
+    fn count(queues: &Queues, queue: usize) -> usize {
+        queues.after(queue, Key::default()).count()
+    }
+
     fn capacity(queues: &Queues) -> usize {
         (queues.headers.len() as usize - queues.vacant.len()) * LANES as usize
     }
@@ -378,7 +372,7 @@ mod tests {
                     let key = *model.keys().nth(nth).unwrap();
                     assert_eq!(queues.remove(model.remove(&key).unwrap()), queue);
                 }
-                assert_eq!(queues.len(queue), model.len());
+                assert_eq!(count(&queues, queue), model.len());
                 assert_eq!(
                     queues.first_deadline(queue),
                     model.keys().next().map(|key| key.0)
@@ -417,7 +411,7 @@ mod tests {
             }
             closing.into_iter().for_each(|slot| _ = queues.remove(slot));
             assert!(
-                capacity(&queues) < 4 * queues.len(queue),
+                capacity(&queues) < 4 * count(&queues, queue),
                 "{}",
                 capacity(&queues)
             );
@@ -431,6 +425,6 @@ mod tests {
         for number in (1..=LANES).chain((100..10_000).rev()) {
             queues.insert(queue, key(number), number);
         }
-        assert!(capacity(&queues) < 3 * queues.len(queue));
+        assert!(capacity(&queues) < 3 * count(&queues, queue));
     }
 }

@@ -12,7 +12,7 @@ use mendlog_base::memory::prefetch;
 const NEVER: Timestamp = Timestamp(u64::MAX);
 
 /// The earliest deadline of each expiry queue, indexed by queue number.
-pub(super) struct Tournament {
+pub(crate) struct Tournament {
     /// The tree. The second half holds the queues' deadlines. In the first half, node `n` is the
     /// earlier of nodes `2n` and `2n + 1`.
     nodes: Vec<Timestamp>,
@@ -30,6 +30,16 @@ impl Tournament {
     /// Returns the earliest deadline of any queue.
     pub fn earliest(&self) -> Option<Timestamp> {
         Some(self.nodes[1]).filter(|&deadline| deadline != NEVER)
+    }
+
+    /// Returns the earliest deadline of any queue, and a queue that has it.
+    pub fn winner(&self) -> Option<(Timestamp, usize)> {
+        let earliest = self.earliest()?;
+        let mut node = 1;
+        while node < self.leaves() {
+            node = 2 * node + usize::from(self.nodes[2 * node] != earliest);
+        }
+        Some((earliest, node - self.leaves()))
     }
 
     /// Returns a queue's earliest deadline.

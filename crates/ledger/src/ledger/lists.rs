@@ -58,11 +58,12 @@ impl Ledger {
     /// Returns up to `limit` open holds that debit a bank's accounts, in order of deadline and then
     /// of position, starting with the first hold whose deadline and position sort after `after`.
     pub fn list_open_holds(
-        &self,
+        &mut self,
         bank: BankId,
         after: (Timestamp, Position),
         limit: usize,
     ) -> Vec<PlacedHold> {
+        self.queue_all_holds();
         let (deadline, position) = after;
         let placed_by = |sender| {
             let queue = QueueId::of(sender, bank);

@@ -181,6 +181,10 @@ impl Ledger {
         let operations = &batch.prepared.operations[start..][..taken.len()];
         let originals = &batch.prepared.originals;
         self.returns.forget_old(first.time, &self.limits);
+        while let Some(limit) = self.holds.begin_request(first.position, operations.len()) {
+            self.queue_holds_before(limit);
+        }
+        self.copy_changes_if_due();
         let mut ids = NewIds::default();
         let unused = self.unused_ids(first.caller, operations, first.time);
         let is_duplicate = taken;
@@ -194,7 +198,8 @@ impl Ledger {
             batch.reach(self, start + nth + 1);
             let mut posting = match operation {
                 Prepared::Transfer(transfer) if !transfer.linked && chain.len() == 0 => {
-                    self.run_unlinked(context, transfer, originals, taken[nth])
+                    let hold_hint = batch.hold_hint(start + nth);
+                    self.run_unlinked(context, transfer, originals, taken[nth], hold_hint)
                 }
                 Prepared::Transfer(_) => {
                     if chain.len() == 0 {
@@ -304,13 +309,13 @@ impl Ledger {
     /// accounts are not counted.
     #[inline]
     pub fn holds_opened_by(&self, bank: BankId) -> usize {
-        self.holds.queues().opened_by(bank)
+        self.holds.counts().opened_by(bank)
     }
 
     /// Iterates, in order of bank, over the banks that have open holds and their counts from
     /// [`Self::holds_opened_by`].
     pub fn hold_counts_by_bank(&self) -> impl Iterator<Item = (BankId, usize)> {
-        self.holds.queues().counts_by_bank()
+        self.holds.counts().by_bank()
     }
 
     /// The bytes of memory used by the accounts' records and their indexes.
@@ -357,9 +362,7 @@ impl Ledger {
     /// dozen IDs at a time.
     pub fn prefetch_open_holds(&self, ids: impl Iterator<Item = (Caller, TransferId)>) {
         let ids = ids.filter(|&(sender, _)| self.holds.may_have_any_from(sender));
-        Burst::of(|burst| {
-            ids.for_each(|(sender, id)| _ = self.holds.prefetch_index(sender, id, burst))
-        });
+        Burst::of(|burst| ids.for_each(|(sender, id)| self.holds.gather_index(sender, id, burst)));
     }
 
     /// The limits that are in force.
@@ -387,7 +390,7 @@ impl Ledger {
     ///
     /// If more than `limit` holds are due, each bank gets an equal share of `limit`, so that one
     /// bank's backlog does not delay other banks' expiries.
-    pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
+    pub fn due(&mut self, now: Timestamp, limit: usize) -> Vec<Transfer> {
         let due = self.due_in(now, limit, |_| true, &mut ExpiryCursor::default());
         due.into_iter().map(|(_, expiry)| expiry).collect()
     }
@@ -395,12 +398,15 @@ impl Ledger {
     /// Like [`Self::due`], for the `wanted` queues only, and for the holds that `cursor` has not
     /// passed. Each expiry comes with its queue.
     pub fn due_in(
-        &self,
+        &mut self,
         now: Timestamp,
         limit: usize,
         wanted: impl Fn(QueueId) -> bool,
         cursor: &mut ExpiryCursor,
     ) -> Vec<(QueueId, Transfer)> {
+        if let Some(end) = self.holds.end_of_recent_due(now) {
+            self.queue_holds_before(end);
+        }
         let holds: Vec<&Hold> = self.holds.due(now, limit, wanted, cursor).collect();
         let mut expiries = Vec::with_capacity(holds.len());
         for holds in holds.chunks(PREFETCH_HOLDS) {
@@ -434,8 +440,20 @@ impl Ledger {
     }
 
     /// Returns the earliest time at which [`Self::due`] will return an expiry.
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.holds.queues().next_deadline()
+    pub fn next_deadline(&mut self) -> Option<Timestamp> {
+        self.holds.next_deadline()
+    }
+
+    /// Puts every open hold in its expiry queue, so that the queues list them all. No chain may be half applied.
+    pub(crate) fn queue_all_holds(&mut self) {
+        self.queue_holds_before(Position(u64::MAX));
+    }
+
+    #[inline(never)]
+    fn queue_holds_before(&mut self, limit: Position) {
+        let changes = &mut self.changes;
+        let record = |hold: &Hold| changes.iter_mut().for_each(|it| it.add_opened(hold));
+        self.holds.queue_before(limit, record);
     }
 }
 

@@ -17,8 +17,8 @@ use crate::holds::Hold;
 use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{
-    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, Posting, Prepared,
-    PreparedTransfer, Side, Transfer, TransferId,
+    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, PackedLink,
+    Posting, Prepared, PreparedTransfer, Side, Transfer, TransferId,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -192,18 +192,19 @@ impl Ledger {
         transfer: &PreparedTransfer,
         originals: &[Original],
         taken: bool,
+        hold_hint: Slot,
     ) -> Posting {
         if transfer.kind == Kind::Note {
             return outcome_of(self.check_note(context, transfer, taken)).into();
         }
-        match self.check_transfer(context, transfer, originals, taken, 0) {
+        match self.check_transfer(context, transfer, originals, taken, 0, hold_hint) {
             Ok(change) => {
                 if self.scans.are_any_open() {
                     let before = self.before(&change);
                     self.scans.preserve(before.balances, before.closed);
                 }
                 let posting = self.apply_change(&change, context.position);
-                self.record(&change, posting.closed_hold);
+                self.record(&change, &posting);
                 posting
             }
             Err(refusal) => refusal.into(),
@@ -233,7 +234,14 @@ impl Ledger {
             let checked = match transfer.kind {
                 Kind::Note => self.check_note(context, transfer, is_taken).map(|()| None),
                 _ => self
-                    .check_transfer(context, transfer, originals, is_taken, chain_total)
+                    .check_transfer(
+                        context,
+                        transfer,
+                        originals,
+                        is_taken,
+                        chain_total,
+                        Slot::MAX,
+                    )
                     .map(Some),
             };
             match checked {
@@ -258,9 +266,10 @@ impl Ledger {
                 }
             }
         }
-        for (change, before) in &made {
+        let postings = out.iter().filter(|it| it.debit.is_some());
+        for ((change, before), posting) in made.iter().zip(postings) {
             self.scans.preserve(before.balances, before.closed);
-            self.record(change, before.closed.map(|it| it.expiry_key.position));
+            self.record(change, posting);
         }
         out
     }
@@ -277,17 +286,20 @@ impl Ledger {
 
     /// Records a change for the next checkpoint, once it has been applied for good.
     #[inline(always)]
-    fn record(&mut self, change: &Change, closed_hold: Option<Position>) {
+    fn record(&mut self, change: &Change, posting: &Posting) {
         let Some(changes) = &mut self.changes else {
             return;
         };
-        for slot in [change.debit, change.credit] {
-            changes.add_account(slot, &self.accounts.records);
+        for (slot, link) in [
+            (change.debit, posting.debit),
+            (change.credit, posting.credit),
+        ] {
+            let previous = PackedLink::of(link.and_then(|it| it.previous)).position();
+            changes.add_account(slot, &self.accounts.records[slot], previous);
         }
-        change.opened.iter().for_each(|it| changes.add_opened(it));
-        closed_hold
-            .into_iter()
-            .for_each(|it| changes.add_closed(it));
+        if let Some(opened_at) = posting.closed_hold {
+            changes.add_closed(opened_at, self.holds.is_recent(opened_at));
+        }
     }
 
     /// Decides whether a note is accepted. It changes nothing, and is on no statement. A recall is
@@ -314,7 +326,8 @@ impl Ledger {
     }
 
     /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
-    /// amount that earlier transfers in its chain have moved or held.
+    /// amount that earlier transfers in its chain have moved or held. `hold_hint` is where any hold that it closes
+    /// probably is.
     #[inline(always)]
     fn check_transfer(
         &self,
@@ -323,6 +336,7 @@ impl Ledger {
         originals: &[Original],
         taken: bool,
         chain_total: u64,
+        hold_hint: Slot,
     ) -> Result<Change, Outcome> {
         let &PreparedTransfer {
             id, kind, amount, ..
@@ -357,7 +371,7 @@ impl Ledger {
         let moves = kind.moves_money();
         let closed = kind
             .closes_hold()
-            .then(|| self.hold_to_close(context, kind, transfer.hold, debit, credit))
+            .then(|| self.hold_to_close(context, kind, transfer.hold, debit, credit, hold_hint))
             .transpose()?;
         if let Some(hold) = closed.map(|slot| self.holds.in_slot(slot)) {
             if hold.is_firm {
@@ -485,11 +499,14 @@ impl Ledger {
     #[inline(always)]
     fn slot_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<Slot> {
         let bank = Caller::Bank(self.accounts.records[debit].account.bank);
-        let mut slots = [bank, Caller::Operator]
-            .into_iter()
-            .filter_map(|sender| self.holds.find(sender, id));
         let is_between = |hold: &Hold| (hold.debit, hold.credit) == (debit, credit);
-        slots.find(|&slot| is_between(self.holds.in_slot(slot)))
+        for sender in [bank, Caller::Operator] {
+            let slot = self.holds.find(sender, id);
+            if slot.is_some_and(|slot| is_between(self.holds.in_slot(slot))) {
+                return slot;
+            }
+        }
+        None
     }
 
     /// The deadline of the open hold that a post or a void names, if there is one.
@@ -509,6 +526,7 @@ impl Ledger {
         id: TransferId,
         debit: Slot,
         credit: Slot,
+        hint: Slot,
     ) -> Result<Slot, Outcome> {
         let is_expiry = matches!(kind, Kind::Expire);
         // The expiry may be logged much later than the deadline, as after an outage.
@@ -517,7 +535,11 @@ impl Ledger {
                 && context.time >= hold.expiry_key.deadline
                 && self.level >= Level::FINALITY
         };
-        let slot = self.slot_between(id, debit, credit);
+        let is_named = |hold: &Hold| (hold.id, hold.debit, hold.credit) == (id, debit, credit);
+        let slot = match self.holds.open_in(hint).is_some_and(is_named) {
+            true => Some(hint),
+            false => self.slot_between(id, debit, credit),
+        };
         match slot.map(|slot| (slot, self.holds.in_slot(slot))) {
             Some((_, hold)) if is_late(hold) => Err(Outcome::HoldNotOpen),
             Some((slot, hold)) if self.holds.queues().is_released(hold.expiry_key.queue) => {
@@ -549,11 +571,11 @@ impl Ledger {
     /// Returns whether a bank may open another hold. The limit on all banks' holds bounds their
     /// total memory. Each bank may also open a reserved number of holds even when the total limit
     /// is reached, so that other banks cannot use up all the room.
-    #[inline]
+    #[inline(always)]
     fn has_room_for_hold(&self, bank: BankId) -> bool {
         let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;
-        let total = self.holds.queues().opened_by_banks() as u64;
+        let total = self.holds.counts().opened_by_banks() as u64;
         open < limit(Limit::OpenHolds)
             && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }

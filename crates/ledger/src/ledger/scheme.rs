@@ -220,11 +220,12 @@ impl Ledger {
         let standing = self.banks.standing(bank);
         let ends_release = standing.status == BankStatus::Releasing && status != standing.status;
         refuse_if(
-            ends_release && self.holds.queues().has_any_on(bank),
+            ends_release && self.holds.counts().has_any_on(bank),
             Outcome::ReleaseInProgress,
         )?;
         self.banks
             .set_standing(bank, Standing { status, ..standing });
+        self.queue_all_holds();
         self.holds
             .set_released(bank, status == BankStatus::Releasing);
         Ok(())

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 
 use mendlog_base::{Head, Level};
 use mendlog_ledger::{
-    Caller, Clients, Control, EntryContext, Ledger, Lookahead, Operation, Outcome, TrackedBy,
+    Caller, Clients, Control, EntryContext, Lookahead, Operation, Outcome, TrackedBy,
 };
 use mendlog_store::Damage;
 use parking_lot::{Mutex, RwLockWriteGuard};
@@ -29,8 +29,8 @@ use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::{Published, Resolved, StateMachine};
 
-/// How many requests run between two steps of prefetching a later request's sender.
-const PREFETCH_REQUESTS: usize = 3;
+/// How many requests ahead a request's sender is prefetched.
+const PREFETCH_REQUESTS: usize = 4;
 
 /// The handle that applies the log to a state machine.
 pub struct Writer {
@@ -205,7 +205,7 @@ impl Writer {
         } else {
             self.published.lock().window_use.clone()
         };
-        *self.published.lock() = Arc::new(Published::of(&state, window_use));
+        *self.published.lock() = Arc::new(Published::of(&mut state, window_use));
         let account_tables = account_table::count(&state.ledger, self.shared.store.geometry());
         drop(state);
 
@@ -313,13 +313,9 @@ impl Writer {
         let batch = &mut Lookahead::new(&decoded.prepared);
         let epoch = catalog.open().number / catalog.geometry.epoch_segments();
         for (nth, group) in decoded.groups.iter().enumerate() {
-            for step in 0..Ledger::SENDER_STEPS {
-                let later = decoded
-                    .groups
-                    .get(nth + (Ledger::SENDER_STEPS - step) * PREFETCH_REQUESTS);
-                if let Some(id) = later.and_then(|group| group.request) {
-                    ledger.prefetch_sender(id.caller, step);
-                }
+            let later = decoded.groups.get(nth + PREFETCH_REQUESTS);
+            if let Some(id) = later.and_then(|group| group.request) {
+                ledger.prefetch_sender(id.caller);
             }
             if let Some(id) = group.request {
                 ledger.count_entries(id.caller, epoch, group.operations.len());

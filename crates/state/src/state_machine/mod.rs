@@ -177,7 +177,8 @@ impl StateMachine {
     /// Returns expiry transfers for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks.
     /// Log the expiries in a batch whose time is `now` or later.
     pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
-        self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
+        self.with_ledger_mut(|ledger| ledger.due(now, MAX_EXPIRIES))
+            .1
     }
 
     /// Like [`Self::expiries`], for up to `limit` holds that `cursor` has not passed. It takes at
@@ -190,14 +191,14 @@ impl StateMachine {
         rationed: &BTreeSet<QueueId>,
         ration: usize,
     ) -> Vec<(QueueId, Transfer)> {
-        let due = |ledger: &Ledger| {
+        let due = |ledger: &mut Ledger| {
             let mut due =
                 ledger.due_in(now, ration.min(limit), |it| rationed.contains(&it), cursor);
             let left = limit - due.len();
             due.extend(ledger.due_in(now, left, |it| !rationed.contains(&it), cursor));
             due
         };
-        self.with_ledger(due).1
+        self.with_ledger_mut(due).1
     }
 
     /// Computes the state hash: a hash of the accounts, holds, limits and clients as they are when
@@ -217,6 +218,12 @@ impl StateMachine {
     pub(crate) fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> (Position, T) {
         let state = self.shared.state.read();
         (state.position, look(&state.ledger))
+    }
+
+    /// Like [`Self::with_ledger`], for a query that first puts holds in order. It must change no result.
+    pub(crate) fn with_ledger_mut<T>(&self, look: impl FnOnce(&mut Ledger) -> T) -> (Position, T) {
+        let mut state = self.shared.state.write();
+        (state.position, look(&mut state.ledger))
     }
 
     /// Reads history up to a position that has been applied.

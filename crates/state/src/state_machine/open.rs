@@ -191,7 +191,7 @@ impl Handles {
         let (kept, runs) = runs
             .into_iter()
             .partition(|run| run.table().name.kind == TableKind::KeptIds);
-        let state = State {
+        let mut state = State {
             ledger,
             position: head.position,
             last_due,
@@ -202,7 +202,7 @@ impl Handles {
             level,
         };
         let window_use = Arc::new(WindowUse::of(&state.ledger, head.position));
-        let published = Arc::new(Published::of(&state, window_use));
+        let published = Arc::new(Published::of(&mut state, window_use));
         let mut catalog = Catalog {
             geometry: store.geometry(),
             horizon_epochs,

@@ -26,10 +26,10 @@ pub struct Published {
 }
 
 impl Published {
-    pub(super) fn of(state: &State, window_use: Arc<WindowUse>) -> Self {
+    pub(super) fn of(state: &mut State, window_use: Arc<WindowUse>) -> Self {
         Self {
             position: state.position,
-            stats: Stats::at(&state.ledger, state.archive, state.level),
+            stats: Stats::at(&mut state.ledger, state.archive, state.level),
             limits: state.ledger.limits().clone(),
             denials: state.ledger.denials().clone(),
             members: state.ledger.members().clone(),
@@ -164,7 +164,7 @@ pub struct Stats {
 
 impl Stats {
     /// Collects the statistics from the ledger.
-    fn at(ledger: &Ledger, archive: ArchiveMarks, level: Level) -> Self {
+    fn at(ledger: &mut Ledger, archive: ArchiveMarks, level: Level) -> Self {
         let accounts = ledger.account_count() as u64;
         let open_holds = ledger.hold_count() as u64;
         Self {

@@ -74,7 +74,7 @@ impl StateMachine {
                 )?
             }
             Query::Holds(ref positions) => self.holds(caller, positions)?,
-            Query::OpenHolds { bank, after, limit } => self.with_ledger(|ledger| {
+            Query::OpenHolds { bank, after, limit } => self.with_ledger_mut(|ledger| {
                 let limit = if may_list(caller, bank) { limit } else { 0 };
                 Found::OpenHolds(ledger.list_open_holds(bank, after, limit))
             }),

@@ -62,6 +62,7 @@ impl Ledger {
     /// account tables.
     pub fn begin_scan(&mut self, tabled_accounts: u32) -> ScanId {
         assert!(tabled_accounts <= self.accounts.records.len());
+        self.queue_all_holds();
         self.scans.begun += 1;
         let id = ScanId(self.scans.begun);
         let counts = Counts {

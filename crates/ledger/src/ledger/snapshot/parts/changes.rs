@@ -1,6 +1,7 @@
 //! What each accepted transfer changes, recorded as it is applied.
 //!
-//! Recording only appends values that are already in the cache. All sorting and encoding is left to
+//! Recording only appends values. An account's balances are copied once for many of its transfers, and a
+//! hold is recorded only if it outlasts the [recent](crate::holds) ones or the stretch. All sorting and encoding is left to
 //! another thread, which never has to look at the ledger. So a checkpoint cannot hold up applying,
 //! and applying cannot starve a checkpoint.
 
@@ -20,11 +21,11 @@ use crate::holds::Hold;
 
 /// How many items a chunk of a [`Journal`] has.
 const CHUNK: usize = 1 << 14;
-/// How many changed accounts have their balances copied together. A copy reads in wide pieces what
-/// was written in narrow ones, so it waits until every earlier write has reached the cache.
-const COPIED_TOGETHER: usize = 64;
-/// The most accounts that packing remembers, to skip their earlier balances. They fit in a core's cache.
-const MOST_REMEMBERED: usize = 1 << 17;
+/// How many changed accounts have their balances copied together, which takes under a millisecond.
+/// With more, a busy account is copied less often. A small ledger copies a quarter of its accounts.
+const COPIED_TOGETHER: usize = 1 << 16;
+/// How many accounts ahead a copy prefetches.
+const COPY_LEAD: usize = 24;
 
 /// A list that never moves much memory to grow, and hands its memory on when it is cleared.
 struct Journal<T> {
@@ -103,6 +104,10 @@ pub struct Changes {
     balances: Journal<(u64, Balances)>,
     /// The changed accounts that have yet to be added to `balances`.
     uncopied: Vec<Slot>,
+    /// An account is in `uncopied` if its newest transfer is after this position.
+    copied_through: Position,
+    /// The last position before the stretch. The holds that were open then have been recorded.
+    start: Position,
     opened: Journal<StoredHold>,
     /// The positions that had opened the holds that were closed.
     closed: Journal<Position>,
@@ -119,53 +124,77 @@ impl Ledger {
     /// before the first call.
     pub fn swap_changes(&mut self) -> Option<Changes> {
         if let Some(changes) = &mut self.changes {
-            changes.copy_balances(&self.accounts.records);
+            changes.copy_balances(&self.accounts.records, self.applied);
+            self.holds.recent().for_each(|it| changes.add_opened(it));
         }
-        let next = self.changes.as_ref().map(|it| Changes {
+        let next = self.changes.as_mut().map(|it| Changes {
             balances: it.balances.successor(),
-            uncopied: Vec::new(),
+            uncopied: std::mem::take(&mut it.uncopied),
             opened: it.opened.successor(),
             closed: it.closed.successor(),
-            digest: 0,
+            ..Changes::default()
         });
-        self.changes.replace(next.unwrap_or_default())
+        self.changes.replace(Changes {
+            copied_through: self.applied,
+            start: self.applied,
+            ..next.unwrap_or_default()
+        })
+    }
+
+    /// Copies the changed accounts' balances, if there are enough. Call it between requests.
+    #[inline(always)]
+    pub(crate) fn copy_changes_if_due(&mut self) {
+        let enough = COPIED_TOGETHER.min(self.accounts.records.len() as usize / 4);
+        if let Some(changes) = self
+            .changes
+            .as_mut()
+            .filter(|it| it.uncopied.len() > enough)
+        {
+            changes.copy_balances(&self.accounts.records, self.applied);
+        }
     }
 }
 
 impl Changes {
-    /// Records that an accepted transfer has changed an account. No chain may be half applied.
+    /// Records that an accepted transfer has changed an account, whose transfer before it was at `previous`.
     #[inline(always)]
-    pub(crate) fn add_account(&mut self, slot: Slot, records: &Slab<Record>) {
-        let account = &records[slot].account;
+    pub(crate) fn add_account(&mut self, slot: Slot, record: &Record, previous: Position) {
+        let account = &record.account;
         let [a, b, c] = account.currency.0;
         let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
         let attributes = account.id.0 ^ owner ^ account.overdraft_limit;
         let mixed = (self.digest ^ attributes).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.digest = mixed.rotate_left(32);
         self.uncopied.push(slot);
-        if self.uncopied.len() == COPIED_TOGETHER {
-            self.copy_balances(records);
-        }
+        let is_listed = previous > self.copied_through;
+        (self.uncopied).truncate(self.uncopied.len() - usize::from(is_listed));
     }
 
-    /// An account may have changed again meanwhile, but only its last balances are kept anyway.
+    /// Copies the listed accounts' balances, in a ledger that has applied the log through `applied`.
     #[inline(never)]
-    fn copy_balances(&mut self, records: &Slab<Record>) {
-        for slot in self.uncopied.drain(..) {
+    fn copy_balances(&mut self, records: &Slab<Record>, applied: Position) {
+        for (nth, &slot) in self.uncopied.iter().enumerate() {
+            records.prefetch(self.uncopied.get(nth + COPY_LEAD).copied().unwrap_or(0));
             self.balances.push((slot.into(), records[slot].balances));
         }
+        self.uncopied.clear();
+        self.copied_through = applied;
     }
 
-    /// Records the hold that an accepted transfer has opened.
+    /// Records an open hold, as it stops being recent or the stretch ends. Holds must come in order.
     #[inline(always)]
     pub(crate) fn add_opened(&mut self, hold: &Hold) {
-        self.opened.push(hold.into());
+        if hold.expiry_key.position > self.start {
+            self.opened.push(hold.into());
+        }
     }
 
-    /// Records the hold that an accepted transfer has closed.
+    /// Records the hold that an accepted transfer has closed, if its opening was recorded.
     #[inline(always)]
-    pub(crate) fn add_closed(&mut self, opened_at: Position) {
-        self.closed.push(opened_at);
+    pub(crate) fn add_closed(&mut self, opened_at: Position, was_recent: bool) {
+        if !was_recent | (opened_at <= self.start) {
+            self.closed.push(opened_at);
+        }
     }
 
     /// Sorts and encodes the changes, for parts of `size` accounts. That leaves this value empty,
@@ -211,18 +240,9 @@ impl Changes {
     }
 
     fn pack_balances(&self, size: u32) -> BTreeMap<u32, Vec<u8>> {
-        // Each key is a slot, and then an index into the journal. The latest changes come first, and
-        // most of a busy account's earlier ones are left out.
-        let mut index = self.balances.len();
-        let mut keys = Vec::with_capacity(index);
-        let mut seen = vec![Slot::MAX; index.next_power_of_two().min(MOST_REMEMBERED)];
-        self.balances.iter().rev().for_each(|(slot, _)| {
-            index -= 1;
-            let place = slot as usize & (seen.len() - 1);
-            let is_stale = std::mem::replace(&mut seen[place], slot as Slot) == slot as Slot;
-            keys.push(slot << 32 | index as u64);
-            keys.truncate(keys.len() - usize::from(is_stale));
-        });
+        // Each key is a slot, and then an index into the journal.
+        let mut keys = Vec::with_capacity(self.balances.len());
+        (self.balances.iter()).for_each(|(slot, _)| keys.push(slot << 32 | keys.len() as u64));
         radix::sort_by_key(&mut keys, |key| (key >> 32) as u32);
 
         let mut patches = BTreeMap::new();
@@ -234,7 +254,8 @@ impl Changes {
             let in_part = keys.split_off(..count).expect("within the slice");
             // Gather in a loop of its own, so that the cache misses overlap.
             let by_account = in_part.chunk_by(|a, b| a >> 32 == b >> 32);
-            accounts.extend(by_account.map(|it| self.balances.get(it[0] as u32 as usize)));
+            let latest = by_account.map(|it| it[it.len() - 1] as u32 as usize);
+            accounts.extend(latest.map(|index| self.balances.get(index)));
             let mut patch = Vec::with_capacity(accounts.len() * 12);
             let count = accounts.len();
             put_patch(
