@@ -8,7 +8,7 @@ mod counts;
 mod recent;
 
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
-use mendlog_base::memory::Burst;
+use mendlog_base::memory::{Burst, Line};
 use mendlog_base::{Position, Timestamp};
 
 use self::counts::OpenCounts;
@@ -121,7 +121,8 @@ impl Holds {
             Some(top) => {
                 let slot = self.vacant[top];
                 self.records[slot] = Record(hold);
-                (self.records).prefetch(self.vacant[top.saturating_sub(VACANT_LEAD)]);
+                let later = self.vacant[top.saturating_sub(VACANT_LEAD)];
+                self.records.line(later).fetch();
                 slot
             }
             None => self.records.push(Record(hold)),
@@ -191,8 +192,8 @@ impl Holds {
         self.recent.take_before(limit, &mut slots);
         for slots in slots.chunks(QUEUED_TOGETHER) {
             for &slot in slots {
-                self.records.prefetch(slot);
-                self.queues.prefetch_place(slot);
+                self.records.line(slot).fetch();
+                self.queues.place_line(slot).fetch();
             }
             let queue_of = |&slot: &Slot| self.in_slot(slot).expiry_key.queue;
             for step in 0..3 {
@@ -285,57 +286,40 @@ impl Holds {
             .map(|slot| &self.records[slot].0)
     }
 
-    /// Prefetches the index bucket for a hold, and returns the hold's tag.
+    /// Returns a hold's tag, and the index bucket in which it is looked for first.
     #[inline(always)]
-    pub fn prefetch_index(&self, sender: Caller, id: TransferId) -> Tag {
+    pub fn index_line(&self, sender: Caller, id: TransferId) -> (Tag, Line) {
         let tag = self.tag(sender, id);
-        self.index.prefetch_home(tag);
-        tag
+        (tag, self.index.home_line(tag))
     }
 
-    /// Like [`Self::prefetch_index`], as part of a burst.
+    /// Prefetches the index buckets for a hold.
     #[inline]
-    pub fn gather_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
+    pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
         self.index.prefetch(self.tag(sender, id), burst);
     }
 
-    /// The slot that the hold with this tag is likely to be in, or `Slot::MAX`. Call
-    /// [`Self::prefetch_index`] well before it.
+    /// The slot that the hold with this tag is likely to be in, or `Slot::MAX`. It reads the
+    /// [index's line](Self::index_line).
     #[inline(always)]
     pub fn likely_slot(&self, tag: Tag) -> Slot {
         self.index.find_at_home(tag)
     }
 
-    /// Prefetches the record in any slot.
+    /// The record in any slot.
     #[inline(always)]
-    pub fn prefetch_record(&self, slot: Slot) {
-        self.records.prefetch(slot);
+    pub fn record_line(&self, slot: Slot) -> Line {
+        self.records.line(slot)
     }
 
-    /// Prefetches the place of the hold in any slot, if it is in a queue. Call
-    /// [`Self::prefetch_record`] well before it.
+    /// Whether a slot has an open hold that has joined its queue. It reads the record.
     #[inline(always)]
-    pub fn prefetch_place(&self, slot: Slot) {
-        if self.is_queued(slot) {
-            self.queues.prefetch_place(slot);
-        }
-    }
-
-    /// Likewise prefetches its chunk. Call [`Self::prefetch_place`] well before it.
-    #[inline(always)]
-    pub fn prefetch_chunk(&self, slot: Slot) {
-        if self.is_queued(slot) {
-            self.queues.prefetch_chunk(slot);
-        }
-    }
-
-    #[inline(always)]
-    fn is_queued(&self, slot: Slot) -> bool {
+    pub fn is_queued(&self, slot: Slot) -> bool {
         let records = self.records.as_slice();
         let Some(last) = records.len().checked_sub(1) else {
             return false;
         };
-        // This is one branch, since whether the slot exists is unpredictable and the result is not.
+        // This takes no branch, since whether the slot exists is unpredictable.
         let hold = &records[last.min(slot as usize)].0;
         (slot as usize <= last) & (hold.amount != 0) & !self.is_recent(hold.expiry_key.position)
     }

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 pub use self::builder::IndexBuilder;
 use super::{Pages, Slab, Slot, Tag};
-use crate::memory::{Burst, prefetch};
+use crate::memory::{Burst, Line};
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -90,10 +90,10 @@ impl Index {
         burst.add(&buckets[(home(tag) + 1) % BUCKETS]);
     }
 
-    /// Prefetches the bucket in which `tag` is looked for first.
+    /// The bucket in which `tag` is looked for first.
     #[inline(always)]
-    pub fn prefetch_home(&self, tag: Tag) {
-        prefetch(self.home_bucket(tag));
+    pub fn home_line(&self, tag: Tag) -> Line {
+        Line::of(self.home_bucket(tag))
     }
 
     /// Returns the first slot with this tag in that bucket, or else `Slot::MAX`. It takes no branch.
@@ -207,6 +207,16 @@ impl Bucket {
     /// A bit for each lane that holds `tag`.
     #[inline(always)]
     fn lanes_with(&self, tag: Tag) -> u32 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: Every x86-64 processor has SSE2, and any bits are a valid vector.
+        let equal = unsafe {
+            use std::arch::x86_64::*;
+            let halves: [__m128i; 2] = std::mem::transmute(self.tags);
+            let [low, high] = halves.map(|it| _mm_cmpeq_epi32(it, _mm_set1_epi32(tag as i32)));
+            let words = _mm_packs_epi32(low, high);
+            _mm_movemask_epi8(_mm_packs_epi16(words, words)) as u32
+        };
+        #[cfg(not(target_arch = "x86_64"))]
         let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {
             bits | u32::from(self.tags[lane] == tag) << lane
         });

@@ -9,7 +9,7 @@ use std::{ops, slice};
 
 pub use self::builder::{SlabBuilder, SlabRange};
 use super::Slot;
-use crate::memory::{Buffer, HUGE_PAGE, prefetch_address, will_write};
+use crate::memory::{Buffer, HUGE_PAGE, Line, will_write};
 
 /// How far beyond its last element a large slab prefaults memory, in bytes.
 const LEAD: usize = 8 * HUGE_PAGE;
@@ -74,11 +74,11 @@ impl<T> Slab<T> {
         unsafe { slice::from_raw_parts_mut(self.buffer.start(), self.len as usize) }
     }
 
-    /// Prefetches the element in `slot`. Any slot may be given, and none takes a branch.
+    /// Where the element in `slot` begins. Any slot may be given, and none takes a branch.
     #[inline(always)]
-    pub fn prefetch(&self, slot: Slot) {
+    pub fn line(&self, slot: Slot) -> Line {
         let slot = std::hint::select_unpredictable(slot < self.len, slot, 0);
-        prefetch_address(self.buffer.start().wrapping_add(slot as usize).cast());
+        Line::of(self.buffer.start().wrapping_add(slot as usize))
     }
 
     /// Appends an element, and returns its slot.

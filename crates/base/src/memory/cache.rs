@@ -3,6 +3,30 @@
 
 const CACHE_LINE: usize = 64;
 
+/// An address that is only ever prefetched, and so need not be valid.
+#[derive(Clone, Copy)]
+pub struct Line(*const i8);
+
+impl Line {
+    /// The cache line in which an item begins.
+    #[inline(always)]
+    pub fn of<T>(item: *const T) -> Self {
+        Self(item.cast())
+    }
+
+    /// Starts bringing the line into the cache.
+    #[inline(always)]
+    pub fn fetch(self) {
+        prefetch_address(self.0);
+    }
+
+    /// Fetches lines back to back, as a [`Burst`] does.
+    #[inline(never)]
+    pub fn fetch_all(lines: &[Self]) {
+        lines.iter().for_each(|it| it.fetch());
+    }
+}
+
 /// Collects addresses, and then prefetches them all together.
 ///
 /// A prefetch that misses the TLB stalls the processor until the page tables have been walked, and
@@ -31,10 +55,16 @@ impl Burst {
     /// far are prefetched first.
     #[inline(always)]
     pub fn add<T>(&mut self, value: &T) {
+        self.add_line(Line::of(value));
+    }
+
+    /// Like [`Self::add`], for any address.
+    #[inline(always)]
+    pub fn add_line(&mut self, line: Line) {
         if self.len == Self::SIZE {
             self.fetch();
         }
-        self.addresses[self.len] = std::ptr::from_ref(value).cast();
+        self.addresses[self.len] = line.0;
         self.len += 1;
     }
 
@@ -74,20 +104,21 @@ pub fn prefetch_beyond<T>(list: &[T]) {
     }
 }
 
-/// Like [`prefetch`], for any address.
+/// Fetches into the second-level cache. The first level has room for few misses, and some processors
+/// drop the prefetches beyond those. `journal/prefetching.md` has the measurements.
 #[inline(always)]
-pub(crate) fn prefetch_address(address: *const i8) {
+fn prefetch_address(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can
     // see.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
+        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T1);
     }
     #[cfg(target_arch = "aarch64")]
     // SAFETY: Every AArch64 processor has the instruction, and it has no effect that a program can
     // see.
     unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+        std::arch::asm!("prfm pldl2keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
     }
     #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
     let _ = address;

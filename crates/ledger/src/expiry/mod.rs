@@ -13,6 +13,7 @@ mod tournament;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mendlog_base::hash_table::Slot;
+use mendlog_base::memory::Line;
 use mendlog_base::{Position, Timestamp};
 
 use crate::bank_map::BankMap;
@@ -176,16 +177,16 @@ impl ExpiryQueues {
         }
     }
 
-    /// Prefetches the first thing that [`Self::remove`] reads, which [`Self::insert`] writes.
+    /// The first thing that [`Self::remove`] reads, which [`Self::insert`] writes.
     #[inline]
-    pub fn prefetch_place(&self, slot: Slot) {
-        self.queues.prefetch_place(slot);
+    pub fn place_line(&self, slot: Slot) -> Line {
+        self.queues.place_line(slot)
     }
 
-    /// Prefetches the second, for a hold that is in its queue. Call [`Self::prefetch_place`] well before it.
+    /// The second, for a hold that is in its queue. This reads the first.
     #[inline]
-    pub fn prefetch_chunk(&self, slot: Slot) {
-        self.queues.prefetch_chunk(slot);
+    pub fn chunk_line(&self, slot: Slot) -> Line {
+        self.queues.chunk_line(slot)
     }
 
     /// Removes the hold in `slot` from its queue. It must be there.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::hash_table::{Pages, Slab, Slot};
-use mendlog_base::memory::{prefetch, prefetch_all};
+use mendlog_base::memory::{Line, prefetch, prefetch_all};
 use mendlog_base::{Position, Timestamp};
 
 /// A hold's deadline, and the position of the entry that opened it.
@@ -160,16 +160,16 @@ impl Queues {
         prefetch_all(&self.bodies[chunk]);
     }
 
-    /// Prefetches the first thing that [`Self::remove`] reads.
+    /// The first thing that [`Self::remove`] reads.
     #[inline]
-    pub fn prefetch_place(&self, slot: Slot) {
-        self.places.prefetch(slot);
+    pub fn place_line(&self, slot: Slot) -> Line {
+        self.places.line(slot)
     }
 
-    /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
+    /// The second. This reads the first.
     #[inline]
-    pub fn prefetch_chunk(&self, slot: Slot) {
-        self.headers.prefetch(self.places[slot] / LANES);
+    pub fn chunk_line(&self, slot: Slot) -> Line {
+        self.headers.line(self.places[slot] / LANES)
     }
 
     fn holds_in(&self, chunk: ChunkId) -> impl ExactSizeIterator<Item = (Key, Slot)> {

@@ -362,7 +362,9 @@ impl Ledger {
     /// dozen IDs at a time.
     pub fn prefetch_open_holds(&self, ids: impl Iterator<Item = (Caller, TransferId)>) {
         let ids = ids.filter(|&(sender, _)| self.holds.may_have_any_from(sender));
-        Burst::of(|burst| ids.for_each(|(sender, id)| self.holds.gather_index(sender, id, burst)));
+        Burst::of(|burst| {
+            ids.for_each(|(sender, id)| self.holds.prefetch_index(sender, id, burst))
+        });
     }
 
     /// The limits that are in force.

@@ -174,7 +174,8 @@ impl Changes {
     #[inline(never)]
     fn copy_balances(&mut self, records: &Slab<Record>, applied: Position) {
         for (nth, &slot) in self.uncopied.iter().enumerate() {
-            records.prefetch(self.uncopied.get(nth + COPY_LEAD).copied().unwrap_or(0));
+            let later = self.uncopied.get(nth + COPY_LEAD);
+            records.line(later.copied().unwrap_or(slot)).fetch();
             self.balances.push((slot.into(), records[slot].balances));
         }
         self.uncopied.clear();

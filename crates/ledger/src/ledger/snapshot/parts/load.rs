@@ -203,7 +203,7 @@ impl HoldsLoader {
                     burst.add(&self.ledger.accounts.records[hold.credit]);
                     self.ledger
                         .holds
-                        .gather_index(hold.placement.sender(), hold.id, burst);
+                        .prefetch_index(hold.placement.sender(), hold.id, burst);
                 }
             });
             for &hold in holds {
