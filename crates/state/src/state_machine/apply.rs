@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 
 use mendlog_base::{Head, Level};
 use mendlog_ledger::{
-    Caller, Clients, Control, EntryContext, Lookahead, Operation, Outcome, TrackedBy,
+    Caller, Clients, Control, EntryContext, Ledger, Lookahead, Operation, Outcome, TrackedBy,
 };
 use mendlog_store::Damage;
 use parking_lot::{Mutex, RwLockWriteGuard};
