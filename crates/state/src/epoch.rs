@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head};
 use mendlog_store::{BODY_SIZE, Damage, Geometry, PruneFloor, Store, Table, TableKind, TableName};
 
+use crate::index::key_table_name;
 use crate::work::{self, BoxedWork, malformed};
 use crate::{Checkpoint, CycleSpan, SegmentIndex};
 
@@ -68,20 +69,23 @@ impl Epoch {
         for leaf in leaves {
             bytes.extend_from_slice(self.table.directory_block(store, leaf)?.body());
         }
-        let rows = bytes
-            .chunks(SegmentRow::SIZE)
-            .map(|row| SegmentRow::try_from_slice(row).ok());
-        let segments = rows
-            .collect::<Option<Vec<_>>>()
-            .and_then(|rows| SegmentRow::link(self.start, self.span(), &rows));
-        segments
-            .filter(|all| all.last().is_some_and(|last| last.end == self.end))
-            .ok_or_else(|| malformed(self.table))
+        let mut bytes = &bytes[..];
+        let rows = self
+            .span()
+            .map(|_| SegmentRow::deserialize(&mut bytes).ok());
+        let rows: Option<Vec<_>> = rows.collect();
+        rows.and_then(|mut rows| {
+            SegmentRow::decode_additions(&mut rows, &mut bytes)?;
+            SegmentRow::link(self.start, self.span(), &rows).filter(|_| bytes.is_empty())
+        })
+        .filter(|all| all.last().is_some_and(|last| last.end == self.end))
+        .ok_or_else(|| malformed(self.table))
     }
 
     /// The indexes of the leaves of the epoch's table.
     pub(crate) fn leaves(&self) -> Vec<u64> {
-        (0..(self.span().len() * SegmentRow::SIZE).div_ceil(BODY_SIZE) as u64).collect()
+        let most = (self.span().len() * SegmentRow::LONGEST).div_ceil(BODY_SIZE);
+        (0..u64::from(self.table.leaves).min(most as u64)).collect()
     }
 
     /// Writes an epoch's table.
@@ -90,12 +94,12 @@ impl Epoch {
         number: u32,
         segments: &[SegmentIndex],
     ) -> BoxedWork<Table> {
-        let rows = segments
-            .iter()
-            .map(|segment| borsh::to_vec(&SegmentRow::of(segment)));
-        let bytes: Vec<u8> = rows
-            .flat_map(|row| row.expect("a Vec takes any write"))
-            .collect();
+        let rows = Vec::from_iter(segments.iter().map(SegmentRow::of));
+        let mut bytes = Vec::new();
+        for row in &rows {
+            borsh::to_writer(&mut bytes, row).expect("a Vec takes any write");
+        }
+        SegmentRow::encode_additions(&rows, &mut bytes);
         let leaves = bytes.chunks(BODY_SIZE).map(<[u8]>::to_vec).collect();
         work::write_leaves(store, Self::table_name(number, store.geometry()), leaves)
     }
@@ -110,12 +114,39 @@ pub(crate) struct SegmentRow {
     annotation_leaves: u16,
     tree_leaves: u16,
     cycles: CycleSpan,
+    /// Present in every row of an epoch that began at level 6 or later. These follow the last row.
+    #[borsh(skip)]
+    addition: Option<RowAddition>,
+}
+
+/// What level 6 adds to a [`SegmentRow`].
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct RowAddition {
+    keys: Table,
 }
 
 impl SegmentRow {
-    /// The size of an encoded row in bytes. The `end` field takes three `u64`s and a hash, and the
-    /// `table` field takes a kind, three `u32`s and a hash.
-    const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE) + 4 + CycleSpan::SIZE;
+    /// The size of an encoded `Table` in bytes: a kind, three `u32`s and a hash.
+    const TABLE_SIZE: usize = 1 + 3 * 4 + Hash::SIZE;
+    /// The size of an encoded row and its addition. The `end` field takes three `u64`s and a hash.
+    const LONGEST: usize = (3 * 8 + Hash::SIZE) + 2 * Self::TABLE_SIZE + 4 + CycleSpan::SIZE;
+
+    /// Appends the additions of `rows`, if they have any.
+    pub fn encode_additions(rows: &[Self], bytes: &mut Vec<u8>) {
+        for addition in rows.iter().filter_map(|it| it.addition) {
+            borsh::to_writer(&mut *bytes, &addition).expect("a Vec takes any write");
+        }
+    }
+
+    /// Gives each row its addition, unless `bytes` is empty.
+    pub fn decode_additions(rows: &mut [Self], bytes: &mut &[u8]) -> Option<()> {
+        if !bytes.is_empty() {
+            for row in rows {
+                row.addition = Some(RowAddition::deserialize(bytes).ok()?);
+            }
+        }
+        Some(())
+    }
 
     /// Returns the row for a segment.
     pub fn of(segment: &SegmentIndex) -> Self {
@@ -125,6 +156,7 @@ impl SegmentRow {
             annotation_leaves: segment.annotation_leaves,
             tree_leaves: segment.tree_leaves,
             cycles: segment.cycles,
+            addition: segment.keys.map(|keys| RowAddition { keys }),
         }
     }
 
@@ -137,7 +169,10 @@ impl SegmentRow {
         let segment = |(row, number): (&Self, u32)| {
             let Self { end, table, .. } = *row;
             let start = std::mem::replace(&mut start, end);
-            let is_sound = advances(start, end) && table.name == SegmentIndex::table_name(number);
+            let keys = row.addition.map(|it| it.keys);
+            let is_sound = advances(start, end)
+                && table.name == SegmentIndex::table_name(number)
+                && keys.is_none_or(|it| it.name == key_table_name(number));
             is_sound.then_some(SegmentIndex {
                 start,
                 end,
@@ -145,6 +180,7 @@ impl SegmentRow {
                 annotation_leaves: row.annotation_leaves,
                 tree_leaves: row.tree_leaves,
                 cycles: row.cycles,
+                keys,
             })
         };
         rows.iter().zip(numbers).map(segment).collect()

@@ -14,7 +14,7 @@ use mendlog_store::{
 };
 
 use crate::epoch::{SegmentRow, advances};
-use crate::index::schedule;
+use crate::index::{key_table_name, schedule};
 use crate::receipt_tree::TreeState;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
@@ -33,6 +33,9 @@ pub struct Manifest {
     pub segments: Vec<SegmentIndex>,
     /// The index runs that cover the ID window, oldest first.
     pub runs: Vec<Table>,
+    /// The key table of each segment in the ID window that has one, oldest first. The newest are also
+    /// among `runs`, and the merged runs refer to the others.
+    pub key_tables: Vec<Table>,
     /// The runs of the IDs that are kept for good, from before the ID window, oldest first.
     pub kept_ids: Box<[Table]>,
     /// All the account tables, oldest first.
@@ -75,6 +78,10 @@ pub(crate) struct Listing {
     /// [`Self::encode`] appends this field only from [`Level::FINALITY`] on.
     #[borsh(skip)]
     pub kept_ids: Vec<Table>,
+    /// Those of [`Manifest::key_tables`] whose epochs have ended. [`Self::encode`] appends this field only
+    /// from [`Level::V6`] on.
+    #[borsh(skip)]
+    pub key_tables: Vec<Table>,
     /// [`Manifest::earlier_snapshots`] and [`Manifest::directory_offset`]. [`Self::encode`] appends
     /// this field only from [`Level::FINALITY`] on.
     #[borsh(skip)]
@@ -175,8 +182,28 @@ impl Manifest {
     /// tables. The tables that replicas delete soonest come first, starting with the manifest
     /// itself.
     pub fn tables(&self) -> impl Iterator<Item = Table> {
-        let runs = self.kept_ids.iter().chain(&self.runs);
-        let older = runs.rev().chain(&self.account_tables).copied();
+        self.tables_with(&self.key_tables)
+    }
+
+    /// Whether a table with this name is among [`Self::tables`]. It does not go through the key tables,
+    /// of which there may be thousands.
+    pub fn lists(&self, name: TableName) -> bool {
+        let first = self.key_tables.first().map_or(0, |it| it.name.first);
+        let nth = name.first.saturating_sub(first) as usize;
+        let key_table = self.key_tables.get(nth..=nth).unwrap_or_default();
+        self.tables_with(key_table).any(|it| it.name == name)
+    }
+
+    fn tables_with<'a>(&'a self, key_tables: &'a [Table]) -> impl Iterator<Item = Table> {
+        let runs = self
+            .runs
+            .iter()
+            .filter(|it| it.name.kind != TableKind::Keys);
+        let runs = self.kept_ids.iter().chain(runs).rev();
+        let older = runs
+            .chain(key_tables.iter().rev())
+            .chain(&self.account_tables);
+        let older = older.copied();
         let older = self.client_tables.iter().rev().copied().chain(older);
         std::iter::once(self.checkpoint.manifest)
             .chain(self.snapshots())
@@ -228,7 +255,15 @@ impl Manifest {
                 && name.end / geometry.epoch_segments() <= horizon
                 && schedule::is_kept_run_needed(&(name.first..name.end), horizon, geometry)
         };
-        self.kept_ids.iter().all(is_kept_run)
+        let keyed = segments.saturating_sub(self.key_tables.len() as u32)..segments;
+        let is_key_table = |run: &Table| {
+            let nth = run.name.first.checked_sub(keyed.start);
+            nth.and_then(|it| self.key_tables.get(it as usize)) == Some(run)
+        };
+        let names = self.key_tables.iter().map(|it| it.name);
+        names.eq(keyed.clone().map(key_table_name))
+            && (self.runs.iter()).all(|it| it.name.kind != TableKind::Keys || is_key_table(it))
+            && self.kept_ids.iter().all(is_kept_run)
             && self
                 .kept_ids
                 .is_sorted_by(|a, b| a.name.end <= b.name.first)
@@ -263,6 +298,10 @@ impl Listing {
                     .expect("a Vec takes any write");
             }
         }
+        if self.level >= Level::V6 {
+            borsh::to_writer(&mut bytes, &self.key_tables).expect("a Vec takes any write");
+            SegmentRow::encode_additions(&self.segments, &mut bytes);
+        }
         bytes
     }
 
@@ -280,6 +319,10 @@ impl Listing {
             && listing.level >= Level::FINALITY
         {
             tree.start.masked_from = BorshDeserialize::deserialize(&mut bytes).ok()?;
+        }
+        if listing.level >= Level::V6 {
+            listing.key_tables = BorshDeserialize::deserialize(&mut bytes).ok()?;
+            SegmentRow::decode_additions(&mut listing.segments, &mut bytes)?;
         }
         bytes.is_empty().then_some(listing)
     }
@@ -346,6 +389,8 @@ impl Listing {
             count - count % geometry.epoch_segments()..count,
             &self.segments,
         )?;
+        let mut key_tables = self.key_tables;
+        key_tables.extend(segments.iter().filter_map(|it| it.keys));
         Some(Manifest {
             checkpoint: Checkpoint {
                 head: segments.last().map_or(head, |segment| segment.end),
@@ -355,6 +400,7 @@ impl Listing {
             epochs,
             segments,
             runs: self.runs,
+            key_tables,
             kept_ids: self.kept_ids.into(),
             account_tables: self.account_tables,
             client_tables: self.client_tables,

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use mendlog_base::{Head, Level, Position};
 use mendlog_ledger::{BankId, Cycle, Link, Outcome};
 use mendlog_receipt::TreeHash;
-use mendlog_store::{BODY_SIZE, Batch, BlockRef, Store, TableWriter};
+use mendlog_store::{BODY_SIZE, Batch, BlockRef, Geometry, Store, TableWriter};
 use parking_lot::{Mutex, RwLock};
 
 use crate::annotations::Annotations;
@@ -33,6 +33,8 @@ const PREFETCH_KEYS: usize = 48;
 pub(crate) struct OpenSegment {
     pub number: u32,
     pub start: Head,
+    /// Whether the segment's tables will have the layouts of level 6. All segments of an epoch agree.
+    pub is_packed: bool,
     contents: RwLock<Contents>,
     /// The segment's memtable. While the segment is open, nothing else holds the `Arc`, so keys can
     /// be inserted through it. Once the segment is finished, the task that writes the segment's
@@ -69,17 +71,23 @@ struct LastLeaves {
 impl OpenSegment {
     /// Creates an empty segment that begins after `start`, while settlement cycle `cycle` is open.
     /// `seed` keys its memtable.
-    pub fn new(number: u32, start: Head, cycle: u64, seed: u64) -> Self {
-        Self::with_memtable(number, start, cycle, Memtable::new(seed))
+    pub fn new(number: u32, start: Head, cycle: u64, seed: u64, is_packed: bool) -> Self {
+        Self::with_memtable(number, start, cycle, Memtable::new(seed), is_packed)
     }
 
     /// Creates the empty segment that follows this one, while settlement cycle `cycle` is open.
-    pub fn successor(&self, cycle: u64, seed: u64) -> Self {
+    pub fn successor(&self, cycle: u64, seed: u64, is_packed: bool) -> Self {
         let memtable = self.keys.read().successor(seed);
-        Self::with_memtable(self.number + 1, self.end(), cycle, memtable)
+        Self::with_memtable(self.number + 1, self.end(), cycle, memtable, is_packed)
     }
 
-    fn with_memtable(number: u32, start: Head, cycle: u64, memtable: Memtable) -> Self {
+    fn with_memtable(
+        number: u32,
+        start: Head,
+        cycle: u64,
+        memtable: Memtable,
+        is_packed: bool,
+    ) -> Self {
         let contents = RwLock::new(Contents {
             end: start,
             rows: Vec::new(),
@@ -91,6 +99,7 @@ impl OpenSegment {
         Self {
             number,
             start,
+            is_packed,
             contents,
             keys: RwLock::new(Arc::new(memtable)),
             level: OnceLock::new(),
@@ -245,9 +254,13 @@ impl OpenSegment {
 
     /// What the run of this finished segment is written from.
     pub fn flush(&self) -> Flush {
+        let level = *self.level.get().expect("the segment has ended");
         Flush {
             segment: self.number,
-            level: *self.level.get().expect("the segment has ended"),
+            level: match self.is_packed {
+                true => level,
+                false => level.min(Level::EVIDENCE),
+            },
             times: self.start.time..=self.end().time,
             memtable: self.memtable(),
         }
@@ -346,6 +359,7 @@ impl OpenSegment {
                 annotation_leaves: last.annotation_leaves,
                 tree_leaves: last.tree_leaves,
                 cycles,
+                keys: None,
             }
         })
     }
@@ -379,6 +393,17 @@ impl OpenSegment {
     pub fn memtable(&self) -> Arc<Memtable> {
         self.keys.read().clone()
     }
+}
+
+/// Whether segment `number`, which begins at `level`, is [packed](OpenSegment::is_packed). The layouts
+/// change only with an epoch, so that no merge has inputs of both kinds.
+pub(crate) fn is_packed(
+    number: u32,
+    level: Level,
+    follows_packed: bool,
+    geometry: Geometry,
+) -> bool {
+    follows_packed || level >= Level::V6 && number.is_multiple_of(geometry.epoch_segments())
 }
 
 fn append_in_leaves<T: Copy>(leaves: &mut Vec<Vec<T>>, mut items: &[T]) {
@@ -492,7 +517,7 @@ mod tests {
                     ..Outcome::Accepted.into()
                 })
             }));
-            let open = Arc::new(OpenSegment::new(0, start, 1, 1));
+            let open = Arc::new(OpenSegment::new(0, start, 1, 1, false));
             open.append(
                 &batch.finish(),
                 &records,

@@ -114,6 +114,9 @@ pub struct SegmentIndex {
     pub tree_leaves: u16,
     /// The settlement cycles that were closed in the segment.
     pub cycles: CycleSpan,
+    /// The segment's key table, if its epoch began at level 6 or later. It is part of the ID index, so
+    /// a replica keeps it for as long as the ID window lasts, whatever it prunes.
+    pub keys: Option<Table>,
 }
 
 impl SegmentIndex {
@@ -124,6 +127,11 @@ impl SegmentIndex {
             first: number,
             end: number + 1,
         }
+    }
+
+    /// The tables that a whole history has for this segment.
+    pub fn tables(&self) -> impl Iterator<Item = Table> + use<> {
+        [self.table].into_iter().chain(self.keys)
     }
 
     /// The segment's number. Segments are numbered from 0.

@@ -26,11 +26,13 @@ pub enum TableKind {
     Clients = 8,
     /// A run of the transfer IDs that are kept for good, from epochs that have left the ID window.
     KeptIds = 9,
+    /// From level 6, the ID index's whole keys for one segment. Merged runs refer to it.
+    Keys = 10,
 }
 
 impl TableKind {
     /// Every kind, for parsing names and headers.
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 9] = [
         Self::SegmentIndex,
         Self::Run,
         Self::Snapshot,
@@ -39,6 +41,7 @@ impl TableKind {
         Self::Epoch,
         Self::Clients,
         Self::KeptIds,
+        Self::Keys,
     ];
 
     fn word(self) -> &'static str {
@@ -51,6 +54,7 @@ impl TableKind {
             Self::Epoch => "epoch",
             Self::Clients => "clients",
             Self::KeptIds => "kept_ids",
+            Self::Keys => "keys",
         }
     }
 }

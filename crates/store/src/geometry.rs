@@ -84,6 +84,12 @@ impl Geometry {
         u32::from(self.merge_width).saturating_pow(self.epoch_tiers.into())
     }
 
+    /// How many bits of a key the ID index's hints have, if this geometry makes them collide. Tests ask
+    /// for that with an odd `segment_blocks` below 16. It costs reads, and changes no result.
+    pub fn colliding_hint_bits(&self) -> Option<u32> {
+        Some(self.segment_blocks).filter(|it| it % 2 == 1 && *it < 16)
+    }
+
     /// Returns whether the sizes are usable. A geometry that was read from a disk must be checked.
     pub fn is_sane(&self) -> bool {
         let sizes = [

@@ -710,7 +710,7 @@ impl Store {
     fn is_in_short_run(&self, address: Address) -> bool {
         let Address::Table(
             TableName {
-                kind: TableKind::Run,
+                kind: TableKind::Run | TableKind::Keys,
                 first,
                 end,
             },

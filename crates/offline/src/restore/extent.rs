@@ -141,7 +141,7 @@ impl Needed {
         let indexes = epochs
             .iter()
             .map(|it| it.table)
-            .chain(segments.iter().map(|it| it.table));
+            .chain(segments.iter().flat_map(SegmentIndex::tables));
         // An epoch's run outlives the manifest's list of it. Late retries and look-ups need it.
         let runs = epochs.iter().filter_map(|it| it.run);
         let mut tables: Vec<Table> = manifest.tables().chain(indexes).chain(runs).collect();
@@ -208,7 +208,7 @@ pub(super) fn epochs_left_to_archive(
     for (nth, epoch) in manifest.epochs.iter().enumerate().skip(archived).rev() {
         let segments = epoch.segments(source.store());
         let read = segments.map_err(|it| source.explain(it)).and_then(|it| {
-            let indexes = it.iter().map(|it| it.table);
+            let indexes = it.iter().flat_map(SegmentIndex::tables);
             read_tables(source, host, indexes.chain([epoch.table]).chain(epoch.run))
         });
         if super::unless_missing(read)?.is_none() {

@@ -209,7 +209,7 @@ impl Held {
             }
             tables.extend([epoch.table].into_iter().chain(epoch.run));
         }
-        tables.extend(segments.iter().map(|it| it.table));
+        tables.extend(segments.iter().flat_map(SegmentIndex::tables));
         tables.sort_by_key(|it| it.name);
         tables.dedup();
         let mut extents = Extent::of_tables(source, tables);

@@ -137,7 +137,11 @@ impl<'a> Replay<'a> {
             replay.replay_without_tables(epoch, host)?;
             let segments = epoch.segments(&replay.replayer.store);
             let segments = segments.map_err(|it| check.source.explain(it))?;
-            for table in segments.iter().map(|it| it.table).chain([epoch.table]) {
+            for table in segments
+                .iter()
+                .flat_map(SegmentIndex::tables)
+                .chain([epoch.table])
+            {
                 uploaded += replay.upload_lacking(table)?;
             }
             if let Some(run) =

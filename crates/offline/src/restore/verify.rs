@@ -163,7 +163,10 @@ impl ArchiveCheck {
         let segments = checked.note(segments)?;
         let mut unindexed = Vec::from_iter(segments.is_none().then_some((epoch.start, epoch.end)));
         let segments = segments.unwrap_or_default();
-        let tables = segments.iter().map(|it| it.table).chain(epoch.run);
+        let tables = segments
+            .iter()
+            .flat_map(SegmentIndex::tables)
+            .chain(epoch.run);
         self.read(&Extent::of_tables(source, tables), host, &mut checked)?;
         let is_indexed = |segment: &SegmentIndex| {
             let index = Address::Table(segment.table.name, 0);

@@ -116,7 +116,9 @@ impl FileGc {
             wanted
                 .iter()
                 .any(|&(segments, horizon_epochs)| match name.kind {
-                    TableKind::Run if name.first / geometry.epoch_segments() < horizon_epochs => {
+                    TableKind::Run | TableKind::Keys
+                        if name.first / geometry.epoch_segments() < horizon_epochs =>
+                    {
                         false
                     }
                     TableKind::KeptIds => schedule::is_kept_run_needed(
@@ -212,6 +214,7 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
         TableKind::KeptIds => {
             schedule::is_kept_run_needed(&(name.first..name.end), horizon_epochs, geometry)
         }
+        TableKind::Keys => name.first / geometry.epoch_segments() >= horizon_epochs,
         TableKind::Run => {
             name.first / geometry.epoch_segments() >= horizon_epochs
                 && schedule::is_needed(&(name.first..name.end), checkpoints.segments(), geometry)
@@ -220,15 +223,16 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
             name.end > checkpoints.segments()
         }
     };
-    let is_previous = previous.is_some_and(|manifest| lists(manifest, name));
-    !(may_be_listed || checkpoints.is_in_use(name) || is_previous)
+    let is_previous = || previous.is_some_and(|manifest| lists(manifest, name));
+    !(may_be_listed || checkpoints.is_in_use(name) || is_previous())
 }
 
-/// Whether a table (an index run, a snapshot or a manifest) may belong to the checkpoint that
+/// Whether a table (an index run, a key table, a snapshot or a manifest) may belong to the checkpoint that
 /// covers `segments` segments.
 fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
     match name.kind {
         TableKind::Run => schedule::is_listed(&(name.first..name.end), segments, geometry),
+        TableKind::Keys => name.end <= segments,
         _ => name.end == segments,
     }
 }

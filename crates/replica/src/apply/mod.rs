@@ -109,7 +109,7 @@ fn lists(manifest: &Manifest, name: TableName) -> bool {
         TableKind::SegmentIndex | TableKind::Epoch => {
             name.end <= segments_in(Some(manifest.checkpoint))
         }
-        _ => tables_of(manifest).any(|table| table.name == name),
+        _ => manifest.lists(name),
     }
 }
 
@@ -252,27 +252,49 @@ impl CheckpointSet {
     }
 
     /// Whether a block is now kept only in the archive. That is true of history below the prune
-    /// floor, and of an index run whose IDs have left the ID window.
+    /// floor, and of an index run or a key table whose IDs have left the ID window.
     pub fn is_pruned(&self, address: Address) -> bool {
         let is_old_run = |name: TableName| {
-            let is_it = |epoch: &Epoch| epoch.run.is_some_and(|run| run.name == name);
+            let has_it = |run: Table| match name.kind {
+                TableKind::Keys => (run.name.first..run.name.end).contains(&name.first),
+                _ => run.name == name,
+            };
+            let is_it = |epoch: &Epoch| epoch.run.is_some_and(has_it);
             !self
                 .state_machine()
                 .is_some_and(|state_machine| state_machine.needs(name))
                 && self.epochs().iter().rev().any(is_it)
         };
-        let is_kept = |name: TableName| self.old_runs().any(|run| run.name == name);
         self.floor.covers(address)
-            || matches!(address, Address::Table(name, _) if is_old_run(name) && !is_kept(name))
+            || matches!(address, Address::Table(name, _) if is_old_run(name) && !self.is_among_old_runs(name))
     }
 
-    /// The index runs that must stay on the disk even after their IDs have left the ID window. A
-    /// ledger that was restored with all its history may have no archive to keep them, so it
+    /// The index runs and key tables that must stay on the disk even after their IDs have left the ID window.
+    /// A ledger that was restored with all its history may have no archive to keep them, so it
     /// keeps, scrubs and repairs them like any other table.
     fn old_runs(&self) -> impl Iterator<Item = Table> {
-        let has_all = self.is_self_contained && self.floor == PruneFloor::default();
-        let epochs = if has_all { self.epochs() } else { &[] };
-        epochs.iter().filter_map(|epoch| epoch.run)
+        let (epochs, segments) = self.self_contained_history();
+        let runs = epochs.iter().filter_map(|epoch| epoch.run);
+        runs.chain(segments.iter().filter_map(|segment| segment.keys))
+    }
+
+    /// Whether one of [`Self::old_runs`] has this name.
+    fn is_among_old_runs(&self, name: TableName) -> bool {
+        let (epochs, segments) = self.self_contained_history();
+        let is_it = |table: Option<Table>| table.is_some_and(|it| it.name == name);
+        match name.kind {
+            TableKind::Run => epochs.iter().any(|epoch| is_it(epoch.run)),
+            TableKind::Keys => is_it(segments.get(name.first as usize).and_then(|it| it.keys)),
+            _ => false,
+        }
+    }
+
+    /// All the epochs and segments, if no archive has them and none is pruned. Otherwise none.
+    fn self_contained_history(&self) -> (&[Epoch], &[SegmentIndex]) {
+        match self.is_self_contained && self.floor == PruneFloor::default() {
+            true => (self.epochs(), self.history()),
+            false => (&[], &[]),
+        }
     }
 
     fn raise_floor(&mut self, floor: PruneFloor) {
@@ -337,7 +359,7 @@ impl CheckpointSet {
         self.current
             .is_some_and(|checkpoint| checkpoint.manifest.name == name)
             || name.kind == TableKind::Epoch && name.end <= self.segments()
-            || name.kind == TableKind::Run && self.old_runs().any(|run| run.name == name)
+            || self.is_among_old_runs(name)
             || self
                 .manifest()
                 .is_some_and(|manifest| lists(manifest, name))

@@ -495,7 +495,7 @@ fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint
         .as_ref()
         .filter(|_| checkpoints.has_whole_checkpoint());
     // A run that has left the ID window is in no manifest's list, but is older than the manifest.
-    let is_old_run = checkpoints.old_runs().any(|run| run.name == name);
+    let is_old_run = checkpoints.is_among_old_runs(name);
     current
         .into_iter()
         .chain(&manifests.previous)

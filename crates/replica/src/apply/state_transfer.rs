@@ -163,8 +163,15 @@ impl StateTransfer {
             return;
         }
         if self.tables.is_empty() {
-            let is_wanted =
-                |table: &Table| !floor.covers_table(table.name) && !self.whole.contains(table);
+            self.whole.sort_by_key(|it| (it.name, it.root.0));
+            let is_whole = |table: &Table| {
+                let wanted = (table.name, table.root.0);
+                let found = self
+                    .whole
+                    .binary_search_by_key(&wanted, |it| (it.name, it.root.0));
+                found.is_ok()
+            };
+            let is_wanted = |table: &Table| !floor.covers_table(table.name) && !is_whole(table);
             self.tables = tables_of(manifest).filter(is_wanted).collect();
             self.tables.reverse();
         }

@@ -14,7 +14,7 @@ use mendlog_archive::{Archive, BucketId, EpochMarker, Miss, Outage, OutageCause,
 use mendlog_base::ReplicaId;
 use mendlog_datadir::walk::last_block;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, Unparsed};
-use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
+use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table, TableKind};
 
 use super::ReplicaContext;
 
@@ -112,7 +112,12 @@ impl EpochContents {
     fn ranges(&self, tools: &Tools) -> Result<Vec<(Address, u64)>, Damage> {
         let Self { epoch, earlier, .. } = *self;
         let mut tables = vec![epoch.table];
-        tables.extend(epoch.segments(&tools.store)?.iter().map(|it| it.table));
+        tables.extend(
+            epoch
+                .segments(&tools.store)?
+                .iter()
+                .flat_map(SegmentIndex::tables),
+        );
         if self.is_marked {
             tables.extend(new_tables(tools, epoch.base, earlier)?.map(|it| it.0));
         }
@@ -441,7 +446,7 @@ fn new_tables(
         .filter(move |(table, _)| !done.contains(&(table.name, table.root))))
 }
 
-/// The tables that a checkpoint refers to, other than its epoch tables and segment indexes. Each
+/// The tables that a checkpoint refers to, other than its epoch tables and its segments' tables. Each
 /// epoch's merged index run is included, paired with its epoch. Such a run is written long after
 /// its epoch ends, so it is archived with the first base checkpoint that lists it.
 fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
@@ -458,17 +463,20 @@ fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
             .get(epoch)
             .is_some_and(|epoch| epoch.run == Some(*table))
     };
-    let own = manifest.tables().filter(|table| !is_compacted_run(table));
+    let is_own = |table: &Table| table.name.kind != TableKind::Keys && !is_compacted_run(table);
+    let own = manifest.tables().filter(is_own);
     own.map(|table| (table, None))
         .chain(compacted_runs)
         .collect()
 }
 
-/// The steps that check an epoch's table, its segment indexes and its log.
+/// The steps that check an epoch's table, its segments' tables and its log.
 fn list_epoch(tools: &Tools, epoch: &Epoch) -> Result<Vec<Task>, Damage> {
     let mut tasks: Vec<Task> = table_tasks(tools, epoch.table, Some(*epoch)).collect();
     for segment in epoch.segments(&tools.store)? {
-        tasks.extend(table_tasks(tools, segment.table, Some(*epoch)));
+        for table in segment.tables() {
+            tasks.extend(table_tasks(tools, table, Some(*epoch)));
+        }
         let log = parts(
             tools.archive.part_blocks(),
             segment.start.blocks..segment.end.blocks,

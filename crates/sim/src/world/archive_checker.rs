@@ -219,7 +219,8 @@ impl World {
             epoch
                 .segments(store)?
                 .iter()
-                .try_for_each(|segment| read(segment.table))?;
+                .flat_map(|segment| segment.tables())
+                .try_for_each(read)?;
             let log =
                 &self.truth.committed()[epoch.start.blocks as usize..epoch.end.blocks as usize];
             store.read_all(

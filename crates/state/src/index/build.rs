@@ -7,15 +7,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use mendlog_base::{Level, Position, Timestamp};
-use mendlog_store::{Damage, Fault, Geometry, Store, TableKind, TableName, TableWriter};
+use mendlog_store::{Fault, Geometry, Store, Table, TableKind, TableName, TableWriter};
 
-use super::directory::Membership;
-use super::input::{Input, Partition, STEP_PAIRS, Totals};
+use super::directory::{Membership, Part};
+use super::hint;
+use super::input::{Input, Partition, Sources, Totals};
 use super::key::{Pair, Sorter};
+use super::layout::{Form, Shape};
 use super::run::STEP_LEAVES;
-use super::summary::{BuiltSummary, SummaryBuilder};
+use super::summary::{Bloom, BuiltSummary, Summary, SummaryBuilder};
 use super::timely::Timeliness;
-use super::{AnyBankKey, Directories, KeptKeys, Key, Memtable, Run};
+use super::{AnyBankKey, Directories, KeptKeys, Key, Memtable, Run, key_table_name};
 use crate::{BoxedWork, work};
 
 /// How many buckets of a directory one step rewrites: one shard, in the standard geometry.
@@ -25,7 +27,8 @@ const STEP_BUCKETS: usize = 1 << 18;
 pub struct Flush {
     /// The segment's number.
     pub segment: u32,
-    /// The ledger's level at the segment's end, which determines the run's layout.
+    /// The level whose layout the run has. That is the ledger's at the segment's end, but below 6
+    /// unless the segment's epoch began at level 6.
     pub level: Level,
     /// The log's time at the segment's start and end.
     pub times: RangeInclusive<Timestamp>,
@@ -83,17 +86,20 @@ impl Flush {
 impl Run {
     /// Flushes one segment's memtable as a run.
     pub fn write(store: &Store, directories: &Directories, flush: Flush) -> BoxedWork<Self> {
-        let name = TableName {
-            kind: TableKind::Run,
-            first: flush.segment,
-            end: flush.segment.saturating_add(1),
-        };
+        let mut name = key_table_name(flush.segment);
+        let mut form = Form::KeyTable;
+        if flush.level < Level::V6 {
+            name.kind = TableKind::Run;
+            form = Form::Plain;
+        }
         let timeliness = flush.timeliness(store.geometry());
         let partition = Box::new(Partition::new(flush.memtable, timeliness));
         let store = store.clone();
         let membership = directories.admit(name);
-        work::then(partition, move |(input, totals)| {
-            build(&store, name, membership, input, totals)
+        work::then(partition, move |(pieces, mut totals)| {
+            totals.shape = totals.shape.in_form(form, u64::BITS);
+            let summary = summary_of(&store, name, totals);
+            build(&store, name, membership, pieces, summary)
         })
     }
 
@@ -109,46 +115,96 @@ impl Run {
             .zip(runs.last())
             .expect("a compaction has inputs");
         let name = TableName {
+            kind: TableKind::Run,
+            first: first.segments().start,
             end: last.segments().end,
-            ..first.table.name
         };
-        Self::merge(store, directories, name, runs)
+        if runs.iter().any(|it| it.shape().form == Form::Plain) {
+            return Self::merge(store, directories, name, runs);
+        }
+        let format = hint::HintFormat::of(name, store.geometry());
+        let mut totals = Totals::of(&runs);
+        totals.shape = totals.shape.in_form(Form::Hints, format.bits());
+        let mut summary = summary_of(store, name, totals);
+        summary.key_tables = runs.iter().flat_map(Self::pair_tables).collect();
+        let hints = Sources::hints_of(&runs, format);
+        build(store, name, directories.admit(name), hints, summary)
     }
 
-    /// Merges runs into the table `name`. Of a run's [`kept_part`](Self::kept_part), only the kept
-    /// keys are taken.
+    /// Merges the pairs of runs into the plain run `name`. Of a run's [`kept_part`](Self::kept_part),
+    /// only the kept keys are taken.
     pub(crate) fn merge(
         store: &Store,
         directories: &Directories,
         name: TableName,
         runs: Vec<Self>,
     ) -> BoxedWork<Self> {
-        let totals = Totals::of(&runs);
-        build(
-            store,
-            name,
-            directories.admit(name),
-            Input::of(&runs),
-            totals,
-        )
+        let summary = summary_of(store, name, Totals::of(&runs));
+        let pairs = Sources::pairs_of(&runs);
+        build(store, name, directories.admit(name), pairs, summary)
     }
 }
 
-/// Writes a run, and then adds it to its directory.
-fn build(
-    store: &Store,
-    name: TableName,
-    membership: Membership,
-    input: Input,
-    totals: Totals,
-) -> BoxedWork<Run> {
-    let summary = SummaryBuilder::new(
+fn summary_of(store: &Store, name: TableName, totals: Totals) -> SummaryBuilder {
+    SummaryBuilder::new(
         name,
         store.geometry(),
         totals.shape,
         totals.timely_keys,
         totals.ranges.finish(),
-    );
+    )
+}
+
+/// What the first leaves of a run hold: a pair or a hint.
+trait Item: Sized + Send {
+    /// Sorts a piece, and drops repeats.
+    fn sort(items: &mut Vec<Self>, sorter: &mut Sorter);
+
+    /// See [`Shape::next_leaf`].
+    fn next_leaf(items: &[Self], shape: Shape, are_last: bool) -> Option<(usize, Vec<u8>)>;
+
+    /// Adds the items of a leaf to the summary.
+    fn summarize(leaf: &[Self], summary: &mut SummaryBuilder);
+}
+
+impl Item for Pair {
+    fn sort(pairs: &mut Vec<Self>, sorter: &mut Sorter) {
+        sorter.sort(pairs);
+        pairs.dedup_by_key(|pair| pair.key());
+    }
+
+    fn next_leaf(pairs: &[Self], shape: Shape, are_last: bool) -> Option<(usize, Vec<u8>)> {
+        shape.next_leaf(pairs, are_last)
+    }
+
+    fn summarize(leaf: &[Self], summary: &mut SummaryBuilder) {
+        summary.add_leaf(leaf);
+    }
+}
+
+impl Item for u64 {
+    /// Hints from different inputs differ in their segments, so there are no repeats.
+    fn sort(hints: &mut Vec<Self>, _: &mut Sorter) {
+        hints.sort();
+    }
+
+    fn next_leaf(hints: &[Self], shape: Shape, are_last: bool) -> Option<(usize, Vec<u8>)> {
+        hint::next_leaf(hints, shape.low_bytes, are_last)
+    }
+
+    fn summarize(leaf: &[Self], summary: &mut SummaryBuilder) {
+        summary.add_leaf_of_hints(leaf);
+    }
+}
+
+/// Writes a run, and then adds it to its directory.
+fn build<I: Input<Item: Item>>(
+    store: &Store,
+    name: TableName,
+    membership: Membership,
+    input: I,
+    summary: SummaryBuilder,
+) -> BoxedWork<Run> {
     let mut merge = Some(Merge {
         store: store.clone(),
         input,
@@ -166,51 +222,42 @@ fn build(
     })
 }
 
-/// Writes the leaves of pairs.
-struct Merge {
+/// Writes the leaves of pairs or hints.
+struct Merge<I: Input> {
     store: Store,
-    input: Input,
+    input: I,
     writer: TableWriter,
-    /// Merged pairs that do not fill a leaf yet, in order.
-    pending: Vec<Pair>,
+    /// Merged items that do not fill a leaf yet, in order.
+    pending: Vec<I::Item>,
     sorter: Sorter,
     summary: SummaryBuilder,
 }
 
-impl Merge {
-    /// Merges one step's worth of pairs. Returns whether they were the last.
+impl<I: Input<Item: Item>> Merge<I> {
+    /// Merges one step's worth of items. Returns whether they were the last.
     fn step(&mut self) -> Result<bool, Fault> {
         drain_if_half_full(&mut self.writer)?;
-        let end = self.summary.shape.keys + STEP_PAIRS;
-        for _ in 0..Input::MOST_PIECES_PER_STEP {
-            if self.merge_piece()? {
+        let mut leaves = 0;
+        while leaves < STEP_LEAVES {
+            let is_last = (self.input).next_piece(&self.store, &mut self.pending, &mut leaves)?;
+            self.write_pending(is_last);
+            if is_last {
                 return Ok(true);
-            }
-            if self.summary.shape.keys >= end {
-                break;
             }
         }
         Ok(false)
     }
 
-    fn merge_piece(&mut self) -> Result<bool, Damage> {
-        let is_last = self.input.next_piece(&self.store, &mut self.pending)?;
-        self.sorter.sort(&mut self.pending);
-        self.pending.dedup_by_key(|pair| pair.key());
-
+    fn write_pending(&mut self, are_last: bool) {
+        Item::sort(&mut self.pending, &mut self.sorter);
+        let mut done = 0;
         let shape = self.summary.shape;
-        let left = if is_last {
-            0
-        } else {
-            self.pending.len() % shape.leaf_pairs()
-        };
-        let count = self.pending.len() - left;
-        for pairs in self.pending[..count].chunks(shape.leaf_pairs()) {
-            self.writer.push(&shape.encode(pairs));
-            self.summary.add_leaf(pairs);
+        while let Some((count, body)) = Item::next_leaf(&self.pending[done..], shape, are_last) {
+            self.writer.push(&body);
+            Item::summarize(&self.pending[done..done + count], &mut self.summary);
+            done += count;
         }
-        self.pending.drain(..count);
-        Ok(is_last)
+        self.pending.drain(..done);
     }
 }
 
@@ -230,16 +277,26 @@ pub(super) fn finish(mut writer: TableWriter, built: BuiltSummary) -> BoxedWork<
         writer: encoder,
     } = built;
     let mut encoder = Some(encoder);
-    let mut written = None;
-    let mut parts = parts.into_iter().enumerate();
-    work::steps(move || {
+    let writing = work::steps(move || {
         drain_if_half_full(&mut writer)?;
         encoder.take_if(|it| (0..STEP_LEAVES).any(|_| it.write_leaf(&mut writer)));
-        let table = match written {
-            _ if encoder.is_some() => return Ok(None),
-            Some(table) => table,
-            None => *written.insert(writer.finish()?),
-        };
+        match encoder {
+            Some(_) => Ok(None),
+            None => Ok(Some(writer.finish()?)),
+        }
+    });
+    work::then(writing, |table| enlist(table, summary, bloom, parts))
+}
+
+/// Adds a written run to its directory.
+pub(super) fn enlist(
+    table: Table,
+    summary: Arc<Summary>,
+    bloom: Bloom,
+    parts: Vec<Part>,
+) -> BoxedWork<Run> {
+    let mut parts = parts.into_iter().enumerate();
+    work::steps(move || {
         let membership = &summary.membership;
         let mut rewritten = 0;
         while rewritten < STEP_BUCKETS

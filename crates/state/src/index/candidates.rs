@@ -46,14 +46,15 @@ pub(super) fn candidates(runs: &[&Run], keys: &[Key]) -> Vec<Candidate> {
 }
 
 fn in_directories(runs: &[&Run], keys: &[Key], found: &mut Vec<Candidate>) {
-    let mut probed: Vec<&Arc<Directory>> = Vec::new();
+    let mut probed: Vec<(*const Directory, u64)> = Vec::new();
     for run in runs.iter().filter(|it| it.summary.header.part_words > 0) {
         let directory = &run.summary.membership.directory;
-        if probed.iter().any(|it| Arc::ptr_eq(it, directory)) {
+        let mask = run.fingerprint_mask();
+        if probed.contains(&(Arc::as_ptr(directory), mask)) {
             continue;
         }
-        probed.push(directory);
-        directory.probe_all(keys, |key, member| {
+        probed.push((Arc::as_ptr(directory), mask));
+        directory.probe_all(keys, mask, |key, member| {
             let run = runs
                 .iter()
                 .rposition(|it| it.summary.membership.id() == member);
@@ -97,9 +98,10 @@ fn in_ranges(runs: &[&Run], keys: &[Key], found: &mut Vec<Candidate>) {
         within.extend(&closings);
         within.retain(|&key| ranges.contains(keys[key].stamp()));
         if let Some(filter) = &run.bloom {
-            let line = |key: usize| &filter[bloom::line_of(keys[key], filter.len())..];
+            let stored = |key: usize| run.filter_key(keys[key]);
+            let line = |key: usize| &filter[bloom::line_of(stored(key), filter.len())..];
             Burst::of(|burst| within.iter().for_each(|&key| burst.add(&line(key)[0])));
-            within.retain(|&key| bloom::passes(line(key), keys[key]));
+            within.retain(|&key| bloom::passes(line(key), stored(key)));
         }
         found.extend(within.drain(..).map(|key| Candidate {
             run: nth,
@@ -120,16 +122,15 @@ fn in_ribbon_filters(runs: &[&Run], keys: &[Key], found: &mut Vec<Candidate>) {
         if !run.shape().is_level_4 {
             filter.probe_all(keys, |key| found.push(Candidate::new(nth, key)));
         } else if !for_queries.is_empty() {
-            filter.probe_all(&for_queries, |key| {
-                found.push(Candidate::new(nth, indexes[key]))
-            });
+            let stored = Vec::from_iter(for_queries.iter().map(|&key| run.filter_key(key)));
+            filter.probe_all(&stored, |key| found.push(Candidate::new(nth, indexes[key])));
         }
     }
 }
 
 /// Rules candidates out by the Bloom filters that are on disk, if there are many such.
 ///
-/// A block of the filter costs as much to read as the key's leaf. But the filter is a sixteenth of
+/// A block of the filter costs as much to read as the key's leaf. But the filter is a fraction of
 /// the size of the leaves, so a backlog of old IDs soon has all of it in the page cache.
 pub(super) fn apply_filters_on_disk(
     store: &Store,
@@ -141,9 +142,11 @@ pub(super) fn apply_filters_on_disk(
     if candidates.iter().filter(|it| it.is_unfiltered).count() < MANY {
         return Ok(());
     }
+    let stored = |it: &Candidate| runs[it.run].filter_key(keys[it.key]);
     let line_of = |it: &Candidate| {
-        let words = bloom::word_count(runs[it.run].summary.header.timely_keys);
-        let start = bloom::line_of(keys[it.key], words);
+        let header = &runs[it.run].summary.header;
+        let words = bloom::word_count(header.timely_keys);
+        let start = header.key_table_words + bloom::line_of(stored(it), words);
         start..start + bloom::LINE_WORDS
     };
     let leaf_of = |it: &Candidate| {
@@ -165,7 +168,7 @@ pub(super) fn apply_filters_on_disk(
             for it in group {
                 let header = &runs[it.run].summary.header;
                 let line: Vec<u64> = header.words_in(&leaf, line_of(it))?.collect();
-                candidates.extend(bloom::passes(&line, keys[it.key]).then_some(*it));
+                candidates.extend(bloom::passes(&line, stored(it)).then_some(*it));
             }
         }
     }

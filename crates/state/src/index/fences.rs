@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::key::{Key, scale};
+use super::key::scale;
 use super::near_linear::NearLinear;
 
 /// The first key of each leaf of pairs, rounded so that it takes two bytes.
@@ -16,22 +16,36 @@ pub(super) struct Fences {
 impl Fences {
     /// Rounds the high words of the leaves' first keys.
     pub(super) fn new(highs: &[u64]) -> Self {
-        // Random keys put a fence about sqrt(leaves) / 28 leaves from its even place. These steps
-        // are the finest that leave two bytes room for ten times that.
-        let steps = (90_000 * (highs.len() as u64).isqrt()).min(u32::MAX.into());
+        let steps = Self::steps(highs.len());
         let rounded: Vec<u32> = highs.iter().map(|&it| scale(it, steps) as u32).collect();
-        let mut distances = vec![0; highs.len()];
+        Self::from_rounded(&rounded)
+    }
+
+    /// Random keys put a fence about sqrt(leaves) / 28 leaves from its even place. These steps are the
+    /// finest that leave two bytes room for ten times that.
+    fn steps(leaves: usize) -> u64 {
+        (90_000 * (leaves as u64).isqrt()).min(u32::MAX.into())
+    }
+
+    /// The inverse of [`Self::rounded`].
+    pub(super) fn from_rounded(rounded: &[u32]) -> Self {
+        let mut distances = vec![0; rounded.len()];
         Self {
-            steps,
-            line: NearLinear::encode(&rounded, &mut distances),
+            steps: Self::steps(rounded.len()),
+            line: NearLinear::encode(rounded, &mut distances),
             distances,
         }
     }
 
-    /// Returns the leaves that could hold `key`. There are several if it rounds to a fence's value,
-    /// as one key in 70 does in the run of an epoch.
-    pub(super) fn leaves_for(&self, key: Key) -> Range<usize> {
-        let value = scale(key.high, self.steps) as u32;
+    /// Each leaf's rounded first key.
+    pub(super) fn rounded(&self) -> impl Iterator<Item = u32> {
+        (0..self.distances.len()).map(|nth| self.line.get(&self.distances, nth))
+    }
+
+    /// Returns the leaves that could hold a key with this high word. There are several if it rounds to
+    /// a fence's value, as one key in 70 does in the run of an epoch.
+    pub(super) fn leaves_for(&self, high: u64) -> Range<usize> {
+        let value = scale(high, self.steps) as u32;
         let end = self.partition_point(|fence| fence <= value);
         if end > 0 && self.line.get(&self.distances, end - 1) < value {
             return end - 1..end;

@@ -11,6 +11,7 @@
 //! one leaf read are then enough to look the ID up, either for one bank or for all banks.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId, TransferName};
@@ -239,10 +240,11 @@ impl AnyBankKey {
         }
     }
 
-    /// Returns whether `key` matches. Only 96 bits of the ID's hash are compared, so the caller
-    /// must check the ID in the entry that the key leads to.
-    pub(super) fn matches(self, key: Key) -> bool {
-        key.without_bank() == self.last
+    /// The range of the matching keys, which may also have keys of other kinds. Only 96 bits of the
+    /// ID's hash count, so the caller must check the ID in the entry that a key leads to.
+    pub(super) fn keys(self) -> RangeInclusive<Key> {
+        let low = self.last.low & !BANK_BITS;
+        Key { low, ..self.last }..=self.last
     }
 }
 

@@ -1,12 +1,15 @@
-//! The on-disk layout of a run's first leaves, which hold its sorted key-position pairs. The
-//! [summary](super::summary_layout) follows them.
+//! The on-disk layout of a run's first leaves, which hold its sorted key-position pairs, or its
+//! [hints](super::hint). The [summary](super::summary_layout) follows them.
+
+use std::ops::RangeInclusive;
 
 use mendlog_base::Position;
 use mendlog_store::{BODY_SIZE, Block, Damage, Flaw};
 
+use super::hint::{HintFormat, hint_at};
 use super::key::{Key, Pair};
+use super::packed::{self, PackedLeaf};
 
-const KEY_BYTES: usize = 16;
 /// How many words a [`Shape`] is stored in.
 pub(super) const SHAPE_WORDS: usize = 3;
 /// Added to a run's count of keys, to say that some pair [is kept](Pair::is_kept). No key is kept
@@ -14,6 +17,8 @@ pub(super) const SHAPE_WORDS: usize = 3;
 const HAS_KEPT: u64 = 1 << 63;
 /// Added to a run's count of keys, to say that the run has the layout of level 4.
 const IS_LEVEL_4: u64 = 1 << 62;
+/// A run's [`Form`] is added to its count of keys in the two bits from this one on.
+const FORM_SHIFT: u32 = 60;
 
 /// The combinations of flags that a pair can have at level 4: its kind, plus 4 if it is kept, or 8 if
 /// it is timely. A pair stores an index into this list, which saves a byte in the run of an epoch.
@@ -31,6 +36,18 @@ pub(super) fn garbled(block: &Block) -> Damage {
     }
 }
 
+/// What a run's first leaves hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Form {
+    /// Pairs of a fixed size, as in every run from below level 6, and every run of kept IDs.
+    #[default]
+    Plain = 0,
+    /// One segment's pairs, [packed](super::packed).
+    KeyTable = 1,
+    /// Packed hints.
+    Hints = 2,
+}
+
 /// A run's key count, and the range of log positions that its keys map to. Together these determine
 /// the run's layout on disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +59,10 @@ pub(super) struct Shape {
     pub(super) has_kept: bool,
     /// Whether the run has the layout of level 4. Joining shapes does not set it.
     pub(super) is_level_4: bool,
+    pub(super) form: Form,
+    /// Unless the form is plain, how many leaves hold pairs or hints, and their [`packed::low_bytes`].
+    pub(super) packed_leaves: usize,
+    pub(super) low_bytes: u8,
 }
 
 impl Shape {
@@ -52,7 +73,7 @@ impl Shape {
             earliest: pair.position().0,
             latest: pair.position().0,
             has_kept: pair.is_kept(),
-            is_level_4: false,
+            ..Self::default()
         }
     }
 
@@ -66,40 +87,83 @@ impl Shape {
                 earliest: self.earliest.min(other.earliest),
                 latest: self.latest.max(other.latest),
                 has_kept: self.has_kept || other.has_kept,
-                is_level_4: self.is_level_4,
+                ..self
             },
         }
     }
 
-    /// Reads the shape from any leaf of the summary.
-    pub(super) fn read(leaf: &Block) -> Result<Self, Damage> {
-        let [keys, earliest, latest] =
-            words(leaf.body().get(..8 * SHAPE_WORDS).ok_or(garbled(leaf))?);
-        let has_kept = keys & HAS_KEPT != 0;
-        let is_level_4 = keys & IS_LEVEL_4 != 0;
-        let keys = keys & !(HAS_KEPT | IS_LEVEL_4);
-        let sane = keys < 1 << 40 && earliest <= latest && latest <= Pair::LAST_POSITION;
-        sane.then_some(Self {
-            keys: keys as usize,
-            earliest,
-            latest,
-            has_kept,
-            is_level_4,
-        })
-        .ok_or(garbled(leaf))
+    /// Returns the shape with another form, for a table of about as many keys whose first words have
+    /// `bits` bits.
+    pub(super) fn in_form(self, form: Form, bits: u32) -> Self {
+        let low_bytes = match form {
+            Form::Plain => 0,
+            _ => packed::low_bytes(bits, self.keys),
+        };
+        Self {
+            form,
+            packed_leaves: 0,
+            low_bytes,
+            ..self
+        }
     }
 
-    /// The inverse of [`Self::read`].
+    /// The inverse of [`Self::to_words`] and [`Self::packing_word`]. A plain run has no `packing`.
+    pub(super) fn from_words(words: [u64; SHAPE_WORDS], packing: u64) -> Option<Self> {
+        let [keys, earliest, latest] = words;
+        let forms = [Form::Plain, Form::KeyTable, Form::Hints];
+        let form = *forms.get((keys >> FORM_SHIFT & 3) as usize)?;
+        let packing = if form == Form::Plain { 0 } else { packing };
+        let shape = Self {
+            keys: (keys & ((1 << FORM_SHIFT) - 1)) as usize,
+            earliest,
+            latest,
+            has_kept: keys & HAS_KEPT != 0,
+            is_level_4: keys & IS_LEVEL_4 != 0,
+            form,
+            packed_leaves: (packing >> 8) as usize,
+            low_bytes: packing as u8,
+        };
+        let is_packed_sanely = shape.is_level_4
+            && (1..=8).contains(&shape.low_bytes)
+            && shape.packed_leaves <= shape.keys
+            && shape.keys / BODY_SIZE <= shape.packed_leaves;
+        let is_sane = shape.keys < 1 << 40 && earliest <= latest && latest <= Pair::LAST_POSITION;
+        (is_sane && (form == Form::Plain || is_packed_sanely)).then_some(shape)
+    }
+
+    /// The words that every run's header begins with.
     pub(super) fn to_words(self) -> [u64; SHAPE_WORDS] {
         let flags = u64::from(self.has_kept) * HAS_KEPT + u64::from(self.is_level_4) * IS_LEVEL_4;
+        let flags = flags | (self.form as u64) << FORM_SHIFT;
         [self.keys as u64 | flags, self.earliest, self.latest]
     }
 
-    /// Returns the encoded size of a pair, in bytes: the key's 128 bits, and the fewest bytes that
-    /// hold its flags and its position relative to `earliest`.
-    fn pair_bytes(self) -> usize {
+    /// The word that a run also has unless it is plain.
+    pub(super) fn packing_word(self) -> u64 {
+        (self.packed_leaves as u64) << 8 | u64::from(self.low_bytes)
+    }
+
+    /// The fewest bytes that hold a pair's flags, and its position relative to `earliest`.
+    fn value_bytes(self) -> usize {
         let highest = (self.latest - self.earliest + 1) * self.flag_count() - 1;
-        KEY_BYTES + (highest.ilog2() / 8 + 1) as usize
+        (highest.ilog2() / 8 + 1) as usize
+    }
+
+    /// How many bytes of a key's high word are stored with each pair.
+    #[inline]
+    fn high_bytes(self) -> usize {
+        match self.form {
+            Form::Plain => 8,
+            _ => self.low_bytes.into(),
+        }
+    }
+
+    /// How many bytes are stored for each pair or hint, apart from a packed leaf's bitmap.
+    pub(super) fn item_bytes(self) -> usize {
+        match self.form {
+            Form::Hints => self.low_bytes.into(),
+            _ => self.high_bytes() + 8 + self.value_bytes(),
+        }
     }
 
     /// How many of [`FLAGS`] the run can have.
@@ -112,95 +176,202 @@ impl Shape {
         }
     }
 
-    /// Returns how many pairs fit in a leaf.
+    /// About how many pairs or hints fit in a leaf. For a plain run it is exact.
     pub(super) fn leaf_pairs(self) -> usize {
-        BODY_SIZE / self.pair_bytes()
+        BODY_SIZE / self.item_bytes()
     }
 
-    /// How many leaves hold pairs.
+    /// How many leaves hold pairs or hints.
     pub(super) fn pair_leaves(self) -> usize {
-        self.keys.div_ceil(self.leaf_pairs())
+        match self.form {
+            Form::Plain => self.keys.div_ceil(self.leaf_pairs()),
+            _ => self.packed_leaves,
+        }
     }
 
-    /// Encodes one leaf of pairs.
-    pub(super) fn encode(self, pairs: &[Pair]) -> Vec<u8> {
-        let size = self.pair_bytes();
-        // Write each pair as three whole words, which is faster than a copy of variable length. The
-        // next pair overwrites the excess bytes.
-        let mut body = vec![0; pairs.len() * size + size_of::<Pair>()];
-        for (nth, pair) in pairs.iter().enumerate() {
+    /// Encodes the leaf that sorted `pairs` begin with. Returns how many it has, and its body, unless
+    /// it would have them all and more may follow.
+    pub(super) fn next_leaf(self, pairs: &[Pair], are_last: bool) -> Option<(usize, Vec<u8>)> {
+        let size = self.item_bytes();
+        let top = |pair: &Pair| packed::top_of(pair.key().high, self.low_bytes);
+        let count = match self.form {
+            Form::Plain => pairs.len().min(self.leaf_pairs()),
+            _ => packed::fitting(pairs, size, top),
+        };
+        if count == 0 || count == pairs.len() && !are_last {
+            return None;
+        }
+        // Write each field as a whole word, which is faster than a copy of variable length. The next
+        // field overwrites the excess bytes.
+        let high_bytes = self.high_bytes();
+        let flag_count = self.flag_count();
+        let put = |pair: &Pair, bytes: &mut [u8]| {
             let key = pair.key();
             let flags =
                 u8::from(pair.is_timely()) << 3 | u8::from(pair.is_kept()) << 2 | key.kind();
-            let tail = (pair.position().0 - self.earliest) * self.flag_count()
+            let value = (pair.position().0 - self.earliest) * flag_count
                 + u64::from(FLAGS_INDEX[usize::from(flags)]);
-            let bytes = [key.high, key.low, tail].map(u64::to_le_bytes);
-            body[nth * size..][..size_of::<Pair>()].copy_from_slice(bytes.as_flattened());
+            bytes[..8].copy_from_slice(&key.high.to_le_bytes());
+            let rest = [key.low, value].map(u64::to_le_bytes);
+            bytes[high_bytes..][..16].copy_from_slice(rest.as_flattened());
+        };
+        if self.form != Form::Plain {
+            return Some((count, packed::encode(&pairs[..count], size, top, put)));
         }
-        body.truncate(pairs.len() * size);
-        body
+        let mut body = vec![0; count * size + 8];
+        for (nth, pair) in pairs[..count].iter().enumerate() {
+            put(pair, &mut body[nth * size..]);
+        }
+        body.truncate(count * size);
+        Some((count, body))
     }
 
-    /// Returns the pairs in a leaf, after checking that it has the expected length.
-    pub(super) fn pairs(self, leaf: &Block) -> Result<Pairs<'_>, Damage> {
-        let before = leaf.address().index() as usize * self.leaf_pairs();
-        let len = self.keys.saturating_sub(before).min(self.leaf_pairs());
-        let size = self.pair_bytes();
-        let pairs = Pairs {
-            leaf,
-            shape: self,
-            len,
-            size,
+    /// Makes a pair from its stored fields, and says whether a replica could have written it.
+    #[inline(always)]
+    fn pair(self, high: u64, low: u64, value: u64) -> (Pair, bool) {
+        // Each branch divides by a constant, which needs no division instruction.
+        let offset = match self.is_level_4 {
+            true => value / FLAGS.len() as u64,
+            false => value / 4,
         };
-        (len > 0 && leaf.body().len() == len * size)
-            .then_some(pairs)
-            .ok_or(garbled(leaf))
+        let flags = FLAGS[(value - offset * self.flag_count()) as usize];
+        let position = self.earliest + offset;
+        let pair = Pair::new(Key::from_parts(high, low, flags & 3), Position(position));
+        let marked = pair.kept_if(flags & 4 != 0).timely_if(flags & 8 != 0);
+        (marked, position <= self.latest)
     }
 }
 
-/// A view of the pairs in one leaf. There is at least one.
+/// A view of the pairs in one leaf, or of its hints [as pairs](HintFormat::as_pair). There is at least
+/// one.
 pub(super) struct Pairs<'a> {
     leaf: &'a Block,
     shape: Shape,
-    pub(super) len: usize,
+    hints: Option<HintFormat>,
+    /// `None` in a plain run.
+    packed: Option<PackedLeaf<'a>>,
+    len: usize,
     size: usize,
 }
 
-impl Pairs<'_> {
-    /// Decodes the `nth` pair.
+impl<'a> Pairs<'a> {
+    /// Checks a leaf's length. `hints` must be given if the run has those.
+    pub(super) fn new(
+        leaf: &'a Block,
+        shape: Shape,
+        hints: Option<HintFormat>,
+    ) -> Result<Self, Damage> {
+        let size = shape.item_bytes();
+        let mut packed = None;
+        let len = if shape.form == Form::Plain {
+            let before = leaf.address().index() as usize * shape.leaf_pairs();
+            let len = shape.keys.saturating_sub(before).min(shape.leaf_pairs());
+            (len > 0 && leaf.body().len() == len * size).then_some(len)
+        } else {
+            packed = PackedLeaf::new(leaf.body(), size);
+            packed.map(|it| it.len())
+        };
+        Ok(Self {
+            leaf,
+            shape,
+            hints,
+            packed,
+            len: len.ok_or_else(|| garbled(leaf))?,
+            size,
+        })
+    }
+
+    /// Decodes the `nth` pair, and says whether a replica could have written it. Only a packed leaf
+    /// needs its `top`.
+    #[inline(always)]
+    fn decode(&self, nth: usize, top: u64) -> (Pair, bool) {
+        let shape = self.shape;
+        let Some(leaf) = &self.packed else {
+            let bytes = &self.leaf.body()[nth * self.size..][..self.size];
+            let [high, low] = words(bytes);
+            let [last_word] = words(&bytes[self.size - 8..]);
+            let value = last_word >> (8 * (size_of::<Pair>() - self.size));
+            return shape.pair(high, low, value);
+        };
+        let high = hint_at(leaf, (nth, top), shape.low_bytes);
+        if let Some(format) = self.hints {
+            return (format.as_pair(high), true);
+        }
+        let after_key = usize::from(shape.low_bytes) + 8;
+        let value = leaf.field(nth, after_key, self.size - after_key);
+        shape.pair(high, leaf.field(nth, after_key - 8, 8), value)
+    }
+
     #[inline]
-    pub(super) fn get(&self, nth: usize) -> Result<Pair, Damage> {
-        let (pair, is_sane) = self.decode(&self.leaf.body()[nth * self.size..][..self.size]);
+    fn get(&self, nth: usize, top: u64) -> Result<Pair, Damage> {
+        let (pair, is_sane) = self.decode(nth, top);
         is_sane.then_some(pair).ok_or_else(|| garbled(self.leaf))
     }
 
-    /// Appends all the pairs to `pairs`. Returns false if any is malformed.
-    pub(super) fn append_to(&self, pairs: &mut Vec<Pair>) -> bool {
-        let mut are_sane = true;
-        pairs.extend(self.leaf.body().chunks_exact(self.size).map(|bytes| {
-            let (pair, is_sane) = self.decode(bytes);
-            are_sane &= is_sane;
-            pair
-        }));
-        are_sane
+    /// The first key and the last.
+    pub(super) fn ends(&self) -> Result<[Key; 2], Damage> {
+        let tops = self.packed.map(|it| [it.first_top(), it.last_top()]);
+        let [first, last] = tops.unwrap_or_default();
+        Ok([self.get(0, first)?, self.get(self.len - 1, last)?].map(|it| it.key()))
     }
 
-    /// Decodes a pair, and says whether a replica could have written it.
-    #[inline(always)]
-    fn decode(&self, bytes: &[u8]) -> (Pair, bool) {
-        let [high, low] = words(bytes);
-        let [last_word] = words(&bytes[self.size - 8..]);
-        let tail = last_word >> (8 * (size_of::<Pair>() - self.size));
-        // Each branch divides by a constant, which needs no division instruction.
-        let offset = match self.shape.is_level_4 {
-            true => tail / FLAGS.len() as u64,
-            false => tail / 4,
+    /// Calls `visit` with each pair whose key is `wanted`. Returns whether the leaf also has a higher
+    /// one, so that no later leaf has any.
+    pub(super) fn visit(
+        &self,
+        wanted: &RangeInclusive<Key>,
+        mut visit: impl FnMut(Pair),
+    ) -> Result<bool, Damage> {
+        let mut scan = |places: &mut dyn Iterator<Item = (usize, u64)>| {
+            for (nth, top) in places {
+                let pair = self.get(nth, top)?;
+                if pair.key() > *wanted.end() {
+                    return Ok(true);
+                }
+                if pair.key() >= *wanted.start() {
+                    visit(pair);
+                }
+            }
+            Ok(false)
         };
-        let flags = FLAGS[(tail - offset * self.shape.flag_count()) as usize];
-        let position = self.shape.earliest + offset;
-        let pair = Pair::new(Key::from_parts(high, low, flags & 3), Position(position));
-        let marked = pair.kept_if(flags & 4 != 0).timely_if(flags & 8 != 0);
-        (marked, position <= self.shape.latest)
+        let high = wanted.start().high;
+        if let Some(leaf) = &self.packed {
+            let number = self.hints.map_or(high, |it| it.first_with(high));
+            let top = packed::top_of(number, self.shape.low_bytes);
+            return scan(&mut leaf.tops_from(top).skip_while(|it| it.1 < top));
+        }
+        let mut below = 0..self.len;
+        while !below.is_empty() {
+            let middle = below.start.midpoint(below.end);
+            if self.decode(middle, 0).0.key() < *wanted.start() {
+                below.start = middle + 1;
+            } else {
+                below.end = middle;
+            }
+        }
+        scan(&mut (below.start..self.len).map(|nth| (nth, 0)))
+    }
+
+    /// Appends all the pairs to `pairs`. They must be in order, and after the last that is there.
+    pub(super) fn append_to(&self, pairs: &mut Vec<Pair>) -> Result<(), Damage> {
+        let before = pairs.len();
+        let mut are_sane = true;
+        let mut decode = |(nth, top)| {
+            let (pair, is_sane) = self.decode(nth, top);
+            are_sane &= is_sane;
+            pair
+        };
+        pairs.reserve(self.len);
+        match &self.packed {
+            Some(leaf) => pairs.extend(leaf.tops_from(0).map(decode)),
+            None => pairs.extend((0..self.len).map(|nth| decode((nth, 0)))),
+        }
+        let is_before = |a: &Pair, b: &Pair| a.key().high < b.key().high || a.key() < b.key();
+        if are_sane && pairs[before.saturating_sub(1)..].is_sorted_by(is_before) {
+            return Ok(());
+        }
+        pairs.truncate(before);
+        Err(garbled(self.leaf))
     }
 }
 

@@ -11,7 +11,8 @@ use mendlog_store::{Geometry, LedgerId, MemoryDisk, Store, TableKind, TableName}
 
 use super::candidates::candidates;
 use super::{
-    AnyBankKey, Directories, Flush, Key, Memtable, Run, look_up, look_up_any_bank, open, schedule,
+    AnyBankKey, Directories, Flush, Key, Memtable, Run, look_up, look_up_any_bank,
+    look_up_any_bank_unloaded, look_up_unloaded, open, schedule,
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -194,14 +195,31 @@ impl Model {
             );
         }
     }
+
+    /// Searches an epoch's run as if it were in the archive.
+    fn assert_agrees_unloaded(&self, store: &Store, run: &Run, rng: &mut Rng) {
+        let position_of = |key: &Key| {
+            let (position, segment, _) = self.keys[key];
+            run.segments().contains(&segment).then_some(position)
+        };
+        let keys = Vec::from_iter(self.keys.keys().copied().filter(|_| rng.u8(..4) == 0));
+        let found = look_up_unloaded(store, run.table(), &keys).unwrap();
+        assert!(found.into_iter().eq(keys.iter().map(position_of)));
+        for (&id, keys) in self.banks_ids.iter().filter(|_| rng.u8(..20) == 0) {
+            let wanted = [AnyBankKey::new(id)];
+            let mut found = look_up_any_bank_unloaded(store, run.table(), &wanted).unwrap();
+            found.sort_unstable();
+            assert!(found.into_iter().eq(keys.iter().filter_map(position_of)));
+        }
+    }
 }
 
 #[test]
 fn an_index_agrees_with_a_map_through_a_raise_restarts_and_forgotten_epochs() {
-    for seed in 0..12 {
+    for seed in 0..24 {
         let rng = &mut Rng::with_seed(seed);
         let geometry = Geometry {
-            segment_blocks: [1, 2, 40][seed as usize % 3],
+            segment_blocks: [1, 2, 40, 7, 2, 40][seed as usize / 2 % 6],
             merge_width: 2 + seed as u8 % 2,
             epoch_tiers: 2,
             ..Geometry::STANDARD
@@ -211,11 +229,15 @@ fn an_index_agrees_with_a_map_through_a_raise_restarts_and_forgotten_epochs() {
         let mut kept: Vec<Run> = Vec::new();
         let mut horizon = 0;
         let raised_at = rng.u32(..14).saturating_sub(4);
+        let packed_from = [raised_at + rng.u32(..12), u32::MAX][seed as usize / 12]
+            .checked_next_multiple_of(geometry.epoch_segments());
         // A reader may go on searching its runs long after they have been replaced or forgotten.
         let mut slow_reader = (Model::default(), Vec::new());
         for segment in 0..50 {
             let level = if segment < raised_at {
                 Level::SAFEGUARDS
+            } else if packed_from.is_some_and(|it| it <= segment) {
+                Level::V6
             } else {
                 Level::FINALITY
             };
@@ -224,6 +246,7 @@ fn an_index_agrees_with_a_map_through_a_raise_restarts_and_forgotten_epochs() {
             if horizon < schedule::compacted_epochs(index.segments, geometry) && rng.u8(..8) == 0 {
                 horizon += 1;
                 let epoch = index.runs.remove(0);
+                model.assert_agrees_unloaded(&index.store, &epoch, rng);
                 model.first_segment = epoch.segments().end;
                 let mut inputs = kept.split_off(rng.usize(..=kept.len()));
                 inputs.extend(epoch.kept_part(&Default::default(), Position(0), Position(0)));

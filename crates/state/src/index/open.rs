@@ -3,16 +3,20 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_store::{BODY_SIZE, Damage, Fault, Store, Table};
+use mendlog_store::{BODY_SIZE, Damage, Fault, Store, Table, TableKind};
 use parking_lot::Mutex;
 
+use super::build::enlist;
 use super::directory::{Membership, Part};
 use super::fences::Fences;
 use super::filter::{Filter, Shard};
+use super::hint::HintFormat;
+use super::key_tables;
+use super::layout::{Form, Pairs};
 use super::ribbon::Tile;
 use super::run::{STEP_LEAVES, is_recent};
 use super::stamp::Stamp;
-use super::summary::Summary;
+use super::summary::{Summary, SummaryBuilder};
 use super::summary_layout::{Header, ROW_WORDS, Sections};
 use super::timely::Ranges;
 use super::{Directories, Key, Run};
@@ -36,6 +40,11 @@ pub fn open(
     let mut members: Vec<(Table, Membership)> = members.collect();
     let mut works: Vec<BoxedWork<Option<Run>>> = Vec::new();
     for (table, membership) in members.iter().cloned() {
+        if table.name.kind == TableKind::Keys {
+            let opening = open_key_table(store.clone(), table, membership);
+            works.push(work::map(opening, Some));
+            continue;
+        }
         let opening = Opening {
             store: store.clone(),
             table,
@@ -45,6 +54,7 @@ pub fn open(
         };
         works.push(work::map(Box::new(opening), Some));
     }
+    members.retain(|(table, _)| table.name.kind != TableKind::Keys);
     while let Some((_, first)) = members.first() {
         let directory = first.directory.clone();
         let of_tier = members.extract_if(.., |(_, it)| Arc::ptr_eq(&it.directory, &directory));
@@ -78,6 +88,48 @@ pub fn open(
     works.into_iter().enumerate().map(gather).collect()
 }
 
+/// Opens a key table that has not been merged yet, by summarizing its pairs again.
+fn open_key_table(store: Store, table: Table, membership: Membership) -> BoxedWork<Run> {
+    let mut begun = None;
+    let mut pairs = Vec::new();
+    let summarizing = work::steps(move || {
+        let (header, summary) = match &mut begun {
+            Some(begun) => begun,
+            None => begun.insert(begin_key_table(&store, table)?),
+        };
+        let shape = header.shape;
+        let next = summary.shape.pair_leaves();
+        let end = shape.pair_leaves().min(next + STEP_LEAVES);
+        for leaf in table.read_leaves(&store, next as u64..end as u64)? {
+            // The previous leaf's last pair stays, to check the order.
+            pairs.drain(..pairs.len().saturating_sub(1));
+            let before = pairs.len();
+            Pairs::new(&leaf, shape, None)?.append_to(&mut pairs)?;
+            summary.add_leaf(&pairs[before..]);
+        }
+        Ok(begun.take_if(|_| end == shape.pair_leaves()))
+    });
+    work::then(summarizing, move |(_, summary)| {
+        let built = summary.finish(membership);
+        enlist(table, built.summary, built.bloom, built.parts)
+    })
+}
+
+fn begin_key_table(store: &Store, table: Table) -> Result<(Header, SummaryBuilder), Damage> {
+    let header = Header::load(store, table)?;
+    let Header {
+        shape, timely_keys, ..
+    } = header;
+    if shape.form != Form::KeyTable || !(header.ranges..=shape.keys).contains(&timely_keys) {
+        return Err(malformed(table));
+    }
+    let words = header.read_words(store, table, header.sections(table.name).ranges)?;
+    let stamps = words.as_chunks().0.iter().map(|it| it.map(Stamp));
+    let ranges = Ranges::new(stamps.collect());
+    let summary = SummaryBuilder::new(table.name, store.geometry(), shape, timely_keys, ranges);
+    Ok((header, summary))
+}
+
 /// Loads one run's summary.
 struct Opening {
     store: Store,
@@ -91,6 +143,7 @@ struct Opening {
 struct Loaded {
     header: Header,
     sections: Sections,
+    key_tables: Vec<u64>,
     bloom: Vec<u64>,
     /// The next word to read, from the fences on.
     next: usize,
@@ -102,7 +155,7 @@ struct Loaded {
 impl Loaded {
     fn begin(store: &Store, table: Table) -> Result<Self, Damage> {
         let header = Header::load(store, table)?;
-        if header.ranges > header.timely_keys {
+        if header.ranges > header.timely_keys || header.shape.form == Form::KeyTable {
             return Err(malformed(table));
         }
         let sections = header.sections(table.name);
@@ -112,6 +165,7 @@ impl Loaded {
             header,
             next: sections.fences.start,
             sections,
+            key_tables: Vec::new(),
             bloom: Vec::new(),
             fences: Vec::new(),
             filter,
@@ -151,30 +205,45 @@ impl Work for Opening {
         let read = |start: usize, end: usize| {
             header.read_words(&self.store, self.table, start..end.min(start + STEP_WORDS))
         };
-        let bloom_end = if self.wants_bloom {
-            loaded.sections.bloom.end
-        } else {
-            0
-        };
+        let listed = loaded.sections.key_tables.clone();
+        let words = read(listed.start + loaded.key_tables.len(), listed.end)?;
+        loaded.key_tables.extend(words);
+        let bloom = loaded.sections.bloom.clone();
+        let bloom_len = if self.wants_bloom { bloom.len() } else { 0 };
         // A failure to reserve is harmless: the vector then grows as it is read.
         let _ = loaded
             .bloom
-            .try_reserve_exact(bloom_end - loaded.bloom.len());
-        loaded.bloom.extend(read(loaded.bloom.len(), bloom_end)?);
+            .try_reserve_exact(bloom_len - loaded.bloom.len());
+        let words = read(bloom.start + loaded.bloom.len(), bloom.start + bloom_len)?;
+        loaded.bloom.extend(words);
         for row in read(loaded.next, loaded.sections.ranges.end)?.chunks(ROW_WORDS) {
             loaded.add_row(row);
         }
 
-        let is_whole =
-            |it: &mut Loaded| it.bloom.len() == bloom_end && it.next == it.sections.ranges.end;
-        Ok(self.loaded.take_if(is_whole).map(|loaded| Run {
+        let is_whole = |it: &mut Loaded| {
+            it.key_tables.len() == listed.len()
+                && it.bloom.len() == bloom_len
+                && it.next == it.sections.ranges.end
+        };
+        let Some(loaded) = self.loaded.take_if(is_whole) else {
+            return Ok(None);
+        };
+        let name = self.table.name;
+        let key_tables = match header.shape.form {
+            Form::Hints => key_tables::decode(name, &loaded.key_tables),
+            _ => Some(Vec::new()),
+        };
+        Ok(Some(Run {
             table: self.table,
             summary: Arc::new(Summary {
                 header,
-                fences: Fences::new(&loaded.fences[..header.shape.pair_leaves()]),
+                fences: Arc::new(Fences::new(&loaded.fences[..header.shape.pair_leaves()])),
                 filter: loaded.filter,
                 ranges: Ranges::new(loaded.ranges),
                 membership: self.membership.clone(),
+                hint_format: HintFormat::of(name, self.store.geometry()),
+                key_tables: key_tables.ok_or(malformed(self.table))?,
+                fresh_hints: None,
             }),
             bloom: self.wants_bloom.then(|| Arc::new(loaded.bloom)),
             only_kept: None,

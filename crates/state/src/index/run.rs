@@ -8,9 +8,12 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_store::{Geometry, Table, TableName};
 
+use super::fences::Fences;
+use super::hint::filter_key;
 use super::kept::KeptKeys;
 use super::key::{Key, Pair};
-use super::layout::Shape;
+use super::layout::{Form, Shape};
+use super::sorted::Sorted;
 use super::summary::{Bloom, Summary};
 
 /// How many leaves one step reads or writes: a megabyte.
@@ -44,16 +47,60 @@ pub(super) fn is_recent(name: TableName, segments: u32, geometry: Geometry) -> b
 
 impl Run {
     /// Frees the filter of the run's timely keys, once a log of `segments` segments has left the run
-    /// far enough behind.
+    /// far enough behind. A key table has no copy of it on the disk.
     pub fn unload_if_old(&mut self, segments: u32, geometry: Geometry) {
-        self.bloom
-            .take_if(|_| !is_recent(self.table.name, segments, geometry));
+        if self.shape().form != Form::KeyTable && !is_recent(self.table.name, segments, geometry) {
+            self.bloom = None;
+        }
     }
 
     /// The shape of the run's leaves of pairs.
     #[inline]
     pub(super) fn shape(&self) -> Shape {
         self.summary.header.shape
+    }
+
+    /// Whether the run has hints, and so refers to key tables.
+    #[inline]
+    pub(super) fn has_hints(&self) -> bool {
+        self.shape().form == Form::Hints
+    }
+
+    /// The run's own sorted leaves.
+    pub(super) fn sorted(&self) -> Sorted {
+        Sorted {
+            table: self.table,
+            shape: self.shape(),
+            fences: Some(self.summary.fences.clone()),
+        }
+    }
+
+    /// The tables that have the run's pairs, oldest first: its key tables, or else its own.
+    pub(super) fn pair_tables(&self) -> Vec<Sorted> {
+        match self.has_hints() {
+            true => self.summary.key_tables.clone(),
+            false => vec![self.sorted()],
+        }
+    }
+
+    /// What the run's Bloom and ribbon filters would have for `key`.
+    #[inline]
+    pub(super) fn filter_key(&self, key: Key) -> Key {
+        match self.has_hints() {
+            true => filter_key(key.high & self.summary.hint_format.prefix_mask()),
+            false => key,
+        }
+    }
+
+    /// The bits of a key's high word from which the run's fingerprints are made. It has all of them
+    /// unless the run's hints are shorter than fingerprints.
+    pub(super) fn fingerprint_mask(&self) -> u64 {
+        let prefix = self.summary.hint_format.prefix_mask();
+        let grid = self.summary.membership.directory.grid;
+        match self.has_hints() && prefix.leading_ones() < grid.fingerprint_bits() {
+            true => prefix,
+            false => u64::MAX,
+        }
     }
 
     /// Returns a view of the run that has only the transfer IDs which are kept for good, or `None`
@@ -105,22 +152,27 @@ impl Run {
             fences,
             filter,
             ranges,
+            key_tables,
             ..
         } = &*self.summary;
+        let of_key_tables = key_tables.iter().filter_map(|it| it.fences.as_deref());
         fences.memory()
+            + of_key_tables.map(Fences::memory).sum::<usize>()
+            + size_of_val(&key_tables[..])
             + size_of_val(&filter.shards[..])
             + size_of_val(&filter.tiles[..])
             + size_of_val(&ranges.by_series[..])
-            + self.bloom_memory()
+            + self.passing_memory()
     }
 
     /// The bytes of memory that the run uses once it is old, with its fingerprints in the directory.
     pub fn lasting_memory(&self) -> usize {
-        self.memory() - self.bloom_memory() + self.summary.header.part_words * size_of::<u64>()
+        self.memory() - self.passing_memory() + self.summary.header.part_words * size_of::<u64>()
     }
 
-    fn bloom_memory(&self) -> usize {
-        self.bloom.as_ref().map_or(0, |it| size_of_val(&it[..]))
+    fn passing_memory(&self) -> usize {
+        let hints = self.summary.fresh_hints.as_ref();
+        self.bloom.as_ref().map_or(0, |it| size_of_val(&it[..])) + hints.map_or(0, |it| it.memory())
     }
 }
 

@@ -8,7 +8,8 @@
 //! | Other transfer and request IDs, which payments look for | The tier's [directory](super::directory) |
 //! | Other skip keys and closings, which only queries look for | The run's ribbon [`Filter`] |
 //!
-//! In a run from below level 4, the ribbon filter has every key.
+//! In a run from below level 4, the ribbon filter has every key. A run of [hints](super::hint) knows only
+//! the keys' prefixes, and summarizes those.
 
 use std::sync::Arc;
 
@@ -17,24 +18,33 @@ use mendlog_store::{Geometry, TableName};
 use super::directory::{Grid, Membership, Part, PartsBuilder};
 use super::fences::Fences;
 use super::filter::{Filter, FilterBuilder, Shard};
-use super::key::Pair;
-use super::layout::Shape;
+use super::hint::{Class, FreshHints, HintFormat, filter_key};
+use super::key::{Key, Pair};
+use super::key_tables;
+use super::layout::{Form, Shape};
+use super::sorted::Sorted;
 use super::summary_layout::{Header, ROW_WORDS, SummaryWriter, planes};
 use super::timely::{Ranges, bloom};
 
 /// The part of a run that is always in memory.
 pub(super) struct Summary {
     pub header: Header,
-    pub fences: Fences,
+    pub fences: Arc<Fences>,
     pub filter: Filter,
     pub ranges: Ranges,
     pub membership: Membership,
+    /// The format of the run's hints. A key table's are in `fresh_hints`.
+    pub hint_format: HintFormat,
+    /// In a run of hints, the key table of each segment.
+    pub key_tables: Vec<Sorted>,
+    /// Only a key table has these.
+    pub fresh_hints: Option<Arc<FreshHints>>,
 }
 
 /// The words of a run's Bloom filter.
 pub(super) type Bloom = Arc<Vec<u64>>;
 
-/// Builds a summary from a run's pairs, in order.
+/// Builds a summary from a run's pairs or hints, in order.
 pub(super) struct SummaryBuilder {
     /// Its count of keys is of those added so far.
     pub shape: Shape,
@@ -44,6 +54,9 @@ pub(super) struct SummaryBuilder {
     filter: FilterBuilder,
     parts: PartsBuilder,
     bloom: Vec<u64>,
+    pub hint_format: HintFormat,
+    pub key_tables: Vec<Sorted>,
+    fresh_hints: Option<FreshHints>,
 }
 
 /// A summary that has yet to be written, and listed in its directory.
@@ -67,7 +80,13 @@ impl SummaryBuilder {
     ) -> Self {
         let most_keys = std::mem::take(&mut shape.keys);
         let expected = if shape.is_level_4 { 0 } else { most_keys };
+        let hint_format = HintFormat::of(name, geometry);
+        let is_key_table = shape.form == Form::KeyTable;
+        shape.packed_leaves = 0;
         Self {
+            hint_format,
+            key_tables: Vec::new(),
+            fresh_hints: is_key_table.then(|| FreshHints::new(hint_format, most_keys)),
             shape,
             timely_keys,
             ranges,
@@ -80,18 +99,40 @@ impl SummaryBuilder {
 
     /// Adds the pairs of the next leaf.
     pub fn add_leaf(&mut self, pairs: &[Pair]) {
-        self.shape.keys += pairs.len();
-        self.fences.push(pairs[0].key().high);
+        self.begin_leaf(pairs.len(), pairs[0].key().high);
         for pair in pairs {
-            let key = pair.key();
-            // Only a malformed input has a timely pair that was not counted.
-            if pair.is_timely() && self.timely_keys > 0 {
-                bloom::add(&mut self.bloom, key);
-            } else if self.shape.is_level_4 && !key.is_for_queries() {
-                self.parts.push(key.high);
-            } else {
-                self.filter.push(key);
+            match self.shape.is_level_4 {
+                true => self.add(Class::of(pair), pair.key()),
+                false => self.filter.push(pair.key()),
             }
+        }
+        if let Some(hints) = &mut self.fresh_hints {
+            hints.add(pairs);
+        }
+    }
+
+    /// Adds the hints of the next leaf.
+    pub fn add_leaf_of_hints(&mut self, hints: &[u64]) {
+        let format = self.hint_format;
+        self.begin_leaf(hints.len(), format.high(hints[0]));
+        for &hint in hints {
+            self.add(format.class(hint), filter_key(format.high(hint)));
+        }
+    }
+
+    fn begin_leaf(&mut self, count: usize, first_high: u64) {
+        self.shape.keys += count;
+        self.shape.packed_leaves += usize::from(self.shape.form != Form::Plain);
+        self.fences.push(first_high);
+    }
+
+    #[inline(always)]
+    fn add(&mut self, class: Class, key: Key) {
+        match class {
+            Class::InDirectory => self.parts.push(key.high),
+            // Only a malformed input has a timely key that was not counted.
+            Class::Timely if self.timely_keys > 0 => bloom::add(&mut self.bloom, key),
+            Class::Timely | Class::ForQueries => self.filter.push(key),
         }
     }
 
@@ -103,6 +144,7 @@ impl SummaryBuilder {
             false => Vec::new(),
         };
         let grid = membership.directory.grid;
+        let key_table_words = key_tables::encode(&self.key_tables);
         let header = Header {
             shape: self.shape,
             timely_keys: self.timely_keys,
@@ -113,20 +155,27 @@ impl SummaryBuilder {
             filter_keys: filter.keys(),
             ranges: self.ranges.by_series.len(),
             parts: parts.len(),
+            key_table_words: key_table_words.len(),
         };
         let summary = Arc::new(Summary {
             header,
-            fences: Fences::new(&self.fences),
+            fences: Arc::new(Fences::new(&self.fences)),
             filter,
             ranges: self.ranges,
             membership,
+            hint_format: self.hint_format,
+            key_tables: self.key_tables,
+            fresh_hints: self.fresh_hints.map(|it| Arc::new(it.finish())),
         });
         let bloom = Arc::new(self.bloom);
+        let writer = if header.shape.form == Form::KeyTable {
+            SummaryWriter::new(header, summary.ranges.to_words().into_iter())
+        } else {
+            let rest = words_of(summary.clone(), bloom.clone(), &parts, self.fences);
+            SummaryWriter::new(header, key_table_words.into_iter().chain(rest))
+        };
         BuiltSummary {
-            writer: SummaryWriter::new(
-                header,
-                words_of(summary.clone(), bloom.clone(), &parts, self.fences),
-            ),
+            writer,
             summary,
             bloom,
             parts,
@@ -134,8 +183,8 @@ impl SummaryBuilder {
     }
 }
 
-/// The words of all the [sections](super::summary_layout::Sections). `fences` has the high word of the
-/// first key in each leaf of pairs.
+/// The words of the [sections](super::summary_layout::Sections) from the Bloom filter on. `fences` has the
+/// high word of the first key in each leaf of pairs.
 fn words_of(
     summary: Arc<Summary>,
     bloom: Bloom,
@@ -146,13 +195,7 @@ fn words_of(
     fences.resize(fences.len().next_multiple_of(ROW_WORDS), 0);
     let row = |&Shard { first, seed }: &Shard| [first.high, first.low, first.kind().into(), seed];
     let shards: Vec<u64> = summary.filter.shards.iter().flat_map(row).collect();
-    let ranges: Vec<u64> = summary
-        .ranges
-        .by_series
-        .iter()
-        .flatten()
-        .map(|it| it.0)
-        .collect();
+    let ranges = summary.ranges.to_words();
     let lengths: Vec<u64> = parts.iter().map(|it| it.len() as u64).collect();
     (0..bloom.len())
         .map(move |nth| bloom[nth])

@@ -9,12 +9,14 @@ use std::ops::Range;
 use mendlog_store::{BODY_SIZE, Block, Damage, Store, Table, TableName, TableWriter};
 
 use super::filter::Filter;
-use super::layout::{SHAPE_WORDS, Shape, garbled, words};
+use super::layout::{Form, SHAPE_WORDS, Shape, garbled, words};
 use super::ribbon::MAX_PLANES;
 use super::timely::bloom;
 
 /// From level 4 a header is as long as a line of the Bloom filter, so that no line spans two leaves.
 const HEADER_WORDS: usize = bloom::LINE_WORDS;
+/// The header of a run that is not [plain](Form::Plain) is as long as two lines.
+const PACKED_HEADER_WORDS: usize = 2 * HEADER_WORDS;
 /// How many words a shard's header, or a tile, of the ribbon filter has.
 pub(super) const ROW_WORDS: usize = 4;
 
@@ -40,10 +42,16 @@ pub(super) struct Header {
     pub ranges: usize,
     /// How many parts the fingerprints are in.
     pub parts: usize,
+    /// How many words list the [key tables](super::key_tables) of a run of hints.
+    pub key_table_words: usize,
 }
 
 /// Where each section is among a summary's words. They follow one another in this order.
+///
+/// A key table has only its ranges. It is soon merged, and the rest would stay on the disk for the whole
+/// ID window, so opening it builds that again.
 pub(super) struct Sections {
+    pub key_tables: Range<usize>,
     pub bloom: Range<usize>,
     pub parts: Range<usize>,
     pub fences: Range<usize>,
@@ -65,25 +73,42 @@ impl Header {
             .ok_or(garbled(&last))
     }
 
-    fn read(leaf: &Block) -> Result<Self, Damage> {
-        let shape = Shape::read(leaf)?;
-        let mut counts = [0, 0, shape.keys as u64, 0, 0];
+    /// Reads the header from any leaf of the summary.
+    pub fn read(leaf: &Block) -> Result<Self, Damage> {
+        let mut bytes = [0; 8 * PACKED_HEADER_WORDS];
+        let length = leaf.body().len().min(bytes.len());
+        bytes[..length].copy_from_slice(&leaf.body()[..length]);
+        let words: [u64; PACKED_HEADER_WORDS] = words(&bytes);
+        let shape = Shape::from_words([words[0], words[1], words[2]], words[HEADER_WORDS]);
+        let shape = shape.ok_or(garbled(leaf))?;
+        let mut counts = [0, 0, shape.keys as u64, 0, 0, 0];
         if shape.is_level_4 {
-            let bytes = leaf.body().get(8 * SHAPE_WORDS..8 * HEADER_WORDS);
-            counts = words(bytes.ok_or(garbled(leaf))?);
+            counts[..5].copy_from_slice(&words[SHAPE_WORDS..HEADER_WORDS]);
         }
-        if counts.iter().any(|&count| count >= 1 << 40) {
-            return Err(garbled(leaf));
+        if shape.form == Form::Hints {
+            counts[5] = words[HEADER_WORDS + 1];
         }
-        let [timely_keys, part_words, filter_keys, ranges, parts] = counts.map(|it| it as usize);
-        Ok(Self {
+        let [
+            timely_keys,
+            part_words,
+            filter_keys,
+            ranges,
+            parts,
+            key_table_words,
+        ] = counts.map(|it| it as usize);
+        let header = Self {
             shape,
             timely_keys,
             part_words,
             filter_keys,
             ranges,
             parts,
-        })
+            key_table_words,
+        };
+        let is_sane = counts.iter().all(|&count| count < 1 << 40)
+            && key_table_words.is_multiple_of(bloom::LINE_WORDS)
+            && 8 * header.word_count() <= length;
+        is_sane.then_some(header).ok_or(garbled(leaf))
     }
 
     fn encode(&self) -> impl Iterator<Item = u64> {
@@ -98,15 +123,17 @@ impl Header {
             .shape
             .to_words()
             .into_iter()
-            .chain(counts.map(|it| it as u64));
+            .chain(counts.map(|it| it as u64))
+            .chain([self.shape.packing_word(), self.key_table_words as u64])
+            .chain(std::iter::repeat(0));
         all.take(self.word_count())
     }
 
     fn word_count(&self) -> usize {
-        if self.shape.is_level_4 {
-            HEADER_WORDS
-        } else {
-            SHAPE_WORDS
+        match self.shape.form {
+            Form::Plain if self.shape.is_level_4 => HEADER_WORDS,
+            Form::Plain => SHAPE_WORDS,
+            Form::KeyTable | Form::Hints => PACKED_HEADER_WORDS,
         }
     }
 
@@ -133,14 +160,16 @@ impl Header {
             end += words;
             end - words..end
         };
+        let stored = usize::from(self.shape.form != Form::KeyTable);
         Sections {
-            bloom: next(bloom::word_count(self.timely_keys)),
-            parts: next(self.part_words),
-            fences: next(self.shape.pair_leaves().next_multiple_of(ROW_WORDS)),
-            filter_shards: next(shards * ROW_WORDS),
-            filter_tiles: next(tiles * ROW_WORDS),
+            key_tables: next(self.key_table_words),
+            bloom: next(stored * bloom::word_count(self.timely_keys)),
+            parts: next(stored * self.part_words),
+            fences: next(stored * self.shape.pair_leaves().next_multiple_of(ROW_WORDS)),
+            filter_shards: next(stored * shards * ROW_WORDS),
+            filter_tiles: next(stored * tiles * ROW_WORDS),
             ranges: next(2 * self.ranges),
-            part_lengths: next(self.parts),
+            part_lengths: next(stored * self.parts),
         }
     }
 

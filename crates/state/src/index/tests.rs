@@ -13,7 +13,10 @@ use mendlog_store::{
 };
 
 use super::key::mix;
-use super::{AnyBankKey, Directories, Flush, Key, Memtable, Run, look_up, look_up_any_bank};
+use super::{
+    AnyBankKey, Directories, Flush, Key, Memtable, Run, count_reads, key_table_name, look_up,
+    look_up_any_bank, look_up_cached, look_up_unloaded,
+};
 use crate::{BoxedWork, work};
 
 /// An in-memory disk that can be told to fail every few calls.
@@ -126,7 +129,7 @@ fn run(store: &Store, segment: u32, ids: Range<u64>) -> Run {
 /// Writes a run for each segment of keys, and checks each run, and the result of merging them,
 /// against a `BTreeMap`.
 fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
-    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+    for level in [Level::SAFEGUARDS, Level::FINALITY, Level::V6] {
         assert_agrees_at(level, segments, absent_keys);
     }
 }
@@ -151,10 +154,9 @@ fn assert_agrees_at(level: Level, segments: &[Vec<Key>], absent_keys: &[Key]) {
     }
     let merged = compact(&store, runs.clone()).finish().unwrap();
     let reopened = open(&store, merged.table()).finish().unwrap();
-    assert_eq!(
-        (merged.keys(), reopened.memory()),
-        (map.len(), merged.memory())
-    );
+    assert_eq!(reopened.memory(), merged.memory());
+    // Hints are counted once for each segment, and keys may share one.
+    assert!(level == Level::V6 || merged.keys() == map.len());
 
     let asked = [&segments.concat(), absent_keys].concat();
     let expected: Vec<_> = asked.iter().map(|key| map.get(key).copied()).collect();
@@ -170,6 +172,11 @@ fn assert_agrees_at(level: Level, segments: &[Vec<Key>], absent_keys: &[Key]) {
 /// span two shards of the merged run's filter.
 #[test]
 fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
+    assert_shared_ids_are_found(Level::FINALITY);
+    assert_shared_ids_are_found(Level::V6);
+}
+
+fn assert_shared_ids_are_found(level: Level) {
     const BANKS: u32 = 900;
     const IDS: u64 = 40;
     let bank_key = |bank, id: u64| Key::transfer(Caller::Bank(BankId(bank)), TransferId(id.into()));
@@ -186,7 +193,7 @@ fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
     let runs = memtables
         .iter()
         .zip(0..)
-        .map(|(keys, segment)| write(&store, segment, keys.clone()));
+        .map(|(keys, segment)| write_at(level, &store, segment, keys.clone()));
     let runs: Vec<Run> = runs.map(|mut work| work.finish().unwrap()).collect();
     let merged = [compact(&store, runs.clone()).finish().unwrap()];
 
@@ -347,6 +354,94 @@ fn a_long_run_takes_few_bytes_a_key_and_one_leaf_to_find_one() {
         [Some(Position(77))]
     );
     assert_eq!(disk.memory.blocks_read() - before, 1);
+}
+
+/// Key tables of these ranges of IDs.
+fn key_tables(store: &Store, segments: &[Range<u64>]) -> Vec<Run> {
+    let write = |(ids, segment): (&Range<u64>, u32)| {
+        let mut writing = write_at(Level::V6, store, segment, memtable(ids.clone()));
+        writing.finish().unwrap()
+    };
+    segments.iter().zip(0..).map(write).collect()
+}
+
+#[test]
+fn a_key_is_written_once_and_its_first_merge_reads_nothing() {
+    const KEYS: u64 = 20_000;
+    let disk = Arc::new(TestDisk::default());
+    let store = Store::new(disk.clone(), LedgerId(7), Geometry::SMALL, 4096);
+    let runs = key_tables(&store, &[0, 1, 2, 3].map(|it| it * KEYS..(it + 1) * KEYS));
+    let bytes = |table: Table| table.blocks() * BLOCK_SIZE as u64;
+    assert!(runs.iter().all(|it| bytes(it.table()) * 10 < KEYS * 182));
+
+    let merged = compact(&store, runs.clone()).finish().unwrap();
+    assert_eq!(disk.memory.blocks_read(), 0);
+    assert!(bytes(merged.table()) * 10 < 4 * KEYS * 72);
+    assert!(merged.lasting_memory() * 10 < merged.keys() * 23);
+
+    for run in runs.iter().chain([&merged]) {
+        run.table().names(&store, 0..u64::MAX).unwrap();
+    }
+    let before = disk.memory.blocks_read();
+    let merged = [merged];
+    assert_eq!(count_reads(&store, &merged, &[key(77)]), 2);
+    assert_eq!(look_up_cached(&store, &merged, &[key(77)]), None);
+    let expected = vec![Some(Position(77))];
+    assert_eq!(look_up(&store, &merged, &[key(77)]).unwrap(), expected);
+    assert_eq!(disk.memory.blocks_read() - before, 2);
+    assert_eq!(look_up_cached(&store, &merged, &[key(77)]), Some(expected));
+}
+
+#[test]
+fn an_id_that_other_banks_used_in_many_segments_costs_few_reads() {
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let bank_key = |bank| Key::transfer(Caller::Bank(BankId(bank)), TransferId(1));
+    let write = |segment| {
+        let mut memtable = Memtable::new(0);
+        memtable.claim(bank_key(segment + 1), Position(segment.into()));
+        let mut writing = write_at(Level::V6, &store, segment, Arc::new(memtable));
+        writing.finish().unwrap()
+    };
+    let merged = compact(&store, (0..256).map(write).collect()).finish();
+
+    let found = look_up(&store, &[merged.unwrap()], &[bank_key(300)]);
+
+    assert_eq!(found.unwrap(), [None]);
+    // One table of hints and two key tables, each with its root.
+    assert_eq!(disk.memory.blocks_read(), 6);
+}
+
+#[test]
+fn a_merge_has_the_same_bytes_after_a_restart() {
+    let store = store();
+    let runs = key_tables(&store, &[0..70_000, 0..0, 60_000..60_500]);
+    let reopen = |run: &Run| open(&store, run.table()).finish().unwrap();
+    let reopened = runs.iter().map(reopen).collect();
+    let merged = [runs, reopened].map(|it| compact(&store, it).finish().unwrap().table());
+    assert_eq!(merged[0], merged[1]);
+}
+
+#[test]
+fn damage_to_a_key_table_is_named_and_never_makes_an_id_look_new() {
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let runs = key_tables(&store, &[0..300, 300..3000]);
+    let merged = [compact(&store, runs.clone()).finish().unwrap()];
+    for (victim, unread) in [(runs[1].table(), 1), (merged[0].table(), 4)] {
+        let mut noticed = 0;
+        for index in 0..victim.blocks() {
+            let flip = |bytes: &mut Vec<u8>| bytes[index as usize * BLOCK_SIZE + 99] ^= 1;
+            disk.memory.edit(FileName::Table(victim.name), flip);
+            match look_up(&store, &merged, &keys(0..3000)) {
+                Ok(found) => assert!(found.into_iter().eq((0..3000).map(|it| Some(Position(it))))),
+                Err(damage) => {
+                    assert_eq!(damage.block.address, Address::Table(victim.name, index));
+                    noticed += 1;
+                }
+            }
+            disk.memory.edit(FileName::Table(victim.name), flip);
+        }
+        assert_eq!(noticed, victim.blocks() - unread);
+    }
 }
 
 #[test]
@@ -514,12 +609,13 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
 
 #[test]
 fn malformed_bytes_with_good_hashes_are_damage_and_never_a_panic() {
-    for level in [Level::SAFEGUARDS, Level::FINALITY] {
-        assert_malformed_bytes_are_damage(level);
+    for level in [Level::SAFEGUARDS, Level::FINALITY, Level::V6] {
+        assert_malformed_bytes_are_damage(level, false);
     }
+    assert_malformed_bytes_are_damage(Level::V6, true);
 }
 
-fn assert_malformed_bytes_are_damage(level: Level) {
+fn assert_malformed_bytes_are_damage(level: Level, is_merged: bool) {
     let store = || {
         Store::new(
             Arc::new(TestDisk::default()),
@@ -531,10 +627,17 @@ fn assert_malformed_bytes_are_damage(level: Level) {
     let honest = store();
     let mut memtable = Memtable::new(0);
     (0..500).for_each(|nth| assert!(memtable.claim(any_key(nth), Position(nth))));
-    let table = write_at(level, &honest, 0, Arc::new(memtable))
-        .finish()
-        .unwrap()
-        .table();
+    let memtable = Arc::new(memtable);
+    let write = |store: &Store| {
+        write_at(level, store, 0, memtable.clone())
+            .finish()
+            .unwrap()
+    };
+    let table = match is_merged {
+        true => compact(&honest, vec![write(&honest)]).finish().unwrap(),
+        false => write(&honest),
+    }
+    .table();
     let leaves = table.read_leaves(&honest, 0..u64::MAX).unwrap();
     let mut refused = 0;
     for seed in 0..2000 {
@@ -558,9 +661,12 @@ fn assert_malformed_bytes_are_damage(level: Level) {
             _ => bodies[leaf][at] = byte,
         }
         let store = store();
+        if is_merged {
+            write(&store);
+        }
         let mut writer = TableWriter::new(&store, table.name);
         bodies.iter().for_each(|body| writer.push(body));
-        if let Err(fault) = use_in_every_way(&store, writer.finish().unwrap()) {
+        if let Err(fault) = use_in_every_way(&store, writer.finish().unwrap(), level) {
             assert!(
                 matches!(
                     fault,
@@ -568,13 +674,19 @@ fn assert_malformed_bytes_are_damage(level: Level) {
                         flaw: Flaw::Garbled,
                         ..
                     })
-                ),
+                ) || is_merged && is_of_key_table(&fault),
                 "{fault}"
             );
             refused += 1;
         }
     }
     assert!(refused > 500);
+}
+
+/// A malformed row in a run of hints can give its key table a wrong root.
+fn is_of_key_table(fault: &Fault) -> bool {
+    let is_it = |address| matches!(address, Address::Table(name, _) if name == key_table_name(0));
+    matches!(fault, Fault::Damage(damage) if is_it(damage.block.address))
 }
 
 /// Keys of each sort in turn: random, timely at time 0, and for queries.
@@ -589,9 +701,12 @@ fn any_key(nth: u64) -> Key {
     }
 }
 
-fn use_in_every_way(store: &Store, table: Table) -> Result<(), Fault> {
-    let runs = vec![open(store, table).finish()?, run(store, 1, 500..510)];
-    let found = look_up(store, &runs, &Vec::from_iter((0..100).map(any_key)));
+fn use_in_every_way(store: &Store, table: Table, level: Level) -> Result<(), Fault> {
+    let keys = Vec::from_iter((0..100).map(any_key));
+    let unloaded = look_up_unloaded(store, table, &keys);
+    let other = write_at(level.max(Level::FINALITY), store, 1, memtable(500..510)).finish()?;
+    let runs = vec![open(store, table).finish()?, other];
+    let found = look_up(store, &runs, &keys);
     compact(store, runs).finish()?;
-    Ok(found.map(drop)?)
+    Ok(found.and(unloaded).map(drop)?)
 }

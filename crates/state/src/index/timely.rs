@@ -72,6 +72,11 @@ impl Ranges {
         }
     }
 
+    /// The words that a summary stores.
+    pub fn to_words(&self) -> Vec<u64> {
+        self.by_series.iter().flatten().map(|it| it.0).collect()
+    }
+
     /// Whether a timely key of the run may have this stamp.
     #[inline]
     pub fn contains(&self, stamp: Stamp) -> bool {

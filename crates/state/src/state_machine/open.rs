@@ -15,7 +15,7 @@ use crate::catalog::Catalog;
 use crate::client_table::ClientTables;
 use crate::index::{self, Directories, Run};
 use crate::kept_ids::KeptIds;
-use crate::open_segment::OpenSegment;
+use crate::open_segment::{self, OpenSegment};
 use crate::work::{self, BoxedWork};
 use crate::{Maintainer, Manifest, Published, StateMachine, WindowUse, Writer};
 
@@ -170,22 +170,25 @@ impl Handles {
             ledger.swap_changes();
         }
         let tree = manifest.as_ref().and_then(|it| it.tree.as_deref().cloned());
-        let (epochs, segments, account_tables, client_tables) = manifest
+        let (epochs, segments, account_tables, client_tables, key_tables) = manifest
             .map(|it| {
                 (
                     it.epochs.into(),
                     it.segments.into(),
                     it.account_tables,
                     it.client_tables,
+                    it.key_tables,
                 )
             })
             .unwrap_or_default();
         let last_due = CheckpointMark::new(head, &ledger, &clients);
+        let follows_packed = !key_tables.is_empty();
         let open_segments = vec![Arc::new(OpenSegment::new(
             written,
             head,
             ledger.open_cycle().number,
             seed,
+            open_segment::is_packed(written, level, follows_packed, store.geometry()),
         ))];
         let horizon_epochs = ledger.window().horizon.epochs;
         let (kept, runs) = runs
@@ -228,6 +231,7 @@ impl Handles {
                 store.geometry(),
                 catalog,
                 account_tables,
+                key_tables,
                 snapshot,
                 tree,
             )),

@@ -5,8 +5,8 @@ use mendlog_base::{Head, Level};
 use super::Shared;
 use super::maintenance::{Capture, Cut, Unpacked};
 use super::snapshot::{CheckpointMark, Scan};
-use crate::Writer;
 use crate::client_table::Flush;
+use crate::{Writer, open_segment};
 
 /// The memory budget for caching the newest index runs, in bytes per account in the ledger. The
 /// cache is worthwhile because retries, duplicates and look-ups usually concern recent IDs, and a
@@ -43,11 +43,11 @@ impl Writer {
         drop(state);
 
         let capture = self.shared.capture(segments, head, account_tables);
-        let next = self
-            .shared
-            .catalog()
-            .open()
-            .successor(cycle, self.shared.seed);
+        let catalog = self.shared.catalog();
+        let open = catalog.open();
+        let is_packed = open_segment::is_packed(segments, level, open.is_packed, catalog.geometry);
+        let next = open.successor(cycle, self.shared.seed, is_packed);
+        drop(catalog);
         self.shared
             .maintenance
             .lock()

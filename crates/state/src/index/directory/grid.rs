@@ -62,6 +62,11 @@ impl Grid {
         1 << self.bucket_bits
     }
 
+    /// How many bits of a key make its fingerprint.
+    pub fn fingerprint_bits(self) -> u32 {
+        self.shard_bits + self.bucket_bits + u16::BITS
+    }
+
     /// The fingerprint of a key with this high word.
     #[inline]
     pub fn fingerprint(self, high: u64) -> Fingerprint {

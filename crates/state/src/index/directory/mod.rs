@@ -150,7 +150,8 @@ impl Directory {
     }
 
     /// Calls `perhaps` with the index of a key and a member, for each member that may have that key.
-    pub fn probe_all(&self, keys: &[Key], mut perhaps: impl FnMut(usize, MemberId)) {
+    /// Only the bits of the high word that are in `mask` count.
+    pub fn probe_all(&self, keys: &[Key], mask: u64, mut perhaps: impl FnMut(usize, MemberId)) {
         let current = self.current();
         if current.memory == 0 {
             return;
@@ -159,7 +160,7 @@ impl Directory {
         for (chunk, keys) in keys.chunks(PROBES_IN_FLIGHT).enumerate() {
             Burst::of(|burst| {
                 for (key, nth) in keys.iter().zip(chunk * PROBES_IN_FLIGHT..) {
-                    let print = self.grid.fingerprint(key.high);
+                    let print = self.grid.fingerprint(key.high & mask);
                     if let Some(shard) = current.shards[print.shard].as_deref() {
                         shard.prefetch_start(print.bucket, burst);
                         probes.push((nth, shard, print, 0..0));

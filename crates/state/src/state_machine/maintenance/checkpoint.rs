@@ -162,6 +162,7 @@ impl Maintainer {
             segments: Vec::new(),
             runs: index.runs,
             kept_ids: index.kept_ids,
+            key_tables: index.key_tables,
             account_tables,
             client_tables,
             snapshot,

@@ -1,6 +1,6 @@
 //! Maintains the ID index by compacting its runs.
 
-use mendlog_store::{Table, TableName};
+use mendlog_store::{Table, TableKind, TableName};
 
 use super::{Maintainer, Maintenance, MaintenanceKind, MaintenanceTask};
 use crate::index::Run;
@@ -15,6 +15,8 @@ pub(super) struct IndexWork {
     /// Index runs that a compaction has replaced, but that a checkpoint which is still being
     /// written may list.
     retired: Vec<Table>,
+    /// The key tables from the newest checkpoint's horizon on, in order, whether or not they are merged.
+    key_tables: Vec<Table>,
     /// The output run of each compaction that is under way.
     compacting: Vec<Span>,
     /// The highest segment count at which a checkpoint would need no index run that is still
@@ -24,8 +26,9 @@ pub(super) struct IndexWork {
 
 impl IndexWork {
     /// Starts from a checkpoint of the first `segments` segments.
-    pub fn after(segments: u32) -> Self {
+    pub fn after(segments: u32, key_tables: Vec<Table>) -> Self {
         Self {
+            key_tables,
             retired: Vec::new(),
             compacting: Vec::new(),
             compacted_through: segments,
@@ -37,6 +40,8 @@ impl IndexWork {
 pub(super) struct IndexTables {
     pub runs: Vec<Table>,
     pub kept_ids: Vec<Table>,
+    /// The key tables of the window's epochs that have ended.
+    pub key_tables: Vec<Table>,
 }
 
 impl Maintainer {
@@ -101,7 +106,29 @@ impl Maintenance {
         runs.retain(|run| run.name.first / geometry.epoch_segments() >= horizon_epochs);
         let kept_ids =
             (self.catalog.kept_ids).listed(horizon_epochs, self.catalog.undelayed_epochs)?;
-        Some(IndexTables { runs, kept_ids })
+        let epoch = geometry.epoch_segments();
+        let key_tables = self.key_tables_in(horizon_epochs * epoch..segments - segments % epoch);
+        Some(IndexTables {
+            runs,
+            kept_ids,
+            key_tables: key_tables.to_vec(),
+        })
+    }
+
+    /// Records the key table of the segment that is about to enter the catalog, if it has one.
+    pub(super) fn add_key_table(&mut self, table: Option<Table>) {
+        self.index.key_tables.extend(table);
+    }
+
+    fn key_tables_in(&self, segments: Span) -> &[Table] {
+        let tables = &self.index.key_tables;
+        let place = |segment| tables.partition_point(|it| it.name.first < segment);
+        &tables[place(segments.start)..place(segments.end)]
+    }
+
+    /// Whether a key table is in use, being written, or still to be written.
+    pub(super) fn needs_key_table(&self, name: TableName) -> bool {
+        name.first / self.geometry.epoch_segments() >= self.checkpointed.horizon_epochs
     }
 
     /// Takes account of a new catalog's runs.
@@ -111,11 +138,14 @@ impl Maintenance {
         }
     }
 
-    /// Forgets the replaced runs that no checkpoint can list any more.
+    /// Forgets the replaced runs and the key tables that no checkpoint can list any more.
     pub(super) fn forget_retired_runs(&mut self) {
         let mut retired = std::mem::take(&mut self.index.retired);
         retired.retain(|run| self.needs_run(run.name));
         self.index.retired = retired;
+        let tables = &self.index.key_tables;
+        let forgotten = tables.partition_point(|it| !self.needs_key_table(it.name));
+        self.index.key_tables.drain(..forgotten);
     }
 
     /// Whether an index run is in use, being written, or still to be written.
@@ -128,8 +158,13 @@ impl Maintenance {
             )
     }
 
-    /// The runs that are on the disk and in use.
-    pub(super) fn runs(&self) -> impl Iterator<Item = Table> {
+    /// The runs and key tables that are on the disk and in use.
+    pub(super) fn index_tables_in_use(&self) -> impl Iterator<Item = Table> {
+        let runs = self.runs().filter(|it| it.name.kind != TableKind::Keys);
+        runs.chain(self.index.key_tables.iter().copied())
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Table> {
         self.catalog
             .runs
             .iter()

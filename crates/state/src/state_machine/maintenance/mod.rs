@@ -232,13 +232,13 @@ impl StateMachine {
             .segment_blocks(self.shared.maintenance.lock().catalog.open())
     }
 
-    /// Returns the segments, and separately the runs, account tables and client tables, that are
+    /// Returns the segments, and separately the runs, key tables, account tables and client tables, that are
     /// complete on disk and in use. This is for the scrubber, and does not block.
     pub fn tables(&self) -> (Vec<SegmentIndex>, Vec<Table>) {
         let maintenance = self.shared.maintenance.lock();
         let segments = maintenance.catalog.segments.clone();
         let others = maintenance
-            .runs()
+            .index_tables_in_use()
             .chain(maintenance.catalog.kept_ids.tables())
             .chain(maintenance.tables.account_tables.iter().copied())
             .chain(maintenance.catalog.clients.tables.iter().copied())
@@ -255,6 +255,7 @@ impl StateMachine {
         match name.kind {
             TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
             TableKind::Run => maintenance.needs_run(name),
+            TableKind::Keys => maintenance.needs_key_table(name),
             TableKind::KeptIds => maintenance.needs_kept_ids(name),
             TableKind::Clients => {
                 let mut listed = maintenance.checkpointed.client_tables.iter();
@@ -277,6 +278,7 @@ impl Maintenance {
         geometry: Geometry,
         catalog: Catalog,
         account_tables: Vec<Table>,
+        key_tables: Vec<Table>,
         snapshot: Snapshot,
         tree: Option<TreeState>,
     ) -> Self {
@@ -285,7 +287,7 @@ impl Maintenance {
             tree: TreeQueue::new(tree, segments),
             geometry,
             flushes: Flushes::after(segments),
-            index: IndexWork::after(segments),
+            index: IndexWork::after(segments, key_tables),
             kept_ids: KeptIdsWork::default(),
             tables: TableWork::after(account_tables),
             checkpoints: Checkpoints::default(),

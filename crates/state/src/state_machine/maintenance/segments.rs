@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use mendlog_store::TableKind;
+
 use super::{Maintainer, Maintenance, MaintenanceKind, MaintenanceTask};
 use crate::index::Run;
 use crate::{Manifest, SegmentIndex};
@@ -121,8 +123,10 @@ impl Maintenance {
     fn take_next_segment(&mut self) -> Option<(SegmentIndex, Run)> {
         let number = self.catalog.written();
         let flushed = self.flushes.written.get(&number)?;
-        let whole = flushed.segment.zip(flushed.run.clone())?;
+        let (mut segment, run) = flushed.segment.zip(flushed.run.clone())?;
         self.flushes.written.remove(&number);
-        Some(whole)
+        segment.keys = Some(run.table()).filter(|it| it.name.kind == TableKind::Keys);
+        self.add_key_table(segment.keys);
+        Some((segment, run))
     }
 }
