@@ -10,11 +10,12 @@
 //!   entry that closed it. The annotation takes about four bytes, whereas an index key would take
 //!   twenty and be rewritten by every compaction.
 //!
-//! Annotations are stored in the segment's table, sorted by key and delta-encoded.
+//! Annotations are stored in the segment's table, sorted by key and delta-encoded. From level 6 the
+//! closings' distances are delta-encoded too, since neighbouring holds tend to close together.
 
 use std::ops::Range;
 
-use mendlog_base::{Position, radix, varint};
+use mendlog_base::{Position, varint};
 use mendlog_ledger::{Link, Side};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
@@ -39,6 +40,10 @@ impl AnnotationKey {
     /// that closed it.
     fn closing(hold: Position) -> Self {
         Self(hold.0 << 2 | 2)
+    }
+
+    fn is_closing(self) -> bool {
+        self.0 & 3 == 2
     }
 }
 
@@ -71,32 +76,67 @@ impl Annotations {
         found.ok().map(|nth| self.balances[nth].1)
     }
 
-    /// Encodes the annotations as leaf bodies. The result is empty if there are none.
-    pub fn encode(&self) -> Vec<Vec<u8>> {
-        let closings = self.closings.iter().map(|closing| {
-            let distance = closing.closed_by - closing.hold;
-            (AnnotationKey::closing(closing.hold), distance.cast_signed())
-        });
-        let mut rows: Vec<_> = closings.chain(self.balances.iter().copied()).collect();
-        let first = rows.iter().map(|(key, _)| key.0).min().unwrap_or(0);
-        radix::sort_by_key(&mut rows, |(key, _)| {
-            u32::try_from(key.0 - first).expect("the keys are of one segment")
-        });
-
-        let mut leaves: Vec<Vec<u8>> = Vec::new();
-        let mut previous = 0;
-        for (AnnotationKey(key), value) in rows {
-            let is_full = |leaf: &Vec<u8>| leaf.len() + 2 * varint::MAX_SIZE > BODY_SIZE;
-            if leaves.last().is_none_or(is_full) {
-                leaves.push(Vec::with_capacity(BODY_SIZE));
-                previous = 0;
-            }
-            let leaf = leaves.last_mut().expect("there is a leaf with room");
-            varint::put(leaf, key - previous);
-            varint::put_signed(leaf, value);
-            previous = key;
+    /// Encodes the annotations of the segment with these positions as leaf bodies. The result is empty
+    /// if there are none.
+    pub fn encode(&self, positions: Range<Position>, is_packed: bool) -> Vec<Vec<u8>> {
+        // A hold closes once, so placing the closings by their holds sorts them.
+        let entries = (positions.end - positions.start) as usize;
+        let mut distances = vec![0_u32; if self.closings.is_empty() { 0 } else { entries }];
+        let mut holds = vec![0_u64; distances.len().div_ceil(64)];
+        for &Closing { hold, closed_by } in &self.closings {
+            let offset = (hold - positions.start) as usize;
+            distances[offset] = (closed_by - hold) as u32;
+            holds[offset / 64] |= 1 << (offset % 64);
         }
-        leaves
+
+        let mut writer = RowWriter::default();
+        let mut balances = self.balances.iter().peekable();
+        for (index, mut word) in holds.into_iter().enumerate() {
+            while word != 0 {
+                let offset = 64 * index + word.trailing_zeros() as usize;
+                word &= word - 1;
+                let key = AnnotationKey::closing(positions.start + offset as u64);
+                while let Some(&(key, balance)) = balances.next_if(|it| it.0 < key) {
+                    writer.put(key, balance, false);
+                }
+                writer.put(key, distances[offset].into(), is_packed);
+            }
+        }
+        balances.for_each(|&(key, balance)| writer.put(key, balance, false));
+        writer.finish()
+    }
+}
+
+/// Fills leaves with rows, in order of key.
+#[derive(Default)]
+struct RowWriter {
+    full: Vec<Vec<u8>>,
+    leaf: Vec<u8>,
+    /// The leaf's last key, and its last value that was stored as a difference.
+    key: u64,
+    value: i64,
+}
+
+impl RowWriter {
+    #[inline(always)]
+    fn put(&mut self, AnnotationKey(key): AnnotationKey, mut value: i64, is_difference: bool) {
+        if self.leaf.len() + 2 * varint::MAX_SIZE > BODY_SIZE {
+            let next = Vec::with_capacity(BODY_SIZE + 8);
+            self.full.push(std::mem::replace(&mut self.leaf, next));
+            self.key = 0;
+            self.value = 0;
+        }
+        varint::put(&mut self.leaf, key - std::mem::replace(&mut self.key, key));
+        if is_difference {
+            value -= std::mem::replace(&mut self.value, value);
+        }
+        varint::put_signed(&mut self.leaf, value);
+    }
+
+    fn finish(mut self) -> Vec<Vec<u8>> {
+        self.full
+            .extend(Some(self.leaf).filter(|it| !it.is_empty()));
+        self.full
     }
 }
 
@@ -107,6 +147,8 @@ pub(crate) struct StoredAnnotations {
     pub leaves: Range<u64>,
     /// The positions of the segment's entries.
     pub positions: Range<Position>,
+    /// Whether the segment has the layout of level 6.
+    pub is_packed: bool,
 }
 
 impl StoredAnnotations {
@@ -146,7 +188,7 @@ impl StoredAnnotations {
             guesses += 1;
             let leaf = leaves.start + offset;
             let block = self.table.block(store, leaf)?;
-            let rows = decode(block.body()).ok_or_else(|| malformed(self.table))?;
+            let rows = decode(block.body(), self.is_packed).ok_or_else(|| malformed(self.table))?;
             match rows.binary_search_by_key(&wanted, |&(key, _)| key) {
                 Ok(nth) => return Ok(Some(rows[nth].1)),
                 Err(0) => {
@@ -166,12 +208,18 @@ impl StoredAnnotations {
 
 /// Decodes a leaf's annotations, as pairs of a key and a value. Returns `None` if the leaf is empty
 /// or malformed.
-fn decode(mut bytes: &[u8]) -> Option<Vec<(u64, i64)>> {
+fn decode(mut bytes: &[u8], is_packed: bool) -> Option<Vec<(u64, i64)>> {
     let mut rows = Vec::new();
     let mut key = 0u64;
+    let mut distance = 0_i64;
     while rows.is_empty() || !bytes.is_empty() {
         key = key.checked_add(varint::take(&mut bytes)?)?;
-        rows.push((key, varint::take_signed(&mut bytes)?));
+        let mut value = varint::take_signed(&mut bytes)?;
+        if is_packed && AnnotationKey(key).is_closing() {
+            distance = distance.checked_add(value)?;
+            value = distance;
+        }
+        rows.push((key, value));
     }
     Some(rows)
 }
@@ -187,6 +235,11 @@ mod tests {
 
     #[test]
     fn every_annotation_is_found_and_no_other_however_unevenly_they_are_spread() {
+        assert_annotations_are_found(false);
+        assert_annotations_are_found(true);
+    }
+
+    fn assert_annotations_are_found(is_packed: bool) {
         let rng = &mut fastrand::Rng::with_seed(1);
         let annotated = (1001..6000).chain((6000..900_000).step_by(9973));
         let link = |position, side| Link { position, side };
@@ -199,7 +252,8 @@ mod tests {
                 closed_by: position + rng.u64(1..100_000),
             });
         }
-        let leaves = annotations.encode();
+        let positions = Position(1001)..Position(1_000_000);
+        let leaves = annotations.encode(positions.clone(), is_packed);
         assert!(leaves.len() > 15);
 
         let disk = Arc::new(MemoryDisk::default());
@@ -210,7 +264,8 @@ mod tests {
         let stored = StoredAnnotations {
             table: writer.finish().unwrap(),
             leaves: 1..1 + leaves.len() as u64,
-            positions: Position(1001)..Position(1_000_000),
+            positions,
+            is_packed,
         };
 
         for &Closing { hold, closed_by } in &annotations.closings {

@@ -3,7 +3,8 @@
 //! The index is stored as part of the segment's table, so it is verified, scrubbed and repaired
 //! with the rest of the table. It is one sorted, delta-encoded list of [`BankKey`]s, at about two
 //! bytes each. A directory of each leaf's first key precedes the list, so a look-up reads one
-//! directory leaf and then only the bank's own leaves.
+//! directory leaf and then only the bank's own leaves. From level 6, consecutive accepted entries are only
+//! counted, as most of a request's are for its sender.
 
 use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
@@ -16,6 +17,13 @@ use crate::work::malformed;
 
 /// How many leaves of keys one directory leaf describes.
 const DIRECTORY_WIDTH: usize = BODY_SIZE / size_of::<u64>();
+
+/// The difference between the keys of consecutive entries that were both accepted, or both refused.
+const STEP: u64 = 2;
+/// From level 6, at least this many such steps are stored as a 0 and their count.
+const LEAST_STEPS: usize = 3;
+/// A count is one byte.
+const MOST_STEPS: usize = 255;
 
 /// The banks whose feeds include an entry. They are the banks that owned the entry's accounts when
 /// the entry was applied.
@@ -95,25 +103,42 @@ pub(crate) fn sort(keys: &mut Vec<BankKey>) {
 
 /// Encodes the index as leaf bodies: the directory first, and then the keys. The result is empty if
 /// there are no keys. The keys must be in log order.
-pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
+pub(crate) fn encode(mut keys: Vec<BankKey>, is_packed: bool) -> Vec<Vec<u8>> {
     sort(&mut keys);
     let mut directory = Vec::new();
     let mut leaves: Vec<Vec<u8>> = Vec::new();
-    let mut previous = 0;
-    for BankKey(key) in keys {
-        match leaves
-            .last_mut()
-            .filter(|leaf| leaf.len() + varint::MAX_SIZE <= BODY_SIZE)
+    let mut rest = &keys[..];
+    while let Some(&BankKey(first)) = rest.split_off_first() {
+        let mut leaf = Vec::with_capacity(BODY_SIZE + 8);
+        varint::put(&mut leaf, first);
+        directory.extend(first.to_le_bytes());
+        let mut previous = first;
+        while leaf.len() + varint::MAX_SIZE <= BODY_SIZE
+            && let Some(&BankKey(key)) = rest.first()
         {
-            Some(leaf) => varint::put(leaf, key - previous),
-            None => {
-                let mut leaf = Vec::with_capacity(BODY_SIZE);
-                varint::put(&mut leaf, key);
-                leaves.push(leaf);
-                directory.extend(key.to_le_bytes());
+            let is_step = |(key, nth): &(&BankKey, u64)| key.0.wrapping_sub(previous) == STEP * nth;
+            let steps = || {
+                rest.iter()
+                    .zip(1..)
+                    .take(MOST_STEPS)
+                    .take_while(is_step)
+                    .count()
+            };
+            let may_step = |it: &BankKey| is_step(&(it, LEAST_STEPS as u64));
+            let mut count = 1;
+            if is_packed
+                && rest.get(LEAST_STEPS - 1).is_some_and(may_step)
+                && steps() >= LEAST_STEPS
+            {
+                count = steps();
+                leaf.extend([0, count as u8]);
+            } else {
+                varint::put_branchless(&mut leaf, key - previous);
             }
+            previous = rest[count - 1].0;
+            rest = &rest[count..];
         }
-        previous = key;
+        leaves.push(leaf);
     }
     directory
         .chunks(DIRECTORY_WIDTH * size_of::<u64>())
@@ -156,9 +181,20 @@ pub(crate) fn scan<B>(
         let block = table.block(store, leaf)?;
         let mut bytes = block.body();
         let mut key = BankKey(0);
-        while !bytes.is_empty() {
-            let next =
-                varint::take(&mut bytes).and_then(|difference| key.0.checked_add(difference));
+        let mut steps = 0;
+        while steps > 0 || !bytes.is_empty() {
+            if steps == 0
+                && let [0, count @ 1..=u8::MAX, rest @ ..] = bytes
+            {
+                steps = *count;
+                bytes = rest;
+            }
+            let difference = match steps {
+                0 => varint::take(&mut bytes),
+                _ => Some(STEP),
+            };
+            steps = steps.saturating_sub(1);
+            let next = difference.and_then(|difference| key.0.checked_add(difference));
             key = BankKey(next.ok_or_else(|| malformed(table))?);
             if key >= wanted.end {
                 return Ok(ControlFlow::Continue(()));
@@ -184,6 +220,11 @@ mod tests {
 
     #[test]
     fn every_range_is_found_in_an_index_whose_directory_has_several_leaves() {
+        assert_every_range_is_found(false);
+        assert_every_range_is_found(true);
+    }
+
+    fn assert_every_range_is_found(is_packed: bool) {
         let rng = &mut fastrand::Rng::with_seed(1);
         // Use widely spaced bank numbers. The keys are delta-encoded, so each then takes many
         // bytes, and a small number of keys is enough to fill several leaves.
@@ -194,7 +235,9 @@ mod tests {
         keys.extend(
             (0..20_000).map(|offset| BankKey::new(BankId(1 << 31), offset * 3, rng.bool())),
         );
-        let leaves = encode(keys.clone());
+        let mostly_accepted = |offset| BankKey::new(BankId(7), offset, rng.u64(..offset + 9) > 3);
+        keys.extend((0..20_000).filter(|it| it % 997 > 0).map(mostly_accepted));
+        let leaves = encode(keys.clone(), is_packed);
         assert!(leaves.len() > DIRECTORY_WIDTH + 2);
         keys.sort_unstable();
 
@@ -230,6 +273,7 @@ mod tests {
                 [range.start, range.end].map(|bound| keys.partition_point(|&key| key < bound));
             assert_eq!(found, keys[start..end]);
         };
+        check(BankKey::lower_bound(BankId(7), 9000)..BankKey::lower_bound(BankId(7), 9003));
         check(BankKey(0)..BankKey(u64::MAX));
         check(
             BankKey::lower_bound(BankId(1 << 31), 7)..BankKey::lower_bound(BankId(1 << 31), 50_000),

@@ -123,13 +123,14 @@ pub(crate) struct SegmentRow {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct RowAddition {
     keys: Table,
+    outcome_leaves: u32,
 }
 
 impl SegmentRow {
     /// The size of an encoded `Table` in bytes: a kind, three `u32`s and a hash.
     const TABLE_SIZE: usize = 1 + 3 * 4 + Hash::SIZE;
     /// The size of an encoded row and its addition. The `end` field takes three `u64`s and a hash.
-    const LONGEST: usize = (3 * 8 + Hash::SIZE) + 2 * Self::TABLE_SIZE + 4 + CycleSpan::SIZE;
+    const LONGEST: usize = (3 * 8 + Hash::SIZE) + 2 * Self::TABLE_SIZE + 8 + CycleSpan::SIZE;
 
     /// Appends the additions of `rows`, if they have any.
     pub fn encode_additions(rows: &[Self], bytes: &mut Vec<u8>) {
@@ -156,7 +157,10 @@ impl SegmentRow {
             annotation_leaves: segment.annotation_leaves,
             tree_leaves: segment.tree_leaves,
             cycles: segment.cycles,
-            addition: segment.keys.map(|keys| RowAddition { keys }),
+            addition: segment.keys.map(|keys| RowAddition {
+                keys,
+                outcome_leaves: segment.outcome_leaves,
+            }),
         }
     }
 
@@ -177,6 +181,7 @@ impl SegmentRow {
                 start,
                 end,
                 table,
+                outcome_leaves: row.addition.map_or(0, |it| it.outcome_leaves),
                 annotation_leaves: row.annotation_leaves,
                 tree_leaves: row.tree_leaves,
                 cycles: row.cycles,

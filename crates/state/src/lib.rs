@@ -38,6 +38,7 @@ mod manifest;
 mod memo;
 mod open_segment;
 mod outcome;
+mod packed_outcomes;
 mod payload;
 mod protobuf;
 mod query;

@@ -19,6 +19,7 @@ use crate::cycles::ClosedCycles;
 use crate::early_claims::{Claims, EarlyClaims};
 use crate::index::{AnyBankKey, Flush, Key, Memtable};
 use crate::outcome::OutcomeRecord;
+use crate::packed_outcomes::{self, GROUP_RECORDS};
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
@@ -28,6 +29,9 @@ const KEYS_PER_TURN: usize = 1024;
 const ENTRIES_PER_TURN: usize = 8192;
 /// How many keys have their memtable buckets prefetched into the processor's cache at once.
 const PREFETCH_KEYS: usize = 48;
+
+/// How many entries' records are stored together, so that growing never copies much.
+const CHUNK_ENTRIES: usize = 32 * GROUP_RECORDS;
 
 /// The in-memory form of a [`SegmentIndex`], together with the memtable of its keys.
 pub(crate) struct OpenSegment {
@@ -52,7 +56,7 @@ pub(crate) struct OpenSegment {
 struct Contents {
     end: Head,
     rows: Vec<Row>,
-    /// The outcome records, in chunks of one leaf each, so that growing never copies much.
+    /// The outcome records, in chunks of [`CHUNK_ENTRIES`].
     records: Vec<Vec<OutcomeRecord>>,
     /// For each entry, the banks whose feeds include it. They are stored in chunks of the same size
     /// as `records`.
@@ -61,9 +65,10 @@ struct Contents {
     cycles: ClosedCycles,
 }
 
-/// The encoded leaves that follow the outcomes in a segment's table.
+/// The encoded leaves that follow the block map in a segment's table.
 struct LastLeaves {
     leaves: Vec<Vec<u8>>,
+    outcome_leaves: u32,
     annotation_leaves: u16,
     tree_leaves: u16,
 }
@@ -117,8 +122,8 @@ impl OpenSegment {
             first: it.stamp().first,
         });
         contents.rows.extend(rows);
-        append_in_leaves(&mut contents.records, records);
-        append_in_leaves(&mut contents.recipients, recipients);
+        append_in_chunks(&mut contents.records, records);
+        append_in_chunks(&mut contents.recipients, recipients);
     }
 
     /// Appends the annotations of an applied batch.
@@ -294,7 +299,7 @@ impl OpenSegment {
         let first = self.start.position + 1;
         let offsets = (positions.start - first) as usize..(positions.end - first) as usize;
         offsets
-            .map(|offset| records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF])
+            .map(|offset| records[offset / CHUNK_ENTRIES][offset % CHUNK_ENTRIES])
             .collect()
     }
 
@@ -356,6 +361,7 @@ impl OpenSegment {
                 start,
                 end,
                 table,
+                outcome_leaves: last.outcome_leaves,
                 annotation_leaves: last.annotation_leaves,
                 tree_leaves: last.tree_leaves,
                 cycles,
@@ -364,19 +370,50 @@ impl OpenSegment {
         })
     }
 
-    /// Encodes the leaves that follow the outcome records in the segment's table.
+    /// Encodes the outcome records as leaves.
+    fn encode_outcomes(&self) -> Vec<Vec<u8>> {
+        let first = self.start.position + 1;
+        if self.is_packed {
+            let records = &self.contents.read().records;
+            let groups = records.iter().flat_map(|it| it.chunks(GROUP_RECORDS));
+            return packed_outcomes::encode(groups, first);
+        }
+        let last = self.end().position;
+        let leaves = |size: usize, bytes: fn(&OutcomeRecord) -> &[u8]| {
+            (first.0..=last.0).step_by(size).map(move |start| {
+                let end = Position(start + size as u64).min(last + 1);
+                let mut body = Vec::with_capacity(BODY_SIZE);
+                for record in self.records(Position(start)..end) {
+                    body.extend_from_slice(bytes(&record));
+                }
+                body
+            })
+        };
+        let mut all = Vec::from_iter(leaves(RECORDS_PER_LEAF, |it| &it.0));
+        if last >= OutcomeRecord::FIRST_WIDE {
+            all.extend(leaves(BODY_SIZE, |it| std::slice::from_ref(&it.1)));
+        }
+        all
+    }
+
+    /// Encodes the leaves that follow the block map in the segment's table.
     fn encode_last_leaves(&self) -> LastLeaves {
         let count = |leaves: usize| u16::try_from(leaves).expect("a segment is not that long");
-        let mut leaves = self.contents.read().annotations.encode();
-        let annotation_leaves = count(leaves.len());
-        if self.end().position >= OutcomeRecord::FIRST_WIDE {
-            let records = self.records(self.start.position + 1..self.end().position + 1);
-            let high_bits = |records: &[OutcomeRecord]| records.iter().map(|it| it.1).collect();
-            leaves.splice(..0, records.chunks(BODY_SIZE).map(high_bits));
-        }
-
         let positions = self.start.position + 1..self.end().position + 1;
-        leaves.extend(bank_index::encode(self.bank_keys(positions)));
+        let mut leaves = self.encode_outcomes();
+        let outcome_leaves = if self.is_packed {
+            leaves.len() as u32
+        } else {
+            0
+        };
+        let annotations =
+            (self.contents.read().annotations).encode(positions.clone(), self.is_packed);
+        let annotation_leaves = count(annotations.len());
+        leaves.extend(annotations);
+        leaves.extend(bank_index::encode(
+            self.bank_keys(positions),
+            self.is_packed,
+        ));
         let nodes = self.tree_nodes.read();
         let bodies = nodes.as_flattened().chunks(BODY_SIZE);
         let tree_leaves = count(bodies.len());
@@ -384,6 +421,7 @@ impl OpenSegment {
         leaves.extend(self.contents.read().cycles.leaves());
         LastLeaves {
             leaves,
+            outcome_leaves,
             annotation_leaves,
             tree_leaves,
         }
@@ -406,56 +444,44 @@ pub(crate) fn is_packed(
     follows_packed || level >= Level::V6 && number.is_multiple_of(geometry.epoch_segments())
 }
 
-fn append_in_leaves<T: Copy>(leaves: &mut Vec<Vec<T>>, mut items: &[T]) {
+fn append_in_chunks<T: Copy>(chunks: &mut Vec<Vec<T>>, mut items: &[T]) {
     while !items.is_empty() {
-        match leaves
+        match chunks
             .last_mut()
-            .filter(|leaf| leaf.len() < RECORDS_PER_LEAF)
+            .filter(|chunk| chunk.len() < CHUNK_ENTRIES)
         {
-            Some(leaf) => {
-                let (now, later) = items.split_at(items.len().min(RECORDS_PER_LEAF - leaf.len()));
-                leaf.extend_from_slice(now);
+            Some(chunk) => {
+                let (now, later) = items.split_at(items.len().min(CHUNK_ENTRIES - chunk.len()));
+                chunk.extend_from_slice(now);
                 items = later;
             }
-            None => leaves.push(Vec::with_capacity(RECORDS_PER_LEAF)),
+            None => chunks.push(Vec::with_capacity(CHUNK_ENTRIES)),
         }
     }
 }
 
 impl Contents {
     fn recipients(&self, offset: usize) -> Recipients {
-        self.recipients[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF]
+        self.recipients[offset / CHUNK_ENTRIES][offset % CHUNK_ENTRIES]
     }
 
     fn is_accepted(&self, offset: usize) -> bool {
-        self.records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF].outcome()
+        self.records[offset / CHUNK_ENTRIES][offset % CHUNK_ENTRIES].outcome()
             == Some(Outcome::Accepted)
     }
 
     /// Adds the table's next leaves to `writer`, and returns true if the table is complete.
-    /// `last_leaves` are the already encoded leaves that follow the outcome records.
+    /// `last_leaves` are the already encoded leaves that follow the block map.
     fn fill(&self, writer: &mut TableWriter, last_leaves: &[Vec<u8>]) -> bool {
-        let table_end = self.rows.len().div_ceil(ROWS_PER_LEAF);
-        let records_end = table_end + self.records.len();
-        let leaves = records_end + last_leaves.len();
-        let mut body = Vec::new();
+        let map_end = self.rows.len().div_ceil(ROWS_PER_LEAF);
+        let leaves = map_end + last_leaves.len();
         for leaf in (writer.leaves() as usize..leaves).take(STEP_BLOCKS) {
-            body.clear();
-            if leaf < table_end {
-                body.extend(
-                    self.rows[leaf * ROWS_PER_LEAF..]
-                        .iter()
-                        .take(ROWS_PER_LEAF)
-                        .flat_map(Row::encode),
-                );
-            } else if leaf < records_end {
-                self.records[leaf - table_end]
-                    .iter()
-                    .for_each(|record| body.extend_from_slice(&record.0));
+            if leaf < map_end {
+                let rows = self.rows[leaf * ROWS_PER_LEAF..].iter().take(ROWS_PER_LEAF);
+                writer.push(&Vec::from_iter(rows.flat_map(Row::encode)));
             } else {
-                body.extend_from_slice(&last_leaves[leaf - records_end]);
+                writer.push(&last_leaves[leaf - map_end]);
             }
-            writer.push(&body);
         }
         writer.leaves() as usize == leaves
     }

@@ -1,7 +1,7 @@
 //! The stored result of one entry: its outcome and its statement links, in twelve bytes.
 //!
-//! Records have a fixed size, so a record's offset can be computed from its log position. An
-//! accepted transfer's record links to the previous transfer on each of its accounts, so a
+//! Records have a fixed size in memory, and on the disk until level 6 [packs](crate::packed_outcomes) them.
+//! An accepted transfer's record links to the previous transfer on each of its accounts, so a
 //! statement's positions are found without reading the log.
 //!
 //! Twelve bytes hold positions below 2^45. A thirteenth has the four higher bits of each link, and
@@ -38,20 +38,42 @@ impl OutcomeRecord {
     /// Packs the result of applying an entry.
     #[inline(always)]
     pub fn of(posting: &Posting) -> Self {
-        let link = |link: Option<StatementLink>| {
-            u128::from(PackedLink::of(link.and_then(|it| it.previous)).0)
-        };
-        let [debit, credit] = [posting.debit, posting.credit].map(link);
+        let link = |link: Option<StatementLink>| PackedLink::of(link.and_then(|it| it.previous));
+        let links = [posting.debit, posting.credit].map(link);
+        let accepted = Self::accepted(links);
+        match posting.outcome {
+            Outcome::Accepted => accepted,
+            refusal => Self::from_bits(u128::from(REFUSED) | (refusal as u128) << 8, accepted.1),
+        }
+    }
+
+    /// The record of an accepted entry with these debit and credit links.
+    #[inline(always)]
+    pub fn accepted(links: [PackedLink; 2]) -> Self {
+        let [debit, credit] = links.map(|it| u128::from(it.0));
         let links = debit & LINK_MASK | (credit & LINK_MASK) << LINK_BITS;
         let high = (debit >> LINK_BITS | credit >> LINK_BITS << 4) as u8;
-        let bits = match posting.outcome {
-            Outcome::Accepted => u128::from(ACCEPTED) | links << TAG_BITS,
-            refusal => u128::from(REFUSED) | (refusal as u128) << 8,
-        };
-        Self(
-            *bits.to_le_bytes().first_chunk().expect("twelve of sixteen"),
-            high,
-        )
+        Self::from_bits(u128::from(ACCEPTED) | links << TAG_BITS, high)
+    }
+
+    #[inline(always)]
+    fn from_bits(bits: u128, high: u8) -> Self {
+        let low = *bits.to_le_bytes().first_chunk().expect("twelve of sixteen");
+        Self(low, high)
+    }
+
+    /// The inverse of [`Self::accepted`]. Returns `None` for any other record.
+    #[inline(always)]
+    pub fn links(self) -> Option<[PackedLink; 2]> {
+        let word = |at: usize| u64::from_le_bytes(*self.0[at..].first_chunk().expect("a word"));
+        let debit = word(0) >> TAG_BITS & LINK_MASK as u64;
+        let credit = word(Self::SIZE - 8) >> (u64::BITS - LINK_BITS);
+        let high = u64::from(self.1);
+        let links = [
+            debit | (high & 15) << LINK_BITS,
+            credit | high >> 4 << LINK_BITS,
+        ];
+        (self.0[0] & ((1 << TAG_BITS) - 1) == ACCEPTED).then_some(links.map(PackedLink))
     }
 
     /// Returns the entry's outcome, or `None` for a placeholder.
@@ -87,18 +109,7 @@ impl OutcomeRecord {
 
     /// Returns the previous transfer on the statement of the account on `side`.
     pub fn previous(self, side: Side) -> Option<Link> {
-        self.outcome()
-            .filter(|&outcome| outcome == Outcome::Accepted)?;
-        let mut bytes = [0; 16];
-        bytes[..Self::SIZE].copy_from_slice(&self.0);
-        let shift = TAG_BITS + if side == Side::Credit { LINK_BITS } else { 0 };
-        let low = (u128::from_le_bytes(bytes) >> shift & LINK_MASK) as u64;
-        let high = if side == Side::Credit {
-            self.1 >> 4
-        } else {
-            self.1 & 15
-        };
-        PackedLink(u64::from(high) << LINK_BITS | low).unpack()
+        self.links()?[usize::from(side == Side::Credit)].unpack()
     }
 }
 

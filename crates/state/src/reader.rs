@@ -563,7 +563,7 @@ impl<'a> LogReader<'a> {
                 addresses.extend(
                     segment
                         .table
-                        .uncached_paths(self.store, &segment.leaves_for(position)),
+                        .uncached_paths(self.store, &segment.leaves_for(self.store, position)),
                 );
             }
         }

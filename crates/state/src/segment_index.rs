@@ -20,6 +20,7 @@ use crate::annotations::StoredAnnotations;
 use crate::bank_index::{self, BankKey};
 use crate::cycles::CycleSpan;
 use crate::outcome::OutcomeRecord;
+use crate::packed_outcomes::PackedOutcomes;
 use crate::work::malformed;
 
 /// How many [`Row`]s fit in a leaf.
@@ -107,6 +108,9 @@ pub struct SegmentIndex {
     pub end: Head,
     /// The table that holds the segment's block hashes and outcomes.
     pub table: Table,
+    /// How many of the table's leaves hold [packed](crate::packed_outcomes) outcomes. It is 0 unless the
+    /// segment's epoch began at level 6 or later.
+    pub outcome_leaves: u32,
     /// How many of the table's leaves hold annotations.
     pub annotation_leaves: u16,
     /// How many of the table's leaves hold nodes of the receipt tree. It is 0 before that tree has
@@ -219,11 +223,15 @@ impl SegmentIndex {
         position: Position,
         last: &LastLeaf,
     ) -> Result<OutcomeRecord, Damage> {
+        if let Some(outcomes) = self.packed_outcomes() {
+            return self.packed_record(store, &outcomes, position, last);
+        }
         let offset = position - (self.start.position + 1);
         let leaf = self.table_leaves() + offset / RECORDS_PER_LEAF as u64;
         let block = last.get_or_read(self.table, leaf, || {
             if !self.table.is_name_cached(store, leaf) {
-                self.table.prefetch(store, &self.leaves_for(position));
+                self.table
+                    .prefetch(store, &self.leaves_for(store, position));
             }
             self.table.block(store, leaf)
         })?;
@@ -237,16 +245,53 @@ impl SegmentIndex {
         Ok(OutcomeRecord(*record, high.unwrap_or(0)))
     }
 
-    /// The two leaves that reading an entry needs: the one that probably has its log block's
-    /// [`Row`], and the one that has its outcome.
-    pub(crate) fn leaves_for(&self, position: Position) -> [u64; 2] {
+    fn packed_record(
+        &self,
+        store: &Store,
+        outcomes: &PackedOutcomes,
+        position: Position,
+        last: &LastLeaf,
+    ) -> Result<OutcomeRecord, Damage> {
+        let likely = outcomes.likely_leaves(position, 0).start;
+        if !self.table.is_name_cached(store, likely) {
+            self.table
+                .prefetch(store, &self.leaves_for(store, position));
+        }
+        let (leaf, group) = outcomes.place_of(store, position)?;
+        let block = last.get_or_read(self.table, leaf, || self.table.block(store, leaf))?;
+        let mut record = None;
+        let wanted = &mut (position..position + 1);
+        outcomes.unpack(&block, group, wanted, |it| record = Some(it))?;
+        record.ok_or_else(|| malformed(self.table))
+    }
+
+    fn packed_outcomes(&self) -> Option<PackedOutcomes> {
+        let first = self.table_leaves();
+        (self.outcome_leaves > 0).then(|| PackedOutcomes {
+            table: self.table,
+            leaves: first..first + u64::from(self.outcome_leaves),
+            positions: self.start.position + 1..self.end.position + 1,
+        })
+    }
+
+    /// The leaves that reading an entry probably needs, in order: for its log block's [`Row`], and for
+    /// its outcome.
+    pub(crate) fn leaves_for(&self, store: &Store, position: Position) -> Vec<u64> {
+        /// A round trip to the archive costs far more than this many leaves on each side of a guess.
+        const REACH: u64 = 4;
         let offset = position - (self.start.position + 1);
         let entries = self.end.position - self.start.position;
-        let likely_table_leaf = offset.saturating_mul(self.table_leaves()) / entries.max(1);
-        [
-            likely_table_leaf,
-            self.table_leaves() + offset / RECORDS_PER_LEAF as u64,
-        ]
+        let mut leaves = vec![offset.saturating_mul(self.table_leaves()) / entries.max(1)];
+        match self.packed_outcomes() {
+            None => leaves.push(self.table_leaves() + offset / RECORDS_PER_LEAF as u64),
+            Some(outcomes) => {
+                leaves.extend(outcomes.directory());
+                if store.is_read_through() {
+                    leaves.extend(outcomes.likely_leaves(position, REACH));
+                }
+            }
+        }
+        leaves
     }
 
     /// Returns the outcome records of a range of this segment's entries.
@@ -255,6 +300,9 @@ impl SegmentIndex {
         store: &Store,
         positions: Range<Position>,
     ) -> Result<Vec<OutcomeRecord>, Damage> {
+        if let Some(outcomes) = self.packed_outcomes() {
+            return outcomes.records(store, positions);
+        }
         let first = self.start.position + 1;
         let records = self.items(
             store,
@@ -324,10 +372,14 @@ impl SegmentIndex {
 
     /// The part of the table that holds the annotations.
     pub(crate) fn annotations(&self) -> StoredAnnotations {
-        let first_leaf = self.high_bit_leaves().end;
+        let packed = self.packed_outcomes();
+        let first_leaf = packed
+            .as_ref()
+            .map_or(self.high_bit_leaves().end, |it| it.leaves.end);
         StoredAnnotations {
             table: self.table,
             leaves: first_leaf..first_leaf + u64::from(self.annotation_leaves),
+            is_packed: packed.is_some(),
             positions: self.start.position + 1..self.end.position + 1,
         }
     }

@@ -92,6 +92,8 @@ impl Bench {
         mut next: impl FnMut() -> (Vec<Request>, Vec<Transfer>),
     ) {
         let start = head.position;
+        let log_start = head.blocks;
+        let written = self.store.written_bytes();
         let (sealed, to_resolve) = sync_channel(4);
         let (resolved, to_apply) = sync_channel(4);
         let (tasks, to_run) = sync_channel(64);
@@ -124,7 +126,21 @@ impl Bench {
         for (stage, time) in std::mem::take(&mut *self.times.lock()) {
             print!(" {stage} {}", time.as_nanos() / u128::from(count));
         }
-        println!();
+        let log = (head.blocks - log_start) * BLOCK_SIZE as u64;
+        let tables = self.store.written_bytes() - written - log;
+        let (segments, _) = self.handles.reader.tables();
+        let (index, entries) = segments.last().map_or((0, 1), |it| {
+            (
+                it.table.blocks() * BLOCK_SIZE as u64,
+                it.end.position - it.start.position,
+            )
+        });
+        println!(
+            "; bytes each: log {:.1}, tables {:.1}, of which the segment index {:.1}",
+            log as f64 / count as f64,
+            tables as f64 / count as f64,
+            index as f64 / entries as f64,
+        );
     }
 
     fn resolve(&self, batches: Receiver<Batch>, resolved: SyncSender<Resolved>) {

@@ -372,7 +372,7 @@ fn a_key_is_written_once_and_its_first_merge_reads_nothing() {
     let store = Store::new(disk.clone(), LedgerId(7), Geometry::SMALL, 4096);
     let runs = key_tables(&store, &[0, 1, 2, 3].map(|it| it * KEYS..(it + 1) * KEYS));
     let bytes = |table: Table| table.blocks() * BLOCK_SIZE as u64;
-    assert!(runs.iter().all(|it| bytes(it.table()) * 10 < KEYS * 182));
+    assert!(runs.iter().all(|it| bytes(it.table()) * 10 < KEYS * 185));
 
     let merged = compact(&store, runs.clone()).finish().unwrap();
     assert_eq!(disk.memory.blocks_read(), 0);
@@ -396,7 +396,7 @@ fn a_key_is_written_once_and_its_first_merge_reads_nothing() {
 fn an_id_that_other_banks_used_in_many_segments_costs_few_reads() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let bank_key = |bank| Key::transfer(Caller::Bank(BankId(bank)), TransferId(1));
-    let write = |segment| {
+    let write = |segment: u32| {
         let mut memtable = Memtable::new(0);
         memtable.claim(bank_key(segment + 1), Position(segment.into()));
         let mut writing = write_at(Level::V6, &store, segment, Arc::new(memtable));
@@ -426,7 +426,7 @@ fn damage_to_a_key_table_is_named_and_never_makes_an_id_look_new() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let runs = key_tables(&store, &[0..300, 300..3000]);
     let merged = [compact(&store, runs.clone()).finish().unwrap()];
-    for (victim, unread) in [(runs[1].table(), 1), (merged[0].table(), 4)] {
+    for (victim, unread) in [(runs[1].table(), 1), (merged[0].table(), 5)] {
         let mut noticed = 0;
         for index in 0..victim.blocks() {
             let flip = |bytes: &mut Vec<u8>| bytes[index as usize * BLOCK_SIZE + 99] ^= 1;
