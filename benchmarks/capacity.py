@@ -53,7 +53,7 @@ def costs(accounts=1_000_000, batch=1, rate=60_000, seconds=60, holds=0.0, repli
         print_memory("memory after load", cluster)
         after = replica.disk_bytes()
         each = {kind: round((after[kind] - before.get(kind, 0)) / report["answered"], 1) for kind in after}
-        lasting = sum(each.get(kind, 0) for kind in ("log", "segment", "run"))
+        lasting = sum(each.get(kind, 0) for kind in ("log", "segment", "keys", "run"))
         print_result("disk", batch=batch, rate=report["rate"], wait_ms=report["wait_ms"], bytes_each=lasting, by_kind=each)
 
 

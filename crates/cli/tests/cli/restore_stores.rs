@@ -187,8 +187,12 @@ async fn a_restore_copies_all_history_from_a_single_store_that_has_lost_an_old_i
     cluster.destroy();
     copy_directory(&store, &whole);
 
-    for kind in ["epoch", "segment", "run"] {
-        let end = if kind == "segment" { 1 } else { 8 };
+    for kind in ["epoch", "segment", "keys", "run"] {
+        let end = if ["segment", "keys"].contains(&kind) {
+            1
+        } else {
+            8
+        };
         let oldest = format!("tables/{kind}/0000000/{kind}-00000000-{end:08}");
         println!("without {oldest}");
         fs::remove_dir_all(first_incarnation(&store).join(oldest)).unwrap();

@@ -435,7 +435,7 @@ fn case_9_damage_on_the_peers_in_the_middle_of_a_catch_up_is_gone_around() {
 
     // Leave each block intact on only one peer, and choose a different peer for each.
     cluster.damage(cluster.all_but([A, F]), x.position);
-    for (spared, kind) in [B, C, D, E].into_iter().zip(KINDS) {
+    for (spared, kind) in [B, C, D, E].into_iter().cycle().zip(KINDS) {
         let file = newest(&cluster, spared, kind);
         cluster.damage_block(
             cluster.all_but([spared, F]),
@@ -450,10 +450,11 @@ fn case_9_damage_on_the_peers_in_the_middle_of_a_catch_up_is_gone_around() {
         .assert_holds(x);
 }
 
-const KINDS: [TableKind; 4] = [
+const KINDS: [TableKind; 5] = [
     TableKind::Manifest,
     TableKind::Snapshot,
     TableKind::Run,
+    TableKind::Keys,
     TableKind::SegmentIndex,
 ];
 

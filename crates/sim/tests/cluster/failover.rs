@@ -301,7 +301,8 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
         .assert_converges()
         .settle();
     for file in cluster.files(A) {
-        if matches!(file, FileName::Table(name) if name.kind == TableKind::Run) {
+        if matches!(file, FileName::Table(name) if matches!(name.kind, TableKind::Run | TableKind::Keys))
+        {
             cluster.tamper([A], |drive| drive.medium.lose_file(file));
         }
     }

@@ -300,7 +300,8 @@ fn forgotten_runs_and_compacted_client_tables_leave_the_disk() {
     for half in &mut most {
         for _ in 0..30 {
             pay_for(&mut cluster, seconds(1));
-            half.0 = count(&cluster, TableKind::Run).max(half.0);
+            let runs = count(&cluster, TableKind::Run) + count(&cluster, TableKind::Keys);
+            half.0 = runs.max(half.0);
             half.1 = count(&cluster, TableKind::Clients).max(half.1);
         }
     }

@@ -32,6 +32,7 @@ mod flow_control;
 mod full_disks;
 mod hold_gate;
 mod id_window;
+mod key_tables;
 mod late_posts;
 mod leadership;
 mod limits;

@@ -125,7 +125,10 @@ fn pruned_history_is_neither_damage_nor_a_gap_and_its_files_do_not_pile_up() {
     let (mut cluster, paid) = six_pruned();
     let history_files = |cluster: &Cluster| {
         let is_history = |file: &FileName| match file {
-            FileName::Table(name) => !matches!(name.kind, TableKind::Run | TableKind::AccountTable),
+            FileName::Table(name) => !matches!(
+                name.kind,
+                TableKind::Run | TableKind::Keys | TableKind::AccountTable
+            ),
             _ => true,
         };
         cluster.files(B).into_iter().filter(is_history).count()

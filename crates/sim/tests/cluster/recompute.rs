@@ -229,7 +229,10 @@ fn nobody_chases_the_checkpoints_of_a_peer_that_gives_nothing() {
 fn a_full_replica_whose_state_machine_waits_for_a_lost_block_recomputes_it() {
     let mut cluster = with_checkpoints();
     let x = cluster.commit(transfer(1, 2, 100));
-    let runs = tables(cluster.commit_blocks(8).run_for(seconds(1)), TableKind::Run);
+    cluster.commit_blocks(8).run_for(seconds(1));
+    let runs = [TableKind::Run, TableKind::Keys]
+        .map(|it| tables(&cluster, it))
+        .concat();
     cluster.tamper(ALL, |drive| {
         runs.iter().for_each(|&file| drive.medium.lose_file(file))
     });
