@@ -136,8 +136,8 @@ impl Setup {
     pub fn draw(seed: u64, replicas: u8, rng: &mut Rng) -> Self {
         let geometry = Geometry {
             log_file_blocks: rng.of(&[1, 4, 4, 7, 32, 16_384]),
-            // The odd sizes also make the hints of the ID index collide.
-            segment_blocks: rng.of(&[2, 3, 7, 8, 16, 16, 40, 12_288]),
+            // Sizes of 11 and 13 also make the hints of the ID index collide.
+            segment_blocks: rng.of(&[2, 3, 8, 11, 13, 16, 40, 12_288]),
             merge_width: rng.of(&[2, 2, 3, 8]),
             // This setting is derived from the seed instead of drawn from `rng`. An extra draw
             // would change all the later random choices, so the seeds that are kept as regression

@@ -85,9 +85,9 @@ impl Geometry {
     }
 
     /// How many bits of a key the ID index's hints have, if this geometry makes them collide. Tests ask
-    /// for that with an odd `segment_blocks` below 16. It costs reads, and changes no result.
+    /// for that with an odd `segment_blocks` from 5 to 15. It costs reads, and changes no result.
     pub fn colliding_hint_bits(&self) -> Option<u32> {
-        Some(self.segment_blocks).filter(|it| it % 2 == 1 && *it < 16)
+        Some(self.segment_blocks).filter(|it| it % 2 == 1 && (5..16).contains(it))
     }
 
     /// Returns whether the sizes are usable. A geometry that was read from a disk must be checked.

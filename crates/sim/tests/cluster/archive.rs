@@ -508,8 +508,8 @@ fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_
         !bucket.keys("/epochs/").is_empty()
     });
     let round_trips = (cluster.world.now() - began).div_duration_f64(latency);
-    // With half of the jobs, it takes nearly 300.
-    assert!(round_trips < 230.0, "{round_trips} round trips");
+    // With half of the jobs, it takes 300 or more.
+    assert!(round_trips < 250.0, "{round_trips} round trips");
 }
 
 #[test]

@@ -18,8 +18,8 @@ const THREE: [u8; 3] = [A, B, C];
 
 /// Gives hints so few bits that nearly every ID matches another's.
 fn colliding(mut setup: Setup) -> Setup {
-    setup.geometry.segment_blocks = 3;
-    assert_eq!(setup.geometry.colliding_hint_bits(), Some(3));
+    setup.geometry.segment_blocks = 5;
+    assert_eq!(setup.geometry.colliding_hint_bits(), Some(5));
     setup
 }
 
@@ -106,7 +106,7 @@ fn a_key_table_leaves_the_disk_with_its_epoch_and_is_recomputed_if_the_archive_l
 #[test]
 fn key_tables_begin_with_the_first_epoch_after_the_raise() {
     let mut cluster = before_the_raise(colliding(Setup::of(3).tiny()));
-    let mut paid = pay(&mut cluster, 30);
+    let mut paid = pay(&mut cluster, 45);
     assert_eq!(key_tables(&cluster, A), []);
 
     raise(&mut cluster, Level::V6);

@@ -219,7 +219,7 @@ fn an_index_agrees_with_a_map_through_a_raise_restarts_and_forgotten_epochs() {
     for seed in 0..24 {
         let rng = &mut Rng::with_seed(seed);
         let geometry = Geometry {
-            segment_blocks: [1, 2, 40, 7, 2, 40][seed as usize / 2 % 6],
+            segment_blocks: [1, 2, 40, 7, 5, 40][seed as usize / 2 % 6],
             merge_width: 2 + seed as u8 % 2,
             epoch_tiers: 2,
             ..Geometry::STANDARD
