@@ -58,6 +58,7 @@ fn ids_are_told_apart_with_neither_their_log_nor_the_archive() {
     let (mut cluster, paid) = pruned_payments();
     cluster.forbid_last_resorts();
     cluster.stop([C]).wipe([C]).start([C]).assert_converges();
+    assert_eq!(key_tables(&cluster, C)[..3], [0, 1, 2]);
     cut_off_from_archive(cluster.reboot([A, B]).assert_converges(), THREE);
 
     assert_only_these_are_duplicates(&mut cluster, &paid);
