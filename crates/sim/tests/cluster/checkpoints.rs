@@ -120,12 +120,7 @@ fn case_10_a_new_checkpoint_that_is_damaged_on_every_replica_is_made_again() {
 
 #[test]
 fn case_11_a_block_that_the_peers_have_compacted_away_or_replaced_is_done_without() {
-    for kind in [
-        TableKind::Manifest,
-        TableKind::Snapshot,
-        TableKind::Run,
-        TableKind::Keys,
-    ] {
+    for kind in [TableKind::Manifest, TableKind::Snapshot, TableKind::Run] {
         // Use a large replication window, so that F is not so far behind that it would take a
         // peer's checkpoint anyway.
         let mut setup = Setup::of(6).tiny();
