@@ -69,7 +69,7 @@ impl Recent {
             }
         };
         let previous = position.0.checked_sub(distance)?;
-        Some(PackedLink(previous << 1 | u64::from(bits) / CREDIT_SIDE))
+        Some(PackedLink(previous * 2 + u64::from(bits) / CREDIT_SIDE))
     }
 }
 

@@ -42,7 +42,7 @@ impl From<FileName> for Data {
             }
             FileName::Table(table) => match table.kind {
                 TableKind::SegmentIndex | TableKind::Epoch => Self::SegmentIndexes,
-                TableKind::Run | TableKind::KeptIds => Self::Runs,
+                TableKind::Run | TableKind::Keys | TableKind::KeptIds => Self::Runs,
                 _ => Self::Checkpoints,
             },
             _ => Self::Other,
