@@ -136,6 +136,15 @@ impl Run {
         self.table
     }
 
+    /// About how many blocks the run adds to a compaction's output.
+    pub(crate) fn blocks_when_merged(&self) -> u64 {
+        match self.shape().form {
+            // A hint and its part of the summary take 7 bytes, where a pair took 17.
+            Form::KeyTable => (self.table.blocks() * 7).div_ceil(17),
+            Form::Plain | Form::Hints => self.table.blocks(),
+        }
+    }
+
     /// Returns the numbers of the segments whose keys the run holds.
     pub fn segments(&self) -> Range<u32> {
         self.table.name.first..self.table.name.end

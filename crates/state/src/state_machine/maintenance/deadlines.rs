@@ -33,11 +33,14 @@ impl Maintainer {
         is_run: bool,
     ) -> Option<Deadline> {
         let catalog = &maintenance.catalog;
-        let blocks = if is_run {
+        let last = catalog.segments.last()?;
+        let blocks = if !is_run {
+            last.table.blocks()
+        } else if let Some(keys) = last.keys {
+            keys.blocks()
+        } else {
             let run = catalog.runs.last()?;
             run.table().blocks() / run.segments().len() as u64
-        } else {
-            catalog.segments.last()?.table.blocks()
         };
         let mut during = self.log_range(maintenance, number + 1..number + 2);
         // Beside a large compaction, requests are rationed in a segment's last quarter unless the
@@ -56,7 +59,7 @@ impl Maintainer {
         inputs: &[Run],
     ) -> Deadline {
         Deadline {
-            blocks: inputs.iter().map(|it| it.table().blocks()).sum(),
+            blocks: inputs.iter().map(Run::blocks_when_merged).sum(),
             during: self.log_range(maintenance, schedule::under_way(output)),
         }
     }
