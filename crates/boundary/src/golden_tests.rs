@@ -22,7 +22,7 @@ use mendlog_ledger::{
     StoreName, StoreRecord, StoreState, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::Target;
-use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
+use mendlog_state::{Checkpoint, Receipt, Sealing, seal, seal_control, seal_with};
 use mendlog_store::{
     Address, Batch, BlockRef, ClusterId, Geometry, LedgerId, PruneFloor, Table, TableKind,
     TableName,
@@ -283,14 +283,13 @@ impl Samples {
             control.with_author(author).unwrap()
         });
         self.add("requests/authored", &authored);
-        let batch = seal_with_seed(
+        let batch = seal(
             FOUNDING.ledger,
             head(1),
             VIEW,
             Timestamp(0x99),
             &authored,
             &[],
-            None,
         );
         self.add("batch/authored", &batch);
 
@@ -310,7 +309,7 @@ impl Samples {
         self.add("request/annexes", &notes);
         self.add(
             "batch/annexes",
-            &mendlog_state::seal(
+            &seal(
                 FOUNDING.ledger,
                 head(1),
                 VIEW,
@@ -718,14 +717,17 @@ fn requests() -> [Request; 2] {
 /// seed.
 fn batch() -> Batch {
     let seed = KeySeed([0x86; 32]);
-    seal_with_seed(
+    seal_with(
         FOUNDING.ledger,
         head(1),
         VIEW,
         Timestamp(0x99),
         &requests(),
         &[expiry()],
-        Some(&seed),
+        Sealing {
+            level: Level::EVIDENCE,
+            key_seed: Some(&seed),
+        },
     )
 }
 

@@ -4,6 +4,7 @@
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use mendlog_base::{Head, Position, Timestamp, View};
+use mendlog_ledger::compact::{self, Compactor, Surroundings};
 use mendlog_ledger::{Operation, Request};
 use mendlog_store::{BLOCK_SIZE, Batch, Block, ChainSplicer, FileName, LogBlock, find_entry};
 
@@ -40,6 +41,46 @@ pub fn requests(input: &mut Input) {
         .and_then(|it| Some((it, it.parse::<FileName>().ok()?)))
     {
         assert_eq!(name.to_string(), text);
+    }
+}
+
+/// The `compact` target: edits a transfer's compact form and the bytes that it refers to. Whatever
+/// decodes must be a well-formed operation, which comes back from both of its forms.
+pub fn compact_transfers(input: &mut Input) {
+    let request = sample::request(1);
+    let mut long = request
+        .items()
+        .nth(input.below(6))
+        .expect("it has six")
+        .to_vec();
+    let mut earlier = long.clone();
+    input.edits().apply(&mut earlier);
+    let around = Surroundings {
+        time: Timestamp(input.edge()),
+        earlier: &earlier,
+    };
+    let mut compactor = Compactor::default();
+    let mut bytes = compactor
+        .shorten(&long, around)
+        .expect("it is of a common kind")
+        .to_vec();
+    input.edits().apply(&mut bytes);
+    if input.one_in(2) {
+        bytes.splice(..bytes.len().min(1), [input.byte()]);
+    }
+    let Some(operation) = compact::decode(&bytes, around) else {
+        return input.reach("refused");
+    };
+    assert!(!compact::is_of_unknown_kind(&bytes));
+    long.clear();
+    operation.encode(&mut long);
+    assert_eq!(Operation::decode(&long), Some(operation));
+    if let Some(again) = compactor.shorten(&long, around) {
+        assert_eq!(compact::decode(again, around), Some(operation));
+        let is_dated = operation
+            .as_transfer()
+            .is_some_and(|it| it.created_at.is_some());
+        input.reach(if is_dated { "dated" } else { "undated" });
     }
 }
 

@@ -39,7 +39,7 @@ pub struct Target {
 
 impl Target {
     /// Every target.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self {
             name: "requests",
             run: decoders::requests,
@@ -47,6 +47,10 @@ impl Target {
         Self {
             name: "blocks",
             run: decoders::blocks,
+        },
+        Self {
+            name: "compact",
+            run: decoders::compact_transfers,
         },
         Self {
             name: "messages",

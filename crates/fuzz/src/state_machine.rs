@@ -4,10 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Head, Timestamp, View};
+use mendlog_base::{Head, Level, Timestamp, View};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_sim::Setup;
-use mendlog_state::{Checkpoint, Handles, Manifest, StateMachine, seal};
+use mendlog_state::{Checkpoint, Handles, Manifest, Sealing, StateMachine, seal_with};
 use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Table, TableWriter};
 
 use crate::Input;
@@ -139,13 +139,19 @@ impl Harness {
     fn seal(&self) -> Batch {
         let now: Timestamp = self.head.time + Duration::from_millis(400);
         let expiries = self.state_machine.reader.expiries(now);
-        seal(
+        // The reader takes both forms at any level, so the batches take turns.
+        let sealing = Sealing {
+            level: [Level::FIRST, Level::NEWEST][self.requests as usize / 2 % 2],
+            key_seed: None,
+        };
+        seal_with(
             LEDGER,
             self.head,
             View(1),
             now,
             &[sample::request(self.requests)],
             &expiries,
+            sealing,
         )
     }
 

@@ -1,9 +1,12 @@
-//! The encoding of operations in the log.
+//! The *long form* of an operation, which is its encoding in a request. The log uses it too, except
+//! where a transfer has the [`compact`] form.
 //!
 //! The encoded size of a transfer limits the cluster's throughput, both on disk and on the network.
 //! So each kind of operation has only the fields that it needs, and a transfer's reference text has
 //! no length prefix: the text runs to the end of the entry. Each operation has exactly one
-//! encoding, because a retry is told from a different request with the same ID by comparing bytes.
+//! long form, because a retry is told from a different request with the same ID by comparing bytes.
+
+pub mod compact;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Level, Position, Timestamp, varint};
@@ -632,11 +635,11 @@ impl Transfer {
                 },
                 VOID => TransferKind::Void {
                     hold: take_transfer_id(bytes)?,
-                    reason: take_reason(flags, bytes)?,
+                    reason: take_reason(flags & HAS_REASON != 0, bytes)?,
                 },
                 RETURN => TransferKind::Return {
                     original: Original::take(bytes)?,
-                    reason: take_reason(flags, bytes)?,
+                    reason: take_reason(flags & HAS_REASON != 0, bytes)?,
                 },
                 EXPIRE => TransferKind::Expire {
                     hold: take_transfer_id(bytes)?,
@@ -644,10 +647,7 @@ impl Transfer {
                 _ => return None,
             },
             linked: flags & LINKED != 0,
-            reference: match *bytes {
-                [] => Reference::EMPTY,
-                text => Reference::new(str::from_utf8(text).ok()?)?,
-            },
+            reference: take_reference(bytes)?,
         })
     }
 }
@@ -721,10 +721,19 @@ pub(crate) fn put_account_range(out: &mut Vec<u8>, range: Option<AccountRange>) 
     }
 }
 
-/// Decodes the reason code, if `flags` says that there is one. An empty code is refused, since a
+/// Decodes a transfer's reference, which is all the bytes that are left.
+#[inline]
+fn take_reference(bytes: &[u8]) -> Option<Reference> {
+    match bytes {
+        [] => Some(Reference::EMPTY),
+        text => Reference::new(str::from_utf8(text).ok()?),
+    }
+}
+
+/// Decodes the reason code, if the transfer has one. An empty code is refused, since a
 /// transfer with no reason would otherwise have two encodings.
-fn take_reason(flags: u8, bytes: &mut &[u8]) -> Option<Reason> {
-    if flags & HAS_REASON == 0 {
+fn take_reason(has_reason: bool, bytes: &mut &[u8]) -> Option<Reason> {
+    if !has_reason {
         return Some(Reason::NONE);
     }
     let padded: [u8; 4] = take_array(bytes)?;
@@ -733,6 +742,7 @@ fn take_reason(flags: u8, bytes: &mut &[u8]) -> Option<Reason> {
 }
 
 /// Decodes a big-endian transfer ID from the front of `bytes`.
+#[inline]
 pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {
     take_array(bytes).map(u128::from_be_bytes).map(TransferId)
 }
@@ -746,6 +756,7 @@ fn whole_seconds(date: Timestamp) -> Option<u32> {
     date.0.is_multiple_of(NANOS_PER_SECOND).then_some(seconds)
 }
 
+#[inline]
 fn take_date_in_seconds(bytes: &mut &[u8]) -> Option<Timestamp> {
     let seconds = u32::from_le_bytes(take_array(bytes)?);
     Some(Timestamp(u64::from(seconds) * NANOS_PER_SECOND))

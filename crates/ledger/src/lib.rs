@@ -59,7 +59,7 @@ pub use banks::{BankPosition, BankState, Cycle, CycleStart, Receiving, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
-pub use codec::HoldStep;
+pub use codec::{HoldStep, compact};
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
 pub use denials::{Credentials, Denials, Subject};
 pub use expiry::{ExpiryCursor, QueueId};

@@ -75,7 +75,7 @@ impl Decoded {
                 expected = label.and_then(Label::next);
                 // An entry that raises the ledger to a level that this build does not implement can be
                 // decoded, but must be treated as an entry of an unknown kind.
-                let decoded = Operation::decode(payload.operation);
+                let decoded = payload.decode();
                 let operation = decoded
                     .as_ref()
                     .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
@@ -197,7 +197,9 @@ fn add_joint<'a>(
         );
     }
     let request = joint.get_mut(&group.first)?;
-    request.push(payload.operation);
+    let mut long_form = Vec::new();
+    payload.put_long_form(&mut long_form);
+    request.push(&long_form);
     Some(request)
 }
 

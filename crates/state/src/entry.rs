@@ -103,8 +103,7 @@ impl Entry {
                 [] => None,
                 bytes => Author::decode(bytes).map(Box::new),
             },
-            result: outcome
-                .and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
+            result: outcome.and_then(|outcome| Some((payload.decode()?, outcome))),
         }
     }
 

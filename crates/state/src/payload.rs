@@ -3,14 +3,25 @@
 //! A request ID is half the size of a transfer, so it is written only on the request's first entry
 //! and on the first entry of each block. Other entries inherit the ID from the previous entry. Any
 //! block can therefore be decoded by itself.
+//!
+//! From level 6 most transfers are [`compact`]. Such a transfer follows a short label, or else
+//! its own first byte serves as the tag of a request's next item.
+
+mod label;
+mod seal;
+#[cfg(test)]
+mod tests;
 
 use mendlog_base::memory::prefetch_all;
-use mendlog_base::{Head, Level, Position, Timestamp, View, varint};
-use mendlog_ledger::{
-    Author, Caller, CertificateSerial, ClientId, Control, KeySeed, Operation, Request, RequestId,
-    Step, Transfer,
+use mendlog_base::{Head, Level, Position, Timestamp};
+use mendlog_ledger::compact::{self, Surroundings};
+use mendlog_ledger::{Author, CertificateSerial, Control, Operation, Step};
+use mendlog_store::{Batch, BatchWriter, LogBlock, Piece};
+
+pub(crate) use self::label::Label;
+pub use self::seal::{
+    MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, seal, seal_control, seal_with, weight,
 };
-use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock, Piece};
 
 /// The tag of an entry that is the next item of the same request as the previous entry.
 const FOLLOWING: u8 = 0;
@@ -21,7 +32,7 @@ const OWN: u8 = 2;
 /// The tag of an entry that begins with the serial number of its sender's certificate,
 /// followed by a [`Label`].
 const CERTIFIED: u8 = 3;
-/// The tag of an entry that begins with a [`KeySeed`]. The rest of the entry is an ordinary
+/// The tag of an entry that begins with a [`KeySeed`](mendlog_ledger::KeySeed). The rest of the entry is an ordinary
 /// payload, with its own tag.
 const SEEDED: u8 = 4;
 /// The tag of an entry that begins with the length and the encoding of an [`Author`] who has a name,
@@ -30,134 +41,6 @@ const AUTHORED: u8 = 5;
 /// The tag of an entry that begins with the length and the text of a transfer's
 /// [long reference](mendlog_ledger::Annex). The rest of the entry is a payload with another tag.
 const LONG_REFERENCE: u8 = 8;
-/// The most bytes that a certificate's serial number and a [`Label`] take together.
-const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
-
-/// If the total [`weight`] (an upper bound on encoded size) of some requests is at most this, they
-/// are certain to fit in a batch of `MAX_BATCH_BLOCKS` blocks, along with `MAX_EXPIRIES` expiries.
-/// Any single request weighs less than this.
-pub const MAX_BATCH_WEIGHT: usize = 1_650_000;
-/// The most expiries in one batch.
-pub const MAX_EXPIRIES: usize = 2_000;
-
-/// Returns an upper bound on the bytes of log that a request takes, not counting each block's own
-/// overhead.
-pub fn weight(request: &Request) -> usize {
-    let wide = if request.has_annexes() { 9 } else { 0 };
-    let authors = match request.author() {
-        None => 0,
-        Some(_) if labels_every_entry(request) => CERTIFIED_SIZE * request.count(),
-        Some(_) => 1 + Author::MAX_SIZE,
-    };
-    request.size() + (8 + wide) * request.count() + authors + 40
-}
-
-/// Whether the request consists of controls whose author has no name. Below level 4, an entry does
-/// not inherit its author from the one before.
-#[inline]
-fn labels_every_entry(request: &Request) -> bool {
-    request.author().is_some_and(|it| it.name.is_none()) && request.has_controls()
-}
-
-/// Appends the tag that comes before a [`Label`], with the author if there is one.
-#[inline]
-fn put_author(out: &mut Vec<u8>, author: Option<&Author>) {
-    match author {
-        None => out.push(NAMED),
-        Some(author) if author.name.is_none() => {
-            out.push(CERTIFIED);
-            author.encode(out);
-        }
-        Some(author) => {
-            out.extend_from_slice(&[AUTHORED, 0]);
-            let start = out.len();
-            author.encode(out);
-            out[start - 1] = (out.len() - start) as u8;
-        }
-    }
-}
-
-/// Builds a batch from `requests`, in order, followed by one entry for each expiry. There must be
-/// at least one entry, and the requests' total [`weight`] must be at most [`MAX_BATCH_WEIGHT`].
-pub fn seal(
-    ledger: LedgerId,
-    parent: Head,
-    view: View,
-    now: Timestamp,
-    requests: &[Request],
-    expiries: &[Transfer],
-) -> Batch {
-    seal_with_seed(ledger, parent, view, now, requests, expiries, None)
-}
-
-/// Like [`seal`], but also logs `seed` in the first entry of the operator's first request in the
-/// batch, if the batch has such a request.
-pub fn seal_with_seed(
-    ledger: LedgerId,
-    parent: Head,
-    view: View,
-    now: Timestamp,
-    requests: &[Request],
-    expiries: &[Transfer],
-    mut seed: Option<&KeySeed>,
-) -> Batch {
-    let entries = requests.iter().map(Request::count).sum::<usize>() + expiries.len();
-    let mut writer = BatchWriter::new(ledger, parent, view, now, entries);
-    let mut bytes = Vec::new();
-    for request in requests {
-        let labels_all = labels_every_entry(request);
-        for ((item, annex), index) in request.annexed_items().zip(0..) {
-            let reference = annex.long_reference.as_bytes();
-            let reference_tag = [LONG_REFERENCE, reference.len() as u8];
-            let reference_tag = &reference_tag[..if reference.is_empty() { 0 } else { 2 }];
-            let size = reference_tag.len() + reference.len() + 1 + item.len();
-            if index == 0 || labels_all || writer.would_start_block(size, annex.attachment.len()) {
-                bytes.clear();
-                if let Some(seed) = seed.take_if(|_| request.id().caller == Caller::Operator) {
-                    bytes.push(SEEDED);
-                    bytes.extend_from_slice(&seed.0);
-                }
-                put_author(&mut bytes, request.author());
-                Label {
-                    request: request.id(),
-                    index,
-                    count: request.count() as u16,
-                }
-                .encode(&mut bytes);
-                writer.push_attached(&[reference_tag, reference, &bytes, item], annex.attachment);
-            } else if annex.size() > 0 {
-                writer.push_attached(
-                    &[reference_tag, reference, &[FOLLOWING], item],
-                    annex.attachment,
-                );
-            } else {
-                writer.push(&[&[FOLLOWING], item]);
-            }
-        }
-    }
-    for &expiry in expiries {
-        bytes.clear();
-        Operation::Transfer(expiry).encode(&mut bytes);
-        writer.push(&[&[OWN], &bytes]);
-    }
-    writer.finish()
-}
-
-/// Builds a batch that holds only one [cluster-written](Control::is_cluster_written) control.
-pub fn seal_control(
-    ledger: LedgerId,
-    parent: Head,
-    view: View,
-    now: Timestamp,
-    control: Control,
-) -> Batch {
-    assert!(control.is_cluster_written());
-    let mut bytes = Vec::new();
-    Operation::Control(control).encode(&mut bytes);
-    let mut writer = BatchWriter::new(ledger, parent, view, now, 1);
-    writer.push(&[&[OWN], &bytes]);
-    writer.finish()
-}
 
 /// The level that a log block raises the ledger to, if any. A primary seals each raise in a batch of
 /// its own, so this parses only blocks with one entry, and is cheap enough to call on every batch.
@@ -166,19 +49,19 @@ pub fn raised_level(block: &LogBlock) -> Option<Level> {
         return None;
     }
     let payload = payloads(block).next()?;
-    Operation::decode(payload.operation)?.raises_level()
+    payload.decode()?.raises_level()
 }
 
 /// The operations in a log block, apart from any that this release cannot decode.
 pub fn operations(block: &LogBlock) -> impl Iterator<Item = Operation> {
-    payloads(block).filter_map(|payload| Operation::decode(payload.operation))
+    payloads(block).filter_map(|payload| payload.decode())
 }
 
 /// The controls in a log block, each with its position, apart from those that were only proposed.
 pub fn unproposed_controls(block: &LogBlock) -> impl Iterator<Item = (Position, Control)> {
     let is_proposed =
         |it: &Payload| Author::decode(it.author).is_some_and(|it| it.step == Step::Proposes);
-    payloads(block).filter_map(move |payload| match Operation::decode(payload.operation)? {
+    payloads(block).filter_map(move |payload| match payload.decode()? {
         Operation::Control(control) if !is_proposed(&payload) => Some((payload.position, control)),
         _ => None,
     })
@@ -231,49 +114,6 @@ pub fn is_cut_from(cut: &LogBlock, whole: &LogBlock) -> bool {
         })
 }
 
-/// Identifies an entry as item `index` of a request that has `count` items.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Label {
-    pub request: RequestId,
-    pub index: u16,
-    pub count: u16,
-}
-
-impl Label {
-    fn encode(&self, out: &mut Vec<u8>) {
-        varint::put(out, self.request.caller.number());
-        out.extend_from_slice(&self.request.client.0.to_be_bytes());
-        for number in [self.request.number, self.index.into(), self.count.into()] {
-            varint::put(out, number);
-        }
-    }
-
-    fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let caller = Caller::from_number(varint::take(bytes)?)?;
-        let client = ClientId(u128::from_be_bytes(bytes.split_off(..16)?.try_into().ok()?));
-        let request = RequestId {
-            caller,
-            client,
-            number: varint::take(bytes)?,
-        };
-        let index = varint::take(bytes)?.try_into().ok()?;
-        let count = varint::take(bytes)?.try_into().ok()?;
-        (index < count).then_some(Self {
-            request,
-            index,
-            count,
-        })
-    }
-
-    /// Returns the label of the request's next item, if it has one.
-    pub fn next(self) -> Option<Self> {
-        (self.index + 1 < self.count).then_some(Self {
-            index: self.index + 1,
-            ..self
-        })
-    }
-}
-
 /// A parsed entry, with its operation still encoded.
 pub(crate) struct Payload<'a> {
     pub position: Position,
@@ -282,10 +122,12 @@ pub(crate) struct Payload<'a> {
     /// primary logged on its own initiative, such as an expiry.
     pub label: Option<Label>,
     /// The encoded operation. It is empty only if the payload is malformed.
-    pub operation: &'a [u8],
+    operation: &'a [u8],
+    /// If the operation is compact, the bytes of the block that it may refer to.
+    earlier: Option<&'a [u8]>,
     /// The encoding of the request's [`Author`], or nothing if it has none.
     pub author: &'a [u8],
-    /// The bytes of the [`KeySeed`] that the primary logged with this entry's request.
+    /// The bytes of the [`KeySeed`](mendlog_ledger::KeySeed) that the primary logged with this entry's request.
     pub key_seed: Option<&'a [u8; 32]>,
     /// See [`Annex::long_reference`](mendlog_ledger::Annex).
     pub long_reference: &'a str,
@@ -295,8 +137,31 @@ pub(crate) struct Payload<'a> {
 }
 
 impl Payload<'_> {
+    /// Decodes the operation. Returns `None` if it is malformed, or of an unknown kind.
+    #[inline]
+    pub fn decode(&self) -> Option<Operation> {
+        let time = self.time;
+        match self.earlier {
+            Some(earlier) => compact::decode(self.operation, Surroundings { time, earlier }),
+            None => Operation::decode(self.operation),
+        }
+    }
+
+    /// Appends the operation's long form, which is how its request had it. That has nothing of a
+    /// compact transfer that is malformed.
+    pub fn put_long_form(&self, out: &mut Vec<u8>) {
+        if self.earlier.is_none() {
+            out.extend_from_slice(self.operation);
+        } else if let Some(operation) = self.decode() {
+            operation.encode(out);
+        }
+    }
+
     /// Whether the entry is of a kind that only a newer version could have written.
     pub fn is_of_unknown_kind(&self) -> bool {
+        if self.earlier.is_some() {
+            return compact::is_of_unknown_kind(self.operation);
+        }
         self.has_unknown_mark || Operation::is_of_unknown_kind(self.operation)
     }
 }
@@ -362,7 +227,11 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
                 key_seed = Some(seed);
                 rest = after_seed;
             }
-            let mark = rest.split_off_first().copied();
+            let mut is_compact = rest.first().is_some_and(|&it| compact::is_head(it));
+            let mark = match is_compact {
+                true => Some(FOLLOWING),
+                false => rest.split_off_first().copied(),
+            };
             if mark != Some(FOLLOWING) {
                 author = &[];
             }
@@ -374,6 +243,10 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
                         author = bytes;
                         Label::take(&mut rest)
                     })
+                }
+                Some(tag) if label::is_short(tag) => {
+                    is_compact = true;
+                    Label::take_short(tag, &mut rest, entry.earlier)
                 }
                 _ => None,
             };
@@ -388,6 +261,7 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
                 time,
                 label,
                 operation,
+                earlier: is_compact.then_some(entry.earlier),
                 author,
                 key_seed,
                 long_reference,

@@ -8,7 +8,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Position, Timestamp, View};
 
-use crate::entry::{Contents, Frame, chain_start};
+use crate::entry::{CHECKSUM_SIZE, Contents, Frame, chain_start};
 use crate::{Address, BODY_SIZE, Block, LedgerId, LogBlock, Stamp};
 
 /// The most blocks in one batch. The largest request fits with room to spare.
@@ -145,6 +145,24 @@ impl BatchWriter {
             chain: chain_start(ledger, parent.blocks),
             left: entries,
         }
+    }
+
+    /// The batch's time.
+    #[inline]
+    pub fn time(&self) -> Timestamp {
+        self.stamp.time
+    }
+
+    /// The body so far of the block that is being filled.
+    #[inline]
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+
+    /// The offset in that body at which the payload that was pushed last ends.
+    #[inline]
+    pub fn payload_end(&self) -> usize {
+        self.body.len() - CHECKSUM_SIZE
     }
 
     /// Returns whether an entry with a payload and an attachment of these sizes would be the first

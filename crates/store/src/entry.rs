@@ -17,7 +17,7 @@ use crate::{Address, Block, LedgerId};
 
 const PREFIX_SIZE: usize = 3;
 const STAMP_SIZE: usize = 24;
-const CHECKSUM_SIZE: usize = 4;
+pub(crate) const CHECKSUM_SIZE: usize = 4;
 const ENDS_BATCH: u16 = 1 << 15;
 /// The length byte of a *wide* frame, whose lengths are in a header after any stamp.
 const WIDE: u8 = u8::MAX;
@@ -43,6 +43,8 @@ pub struct RawEntry<'a> {
     pub position: Position,
     /// The bytes that the state machine decodes.
     pub payload: &'a [u8],
+    /// The bytes of the block's body before the entry, which its payload may refer to.
+    pub earlier: &'a [u8],
     /// The end of the entry's attachment. It is empty and at offset 0 if there is none.
     pub piece: Piece<'a>,
     /// The byte range of the whole entry, including its framing, within the block.
@@ -364,10 +366,12 @@ impl LogBlock {
         (0..u64::from(self.count)).map_while(move |nth| {
             let frame = Frame::at(body, offset)?;
             let start = HEADER_SIZE + offset;
+            let earlier = &body[..offset];
             offset += frame.bytes.len();
             Some(RawEntry {
                 position: self.stamp.first + nth,
                 payload: frame.payload,
+                earlier,
                 piece: frame.piece,
                 span: start..HEADER_SIZE + offset,
             })

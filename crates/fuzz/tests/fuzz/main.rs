@@ -35,6 +35,11 @@ fn a_request_is_refused_or_read_exactly() {
 }
 
 #[test]
+fn a_compact_transfer_is_refused_or_comes_back_from_both_forms() {
+    fuzz("compact", 50_000, &["refused", "dated", "undated"]);
+}
+
+#[test]
 fn corrupted_blocks_splice_into_the_original_or_into_nothing() {
     fuzz("blocks", 1_000, &["batch", "spliced", "lost"]);
 }

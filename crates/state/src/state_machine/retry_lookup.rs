@@ -111,6 +111,7 @@ fn compare(
     let mut items = request.annexed_items();
     let mut named = false;
     let mut same = true;
+    let mut long_form = Vec::new();
     let blocks = reader.stretch_blocks(&mut stretch, MAX_BATCH_BLOCKS)?;
     visit_whole(&blocks, |payload, attachment| {
         if !stretch.contains(&payload.position) {
@@ -122,7 +123,9 @@ fn compare(
         };
         named |=
             payload.position == first && payload.label.is_some_and(|it| it.request == request.id());
-        same &= payload.label == expected && Some((payload.operation, annex)) == items.next();
+        long_form.clear();
+        payload.put_long_form(&mut long_form);
+        same &= payload.label == expected && Some((&long_form[..], annex)) == items.next();
         same &= Author::decode(payload.author).map_or(Step::Alone, |it| it.step) == request.step();
         expected = expected.and_then(Label::next);
     });

@@ -86,7 +86,7 @@ pub(super) fn encode_entry(payload: &Payload, out: &mut Vec<u8>) -> Option<Entry
         out.push(payload.author.len() as u8);
         out.extend_from_slice(payload.author);
     }
-    out.extend_from_slice(payload.operation);
+    payload.put_long_form(out);
 
     let entry = Some(Entry::new(payload, Some(Outcome::Accepted)));
     if decode_entry(payload.position, &out[start..]) != entry {

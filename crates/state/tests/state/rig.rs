@@ -10,7 +10,7 @@ use mendlog_base::{Hash, Head, Level, Position, View};
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::{
     Checkpoint, Found, Handles, Maintainer, MaintenanceTask, Manifest, Query, RequestResult,
-    Resolved, StateMachine, Writer, seal,
+    Resolved, Sealing, StateMachine, Writer, seal_with,
 };
 use mendlog_store::{Batch, Damage, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
 
@@ -88,13 +88,18 @@ impl Rig {
     pub fn seal(&mut self, requests: &[Request]) -> Batch {
         let now = self.head().time + Duration::from_millis(200);
         let expiries = self.state_machine.expiries(now);
-        let batch = seal(
+        let sealing = Sealing {
+            level: self.state_machine.stats().level,
+            key_seed: None,
+        };
+        let batch = seal_with(
             self.store.ledger(),
             self.head(),
             View(1),
             now,
             requests,
             &expiries,
+            sealing,
         );
         let request_results = self.model.apply(now, requests, &expiries);
         self.append(batch.clone(), request_results);

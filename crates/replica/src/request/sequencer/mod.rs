@@ -25,7 +25,9 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{Control, IdWindow, Operation, QueueId, Request, Transfer};
-use mendlog_state::{KnownDuplicates, RequestResult, StateMachine, seal_control, seal_with_seed};
+use mendlog_state::{
+    KnownDuplicates, RequestResult, Sealing, StateMachine, seal_control, seal_with,
+};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
@@ -433,15 +435,18 @@ impl Sequencer {
         requests: &[Request],
         expiries: &[Transfer],
     ) -> Batch {
-        let needs_seed = !primary.state_machine.stats().has_key;
-        seal_with_seed(
+        let stats = primary.state_machine.stats();
+        seal_with(
             cx.store.ledger(),
             primary.head,
             self.view,
             self.stamper.time(),
             requests,
             expiries,
-            needs_seed.then_some(&cx.key_seed),
+            Sealing {
+                level: stats.level,
+                key_seed: (!stats.has_key).then_some(&cx.key_seed),
+            },
         )
     }
 
