@@ -79,7 +79,7 @@ fn transfer(rng: &mut Rng, now: Timestamp, accounts: &[u64]) -> Transfer {
 /// Requests of every shape, whose clients and accounts often recur.
 fn requests(rng: &mut Rng, now: Timestamp) -> Vec<Request> {
     let accounts = Vec::from_iter((0..rng.usize(2..300)).map(|_| number(rng)));
-    let long_reference = "r".repeat(rng.usize(36..=140));
+    let long_reference = "💷".repeat(rng.usize(9..=35));
     let attachment = vec![rng.u8(..); rng.usize(1..=4096)];
     let annex_odds = rng.choice([3, 100, 10_000]).unwrap();
     let request = |_| {
