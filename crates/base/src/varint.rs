@@ -65,18 +65,25 @@ fn spread(number: u64) -> u64 {
 #[inline(always)]
 pub fn take_branchless(bytes: &mut &[u8]) -> Option<u64> {
     let word = bytes.first_chunk().copied().map(u64::from_le_bytes);
-    let Some(word) = word.filter(|it| !it & TOP_BITS != 0) else {
+    let Some((number, length)) = word.and_then(in_word) else {
         return take(bytes);
     };
+    *bytes = &bytes[length..];
+    Some(number)
+}
+
+/// Decodes the number that a little-endian word begins with, and returns it with its length. Returns
+/// `None` if the encoding is longer than the word, or than necessary.
+#[inline(always)]
+pub fn in_word(word: u64) -> Option<(u64, usize)> {
     let ends = !word & TOP_BITS;
-    let last = ends.trailing_zeros() as usize / 8;
-    let mut number = word & (ends ^ (ends - 1));
+    let last = (ends.trailing_zeros() as usize / 8).min(7);
+    let mut number = word & (ends ^ ends.wrapping_sub(1));
     number = number & 0x007f_007f_007f_007f | (number & 0x7f00_7f00_7f00_7f00) >> 1;
     number = number & 0x0000_3fff_0000_3fff | (number & 0x3fff_0000_3fff_0000) >> 2;
     number = number & 0x0fff_ffff | (number >> 32) << 28;
-    *bytes = &bytes[last + 1..];
     let is_shortest = (number | 1) >> (7 * last) != 0;
-    is_shortest.then_some(number)
+    (ends != 0 && is_shortest).then_some((number, last + 1))
 }
 
 /// Decodes a number from the front of `bytes`, and advances past it. Returns `None` if the encoding

@@ -732,6 +732,7 @@ fn take_reference(bytes: &[u8]) -> Option<Reference> {
 
 /// Decodes the reason code, if the transfer has one. An empty code is refused, since a
 /// transfer with no reason would otherwise have two encodings.
+#[inline]
 fn take_reason(has_reason: bool, bytes: &mut &[u8]) -> Option<Reason> {
     if !has_reason {
         return Some(Reason::NONE);
@@ -742,7 +743,6 @@ fn take_reason(has_reason: bool, bytes: &mut &[u8]) -> Option<Reason> {
 }
 
 /// Decodes a big-endian transfer ID from the front of `bytes`.
-#[inline]
 pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {
     take_array(bytes).map(u128::from_be_bytes).map(TransferId)
 }
@@ -756,7 +756,6 @@ fn whole_seconds(date: Timestamp) -> Option<u32> {
     date.0.is_multiple_of(NANOS_PER_SECOND).then_some(seconds)
 }
 
-#[inline]
 fn take_date_in_seconds(bytes: &mut &[u8]) -> Option<Timestamp> {
     let seconds = u32::from_le_bytes(take_array(bytes)?);
     Some(Timestamp(u64::from(seconds) * NANOS_PER_SECOND))

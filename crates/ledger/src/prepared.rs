@@ -11,6 +11,7 @@ use mendlog_base::Timestamp;
 use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::prefetch_beyond;
 
+use crate::compact::{self, Surroundings};
 use crate::{
     Account, AccountId, Control, Operation, Original, Reason, Reference, Transfer, TransferId,
     TransferKind,
@@ -247,7 +248,9 @@ impl PreparedBatch {
     #[inline]
     pub fn push(&mut self, operation: &Operation) {
         match operation {
-            Operation::Transfer(transfer) => self.push_transfer(transfer),
+            Operation::Transfer(transfer) => {
+                self.push_transfer(transfer, transfer.reference.as_bytes())
+            }
             Operation::Account(account) => {
                 self.has_others = true;
                 self.operations.push(Prepared::Account(*account));
@@ -258,6 +261,18 @@ impl PreparedBatch {
             }
         }
         self.reference_ends.push(self.references.len() as u32);
+    }
+
+    /// Decodes a [compact] transfer and appends it, with no [`Operation`] in between. Returns
+    /// whether it was well-formed.
+    #[inline]
+    pub fn push_compact(&mut self, bytes: &[u8], around: Surroundings) -> bool {
+        let Some((transfer, reference)) = compact::decode_apart(bytes, around) else {
+            return false;
+        };
+        self.push_transfer(&transfer, reference);
+        self.reference_ends.push(self.references.len() as u32);
+        true
     }
 
     /// Records that an operator sent these operations over TLS.
@@ -276,8 +291,8 @@ impl PreparedBatch {
         self.reference_ends.push(self.references.len() as u32);
     }
 
-    #[inline]
-    fn push_transfer(&mut self, transfer: &Transfer) {
+    #[inline(always)]
+    fn push_transfer(&mut self, transfer: &Transfer, reference: &[u8]) {
         let (kind, detail) = match &transfer.kind {
             TransferKind::Immediate => (Kind::Immediate, 0),
             TransferKind::Funding => (Kind::Funding, 0),
@@ -294,7 +309,9 @@ impl PreparedBatch {
             }
         };
         self.names_holds |= kind.closes_hold() | matches!(kind, Kind::Hold | Kind::FirmHold);
-        (self.references).extend_from_slice(transfer.reference.as_bytes());
+        if !reference.is_empty() {
+            self.references.extend_from_slice(reference);
+        }
         prefetch_beyond(&self.operations);
         self.operations.push(Prepared::Transfer(PreparedTransfer {
             id: transfer.id,

@@ -151,7 +151,9 @@ impl SetLimit {
 }
 
 impl Transfer {
-    fn flaw(&self) -> Option<Flaw> {
+    /// Returns what is invalid about the transfer, if anything.
+    #[inline(always)]
+    pub(crate) fn flaw(&self) -> Option<Flaw> {
         Some(match self.kind {
             TransferKind::Expire { .. } if !self.has_no_client_fields() => {
                 "kind is an expiry, which has no ID, link or text"
@@ -184,6 +186,7 @@ impl Transfer {
         })
     }
 
+    #[inline(always)]
     fn flaw_in_attributes(&self) -> Option<Flaw> {
         let is_note = matches!(self.kind, TransferKind::Note);
         Some(if self.debit.0 == 0 {

@@ -73,6 +73,19 @@ impl Decoded {
                     group = None;
                 }
                 expected = label.and_then(Label::next);
+                // Nearly every entry is a compact transfer of a bank's request, with no annex.
+                if let (Some(open), Some((bytes, around))) = (&mut group, payload.compact())
+                    && label.is_some()
+                    && payload.author.is_empty()
+                    && payload.long_reference.len() + payload.piece.end() == 0
+                    && prepared.push_compact(bytes, around)
+                {
+                    open.operations.end += 1;
+                    if expected.is_none() {
+                        groups.extend(group.take());
+                    }
+                    return;
+                }
                 // An entry that raises the ledger to a level that this build does not implement can be
                 // decoded, but must be treated as an entry of an unknown kind.
                 let decoded = payload.decode();

@@ -140,11 +140,20 @@ impl Payload<'_> {
     /// Decodes the operation. Returns `None` if it is malformed, or of an unknown kind.
     #[inline]
     pub fn decode(&self) -> Option<Operation> {
-        let time = self.time;
-        match self.earlier {
-            Some(earlier) => compact::decode(self.operation, Surroundings { time, earlier }),
+        match self.compact() {
+            Some((bytes, around)) => compact::decode(bytes, around),
             None => Operation::decode(self.operation),
         }
+    }
+
+    /// The operation's bytes and what they refer to, if it is a compact transfer.
+    #[inline]
+    pub fn compact(&self) -> Option<(&[u8], Surroundings<'_>)> {
+        let around = Surroundings {
+            time: self.time,
+            earlier: self.earlier?,
+        };
+        Some((self.operation, around))
     }
 
     /// Appends the operation's long form, which is how its request had it. That has nothing of a

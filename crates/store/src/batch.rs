@@ -179,13 +179,13 @@ impl BatchWriter {
 
     /// Appends an entry, and returns its position. The payload is the concatenation of `parts`, and
     /// must fit in a block. Below level 4 it may have at most 254 bytes.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, parts: &[&[u8]]) -> Position {
         self.push_attached(parts, &[])
     }
 
     /// Like [`push`](Self::push), for an entry that may have an attachment, which needs level 4.
-    #[inline]
+    #[inline(always)]
     pub fn push_attached(&mut self, parts: &[&[u8]], attachment: &[u8]) -> Position {
         let mut contents = Contents {
             parts,
@@ -228,7 +228,7 @@ impl BatchWriter {
     }
 
     /// Appends a frame of the next entry, and returns that entry's position.
-    #[inline]
+    #[inline(always)]
     fn write(&mut self, contents: Contents) -> Position {
         let position = self.stamp.first + u64::from(self.count);
         self.chain = Frame::write(

@@ -169,7 +169,7 @@ impl<'a> Frame<'a> {
     /// Appends a frame to the `body` of the block after `parent`, and returns its checksum. `chain`
     /// is the previous frame's checksum, which seeds this one's. `last` marks the entry as the last
     /// of its batch.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write(
         body: &mut Vec<u8>,
         stamp: Stamp,
@@ -222,6 +222,7 @@ impl<'a> Frame<'a> {
     }
 }
 
+#[inline]
 fn checksum(bytes: &[u8], chain: u32) -> u32 {
     xxh3_64_with_seed(bytes, u64::from(chain)) as u32
 }

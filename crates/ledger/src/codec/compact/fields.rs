@@ -1,0 +1,73 @@
+//! Reads a transfer's fields a word at a time. Their sizes vary at random, so a branch on each size
+//! would often be mispredicted, and that would cost more than all the rest of the work.
+
+use std::hint::select_unpredictable;
+
+use mendlog_base::varint;
+
+use super::ACCOUNT_SIZE;
+
+/// A cursor over some bytes. Past their end it reads zeros, and [`rest`](Self::rest) then fails.
+pub(super) struct Fields<'a> {
+    bytes: &'a [u8],
+    at: usize,
+}
+
+impl<'a> Fields<'a> {
+    /// Returns `None` if there is less than a word.
+    #[inline(always)]
+    pub fn new(bytes: &'a [u8]) -> Option<Self> {
+        (bytes.len() >= 8).then_some(Self { bytes, at: 0 })
+    }
+
+    /// The next eight bytes, as a little-endian number.
+    #[inline(always)]
+    pub fn peek(&self) -> u64 {
+        let start = self.at.min(self.bytes.len() - 8);
+        let word = self.bytes[start..].first_chunk().expect("a word is left");
+        u64::from_le_bytes(*word).unbounded_shr(8 * (self.at - start) as u32)
+    }
+
+    #[inline(always)]
+    pub fn skip(&mut self, size: usize) {
+        self.at += size;
+    }
+
+    /// Takes a little-endian number of 1 to 8 bytes.
+    #[inline(always)]
+    pub fn take(&mut self, size: usize) -> u64 {
+        let word = self.peek() & (u64::MAX >> (64 - 8 * size));
+        self.skip(size);
+        word
+    }
+
+    /// Takes `N` bytes.
+    #[inline(always)]
+    pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        let array = *self.rest()?.first_chunk()?;
+        self.skip(N);
+        Some(array)
+    }
+
+    /// Takes a varint of at most eight bytes.
+    #[inline(always)]
+    pub fn number(&mut self) -> Option<u64> {
+        let (number, size) = varint::in_word(self.peek())?;
+        self.skip(size);
+        Some(number)
+    }
+
+    /// Takes an account that is spelled out, in the short form or in eight bytes.
+    #[inline(always)]
+    pub fn account(&mut self, is_short: bool) -> u64 {
+        let short_size = usize::from(self.peek() as u8 & ACCOUNT_SIZE) + 1;
+        let word = self.take(select_unpredictable(is_short, short_size, 8));
+        word >> (3 * u32::from(is_short))
+    }
+
+    /// The bytes that are left, unless more have been taken than there were.
+    #[inline(always)]
+    pub fn rest(&self) -> Option<&'a [u8]> {
+        self.bytes.get(self.at..)
+    }
+}
