@@ -17,6 +17,7 @@ mod branches;
 mod checkpoints;
 mod clocks;
 mod cold_start;
+mod compact_entries;
 mod congestion;
 mod damaged_start;
 mod denials;

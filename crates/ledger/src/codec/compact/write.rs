@@ -165,7 +165,7 @@ impl Compactor {
         let is_short = size < 8;
         let offset = u16::from(self.out.length) << OFFSET_SHIFT;
         let reference = offset | (u16::from(is_short) * POINTS_TO_SHORT);
-        self.new_mentions[nth] = (size > 2).then_some((place as u16, reference));
+        self.new_mentions[nth] = Some((place as u16, reference));
         let word = select_unpredictable(is_short, account << 3 | (size as u64 - 1), account);
         self.out.put(word.to_le_bytes(), size);
         is_short
