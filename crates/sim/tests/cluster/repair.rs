@@ -208,7 +208,12 @@ fn a_block_that_a_read_and_the_neighbour_check_both_find_is_repaired_once() {
 #[test]
 fn a_long_run_of_damage_is_repaired_in_a_few_round_trips() {
     let mut cluster = six();
-    cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
+    // With its reference each transfer takes 42 bytes, so the batch has 105 blocks.
+    let payment = mendlog_ledger::Transfer {
+        reference: mendlog_ledger::Reference::new("thirteen long").unwrap(),
+        ..transfer(1, 2, 1)
+    };
+    cluster.commit_all(vec![Operation::Transfer(payment); 10_000]);
     cluster.run_for(millis(100)).crash([F]);
     (10..95).for_each(|block| {
         _ = cluster.damage_block([F], (FileName::LogFile(0), block), Corruption::Zero)
