@@ -76,6 +76,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [id-window.md](id-window.md) | Forgetting old transfer IDs and idle clients, without paying twice |
 | [aged-index.md](aged-index.md) | An ID look-up that costs the same at any age |
 | [short-runs.md](short-runs.md) | Writing each key of the ID index once, and packing the segment indexes |
+| [compact-entries.md](compact-entries.md) | What each field of an entry costs, the form that stands by itself, and the one that refers to holds |
 | [undated-ids.md](undated-ids.md) | Forgetting an ID only if a date will refuse it |
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [settlement.md](settlement.md) | Returns that need no history, and cycles that take no memory |

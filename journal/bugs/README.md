@@ -828,3 +828,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S127](S127.md) | `mendlog dev` never pays on the data of 0.5.0, or after a rename | fixed |
 | [S140](S140.md) | A copy of a cluster with an archive and no founding files serves | fixed |
 | [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |
+| [S180](S180.md) | A backup on a slow link flooded it a second time with repeated pulls | fixed |

@@ -44,6 +44,13 @@ impl PullTimer {
         from: u64,
         batches: &[Batch],
     ) {
+        let blocks: usize = batches.iter().map(|batch| batch.blocks().len()).sum();
+        let is_large = blocks as u64 >= LARGE_PULL_BLOCKS;
+        // Answers to pulls that have been forgotten show that the link is still draining. If the last
+        // time lapsed meanwhile, a burst of repeats would fill the link again.
+        if is_large && now - self.measured_at <= MAX_PULL_TIME {
+            self.measured_at = now;
+        }
         // If the same pull was sent twice, assume the second. The first may have been lost, and a
         // loss must not look like a slow link.
         let pulls = &mut self.unanswered;
@@ -53,8 +60,7 @@ impl PullTimer {
         else {
             return;
         };
-        let blocks: usize = batches.iter().map(|batch| batch.blocks().len()).sum();
-        if blocks as u64 >= LARGE_PULL_BLOCKS {
+        if is_large {
             self.took = (now - pulls[nth].1).min(MAX_PULL_TIME);
             self.measured_at = now;
             // An earlier pull that this one has overtaken shows a slow peer, and not a slow link.

@@ -233,7 +233,7 @@ fn restart_on_full_disks_after(segments: u32, mut cluster: Cluster) {
         end(TableKind::SegmentIndex) - end(TableKind::Manifest)
     };
     for _ in 0..50 {
-        cluster.commit_all([Operation::Transfer(transfer(3, 4, 1)); 4350]);
+        cluster.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 4350]);
         if segments_since_checkpoint(cluster.run_for(seconds(2))) >= segments {
             break;
         }

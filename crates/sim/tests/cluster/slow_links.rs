@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mendlog_ledger::{AccountId, Caller, Operation};
+use mendlog_ledger::{AccountId, Caller, Operation, Reference, Transfer};
 use mendlog_replica::Call;
 use mendlog_sim::{Messages, millis, seconds, transfer};
 use mendlog_state::Query;
@@ -11,14 +11,14 @@ use mendlog_store::ClusterId;
 
 use crate::fixtures::*;
 
-/// Stops D and E while F is about 5 MB behind. All the blocks that F asks for then share one link of
-/// `bytes_per_second`. Returns how long it takes until a read succeeds, if it does within `limit`.
-fn time_to_serve(bytes_per_second: usize, limit: Duration) -> Option<Duration> {
+/// Stops D and E while F is 120,000 of `payment` behind. All the blocks that F asks for then share one link
+/// of `bytes_per_second`. Returns how long it takes until a read succeeds, if it does within `limit`.
+fn time_to_serve(payment: Transfer, bytes_per_second: usize, limit: Duration) -> Option<Duration> {
     let mut cluster = six();
     cluster.forbid_last_resorts();
     cluster.stop([F]);
     for _ in 0..60 {
-        cluster.commit_all((0..2000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
+        cluster.commit_all((0..2000).map(|_| Operation::Transfer(payment)));
     }
     for kind in ["pulled", "blocks"] {
         cluster.hold(Messages::of(kind).to([F]));
@@ -56,10 +56,24 @@ fn time_to_serve(bytes_per_second: usize, limit: Duration) -> Option<Duration> {
     None
 }
 
-#[test]
-fn four_replicas_serve_once_the_one_that_is_behind_has_caught_up_over_a_slow_link() {
+fn assert_serves_over_slow_links(payment: Transfer) {
     for (megabits, limit) in [(30, 20), (10, 60), (3, 200)] {
-        let took = time_to_serve(megabits * 125_000, seconds(limit));
+        let took = time_to_serve(payment, megabits * 125_000, seconds(limit));
         assert!(took.is_some(), "not served at {megabits} Mbit/s");
     }
+}
+
+#[test]
+fn four_replicas_serve_once_the_one_that_is_behind_has_caught_up_over_a_slow_link() {
+    // With its reference each transfer takes 42 bytes, so F is about 5 MB behind.
+    assert_serves_over_slow_links(Transfer {
+        reference: Reference::new("thirteen long").unwrap(),
+        ..transfer(1, 2, 1)
+    });
+}
+
+#[test]
+fn a_slow_link_is_not_flooded_again_while_it_drains_the_answers_to_old_pulls() {
+    // F is about 3.6 MB behind.
+    assert_serves_over_slow_links(transfer(1, 2, 1));
 }
