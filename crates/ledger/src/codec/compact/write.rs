@@ -144,10 +144,8 @@ impl Compactor {
     #[inline]
     pub fn on_written(&mut self, end: usize) {
         let start = end as u16 - u16::from(self.out.length);
-        for mention in self.new_mentions {
-            if let Some((place, reference)) = mention {
-                self.mentions[usize::from(place) % MENTIONS] = reference + (start << OFFSET_SHIFT);
-            }
+        for &(place, reference) in self.new_mentions.iter().flatten() {
+            self.mentions[usize::from(place) % MENTIONS] = reference + (start << OFFSET_SHIFT);
         }
     }
 
