@@ -6,13 +6,12 @@
 //! proof, cannot test guesses at the leaf's contents.
 
 use crate::TreeHash;
-use crate::sha256::{sha256, sha256_each};
-use crate::tree::LEAF_PREFIX;
+use crate::sha256::sha256;
 
-const LEAF_VERSION: u8 = 1;
+pub(crate) const LEAF_VERSION: u8 = 1;
 
 /// The first byte that is hashed for a commitment. RFC 6962 uses 0 for leaves and 1 for nodes.
-const COMMITMENT_PREFIX: u8 = 2;
+pub(crate) const COMMITMENT_PREFIX: u8 = 2;
 
 /// The fields of an entry that only its sender and the operator may see. A receipt that includes
 /// the opening proves these fields too.
@@ -70,17 +69,6 @@ impl Opening {
 pub fn start_leaf(leaf: &mut Vec<u8>, opening: Opening) {
     leaf.push(LEAF_VERSION);
     leaf.extend_from_slice(&opening.commitment());
-}
-
-/// Returns the hash of the leaf of each opening and encoded entry. This is faster than building and
-/// hashing the leaves one at a time.
-pub fn hash_leaves(openings: &[Opening], entries: &[Vec<u8>]) -> Vec<TreeHash> {
-    assert_eq!(openings.len(), entries.len());
-    let openings: Vec<_> = openings.iter().map(|opening| opening.to_bytes()).collect();
-    let commitments = sha256_each::<1, _>(entries.len(), |i| [&[COMMITMENT_PREFIX], &openings[i]]);
-    sha256_each::<3, _>(entries.len(), |i| {
-        [&[LEAF_PREFIX, LEAF_VERSION], &commitments[i], &entries[i]]
-    })
 }
 
 /// Splits a leaf into its commitment and its entry. Returns `None` if the leaf is too short, or of

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::sha256::{sha256, sha256_each};
+use crate::sha256::{hash_each_prefixed, sha256};
 
 /// The first byte that is hashed for a leaf.
 pub(crate) const LEAF_PREFIX: u8 = 0;
@@ -143,7 +143,8 @@ impl CompactRange {
 }
 
 fn parents(pairs: &[[TreeHash; 2]]) -> Vec<TreeHash> {
-    sha256_each::<2, _>(pairs.len(), |i| [&[NODE_PREFIX], pairs[i].as_flattened()])
+    let bytes = pairs.as_flattened().as_flattened();
+    hash_each_prefixed(NODE_PREFIX, bytes.as_chunks().0)
 }
 
 /// Combines the hashes of adjacent complete subtrees, given from the largest to the smallest.

@@ -32,7 +32,7 @@ pub(crate) enum EntryView<'a> {
     /// A transfer that ran, and has no author and no annex.
     Transfer(TransferView<'a>),
     /// Any entry, with its whole attachment.
-    Other(Entry, #[allow(dead_code)] Recipients),
+    Other(Entry, Recipients),
 }
 
 /// The fields of an [`Entry`] that is an ordinary transfer.
@@ -42,7 +42,6 @@ pub(crate) struct TransferView<'a> {
     /// `None` for an expiry.
     pub request: Option<&'a RequestId>,
     pub outcome: Outcome,
-    #[allow(dead_code)]
     pub recipients: Recipients,
     pub transfer: &'a PreparedTransfer,
     pub kind: TransferKind,
@@ -51,6 +50,15 @@ pub(crate) struct TransferView<'a> {
 }
 
 impl EntryView<'_> {
+    /// The banks whose feeds have the entry.
+    #[inline(always)]
+    pub fn recipients(&self) -> Recipients {
+        match self {
+            Self::Transfer(view) => view.recipients,
+            Self::Other(_, recipients) => *recipients,
+        }
+    }
+
     /// Returns the entry as queries do.
     #[inline]
     pub fn into_entry(self) -> Entry {
@@ -174,7 +182,7 @@ impl AppliedBatch {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use mendlog_base::{Head, View};
     use mendlog_ledger::{
         Account, AccountId, BankId, Caller, ClientId, Currency, Ledger, Original, Posting, Reason,
@@ -220,8 +228,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn the_decoded_array_gives_the_same_entries_as_the_blocks() {
+    /// A batch of many kinds of entry and of outcome, all sent by bank 1.
+    pub fn mixed_batch() -> AppliedBatch {
         let opening = Operation::Account(Account {
             id: AccountId(1),
             bank: BankId(1),
@@ -251,19 +259,26 @@ mod tests {
         let requests = Vec::from_iter((1..40).map(request));
         let (view, time) = (View(1), Timestamp(5));
         let batch = seal(LedgerId(1), Head::GENESIS, view, time, &requests, &[expiry]);
-        let decoded = Decoded::new(batch.clone(), &Ledger::new(1).account_index());
+        let decoded = Decoded::new(batch, &Ledger::new(1).account_index());
         let count = decoded.entries();
         let records = Vec::from_iter((0..count).map(|nth| match nth % 5 {
             0 => OutcomeRecord::PLACEHOLDER,
+            1 => OutcomeRecord::of(&Posting::from(Outcome::InsufficientFunds)),
             _ => OutcomeRecord::of(&Posting::from(Outcome::HoldNotOpen)),
         }));
+        AppliedBatch::new(Arc::new(decoded), records, vec![Recipients::NONE; count])
+    }
+
+    #[test]
+    fn the_decoded_array_gives_the_same_entries_as_the_blocks() {
+        let applied = mixed_batch();
+        let count = applied.records.len();
         let mut parsed = Vec::new();
-        visit_whole(batch.blocks(), |payload, attachment| {
-            let outcome = records[parsed.len()].outcome();
+        visit_whole(applied.batch().blocks(), |payload, attachment| {
+            let outcome = applied.records[parsed.len()].outcome();
             parsed.push(Entry::whole(payload, attachment, outcome));
         });
 
-        let applied = AppliedBatch::new(Arc::new(decoded), records, vec![Recipients::NONE; count]);
         let mut entries = Vec::new();
         let mut from_array = 0;
         applied.visit(|view| {

@@ -180,6 +180,13 @@ impl Entry {
         }
     }
 
+    /// Like [`screen`](Self::screen), for a copy of one entry.
+    pub(crate) fn shown_to(&self, viewer: Caller) -> Option<Self> {
+        let mut copy = (!self.is_hidden_from(viewer)).then(|| self.clone())?;
+        copy.redact_for(viewer);
+        Some(copy)
+    }
+
     /// Clears the fields that `viewer` may not see. Call this on every entry before returning it to
     /// a caller. A bank is not shown another sender's client ID and request number, which would
     /// reveal how much traffic that sender has. A bank is also not told that another sender lacks

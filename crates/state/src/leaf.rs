@@ -5,10 +5,11 @@
 //! [`protobuf`](crate::protobuf).
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Operation, Outcome, TransferKind};
-use mendlog_receipt::{Opening, TreeHash, hash_leaves, leaf_hash, start_leaf};
+use mendlog_ledger::{Outcome, RequestId};
+use mendlog_receipt::{LeafBatch, Opening, TreeHash, leaf_hash, start_leaf};
 
 use crate::Entry;
+use crate::plain_entry::{EntrySink, PlainEntry};
 use crate::protobuf::{ENTRY_ROOM, IdForm, Message, PLAIN_ENTRY_ROOM};
 
 const SALT_SIZE: usize = 16;
@@ -17,12 +18,6 @@ const SALT_SIZE: usize = 16;
 /// parallel.
 const SALTS_PER_GROUP: usize = 64;
 
-/// How many leaves are encoded and then hashed together. They fit in the processor's first cache.
-const LEAVES_PER_PASS: usize = 64;
-
-/// Enough bytes for most encoded entries.
-const USUAL_ENTRY_SIZE: usize = 160;
-
 /// Encodes and hashes leaves. It is fastest when given consecutive positions.
 pub struct LeafEncoder {
     salt_key: [u8; 32],
@@ -30,7 +25,8 @@ pub struct LeafEncoder {
     /// The time and the group of positions whose salts are in `salts`.
     group: Option<(Timestamp, u64)>,
     salts: [[u8; SALT_SIZE]; SALTS_PER_GROUP],
-    leaf: Vec<u8>,
+    /// Room for any entry's message.
+    buffer: Vec<u8>,
 }
 
 impl LeafEncoder {
@@ -42,59 +38,74 @@ impl LeafEncoder {
             salt_key: blake3::derive_key("mendlog salts of receipt leaves", secret),
             group: None,
             salts: [[0; SALT_SIZE]; SALTS_PER_GROUP],
-            leaf: Vec::new(),
+            buffer: Vec::new(),
         }
     }
 
     /// Returns the hash of the leaf of `entry`, which must not have been redacted.
     pub fn hash(&mut self, entry: &Entry) -> TreeHash {
-        self.encode(entry);
-        leaf_hash(&self.leaf)
+        leaf_hash(&self.leaf(entry).0)
     }
 
     /// Returns the leaf of `entry`, which must not have been redacted, and the opening of the
     /// leaf's commitment.
     pub fn leaf(&mut self, entry: &Entry) -> (Vec<u8>, Opening) {
-        let opening = self.encode(entry);
-        (self.leaf.clone(), opening)
+        let (message, opening) = self.encode(entry);
+        let mut leaf = Vec::with_capacity(64 + message.len());
+        start_leaf(&mut leaf, opening);
+        leaf.extend_from_slice(message);
+        (leaf, opening)
     }
 
     /// Whether the leaf of `entry` gives a reason for its refusal that only its sender may know.
     pub(crate) fn reveals_reason(&self, entry: &Entry) -> bool {
         let outcome = entry.result.as_ref().map(|result| result.1);
-        self.outcome_in_leaf(entry) != outcome.map(Outcome::for_counterparty)
+        outcome.is_some_and(|it| self.outcome_in_leaf(entry.position, it) != it.for_counterparty())
     }
 
     #[inline]
-    fn outcome_in_leaf(&self, entry: &Entry) -> Option<Outcome> {
-        let outcome = entry.result.as_ref()?.1;
-        Some(match self.masked_from {
-            Some(first) if first <= entry.position => outcome.for_counterparty(),
+    fn outcome_in_leaf(&self, position: Position, outcome: Outcome) -> Outcome {
+        match self.masked_from {
+            Some(first) if first <= position => outcome.for_counterparty(),
             _ => outcome.in_early_leaf(),
-        })
+        }
     }
 
-    fn encode(&mut self, entry: &Entry) -> Opening {
-        let opening = self.opening(entry);
-        self.leaf.clear();
-        start_leaf(&mut self.leaf, opening);
-        append_entry(self.outcome_in_leaf(entry), entry, &mut self.leaf);
-        opening
+    /// Returns the message in the leaf of `entry`, and the opening of the leaf's commitment.
+    fn encode(&mut self, entry: &Entry) -> (&[u8], Opening) {
+        let outcome = entry.result.as_ref().map(|result| result.1);
+        let opening = self.opening(entry.time, entry.position, entry.request, outcome);
+        let shown = outcome.map(|it| self.outcome_in_leaf(entry.position, it));
+        // The payee may have this leaf, and a refused transfer delivers no attachment.
+        let is_accepted = outcome == Some(Outcome::Accepted);
+        let attachment = if is_accepted { entry.attachment() } else { &[] };
+        self.buffer.resize(ENTRY_ROOM, 0);
+        let mut message = begin_entry(&mut self.buffer, entry.position, entry.time);
+        message.body(entry, shown, attachment, IdForm::Text);
+        let length = message.length();
+        (&self.buffer[..length], opening)
     }
 
-    #[inline]
-    fn opening(&mut self, entry: &Entry) -> Opening {
+    #[inline(always)]
+    fn opening(
+        &mut self,
+        time: Timestamp,
+        position: Position,
+        request: Option<RequestId>,
+        outcome: Option<Outcome>,
+    ) -> Opening {
         Opening {
-            salt: self.salt(entry.time, entry.position),
-            client_id: entry.request.map_or(0, |request| request.client.0),
-            request_number: entry.request.map_or(0, |request| request.number),
-            outcome: entry.result.as_ref().map_or(0, |result| result.1 as u8),
+            salt: self.salt(time, position),
+            client_id: request.map_or(0, |request| request.client.0),
+            request_number: request.map_or(0, |request| request.number),
+            outcome: outcome.map_or(0, |outcome| outcome as u8),
         }
     }
 
     /// Returns the 16 bytes at offset `16 * position` in BLAKE3's extendable output for `time`,
     /// keyed with `salt_key`. A restored log uses positions again, so without the time, the opening
     /// of a lost entry would reveal the salt of the entry that replaced it.
+    #[inline(always)]
     fn salt(&mut self, time: Timestamp, position: Position) -> [u8; SALT_SIZE] {
         let group = position.0 / SALTS_PER_GROUP as u64;
         if self.group != Some((time, group)) {
@@ -109,64 +120,19 @@ impl LeafEncoder {
     }
 }
 
-/// Appends the message of `entry`'s leaf, which shows `outcome`.
-#[inline]
-fn append_entry(outcome: Option<Outcome>, entry: &Entry, leaf: &mut Vec<u8>) {
-    let plain = match (&entry.result, outcome) {
-        (Some((Operation::Transfer(transfer), _)), Some(outcome))
-            if entry.author.is_none()
-                && entry.annex.bytes() == 0
-                && !matches!(
-                    transfer.kind,
-                    TransferKind::Note | TransferKind::Return { .. }
-                ) =>
-        {
-            Some((transfer, outcome))
-        }
-        _ => None,
-    };
-    let start = leaf.len();
-    let is_small = plain.is_some()
-        || matches!(entry.result, Some((Operation::Account(_), _)) if entry.author.is_none());
-    leaf.resize(
-        start
-            + if is_small {
-                PLAIN_ENTRY_ROOM
-            } else {
-                ENTRY_ROOM
-            },
-        0,
-    );
-    let mut message = Message::new(&mut leaf[start..]);
-    message.number(1, entry.position.0);
-    message.number(2, entry.time.0);
-    if let Some((transfer, outcome)) = plain {
-        let reference = entry.reference().as_bytes();
-        message.plain_body(
-            &transfer.into(),
-            reference,
-            outcome,
-            entry.sender(),
-            IdForm::Text,
-        );
-    } else {
-        // The payee may have this leaf, and a refused transfer delivers no attachment.
-        let is_accepted = matches!(entry.result, Some((_, Outcome::Accepted)));
-        let attachment = if is_accepted { entry.attachment() } else { &[] };
-        message.body(entry, outcome, attachment, IdForm::Text);
-    }
-    let length = start + message.length();
-    leaf.truncate(length);
+#[inline(always)]
+fn begin_entry(buffer: &mut [u8], position: Position, time: Timestamp) -> Message<'_> {
+    let mut message = Message::new(buffer);
+    message.number(1, position.0);
+    message.number(2, time.0);
+    message
 }
 
 /// Computes the same hashes as [`LeafEncoder::hash`], but faster, by hashing many leaves together.
+/// The entries that it takes must not have been redacted.
 pub(crate) struct LeafHasher {
     encoder: LeafEncoder,
-    /// The openings of the leaves that have not been hashed yet.
-    openings: Vec<Opening>,
-    /// The encoded entry for each of `openings`. The other buffers are spare.
-    entries: [Vec<u8>; LEAVES_PER_PASS],
-    hashes: Vec<TreeHash>,
+    batch: LeafBatch,
 }
 
 impl LeafHasher {
@@ -174,56 +140,51 @@ impl LeafHasher {
     pub fn new(encoder: LeafEncoder) -> Self {
         Self {
             encoder,
-            openings: Vec::new(),
-            entries: std::array::from_fn(|_| Vec::with_capacity(USUAL_ENTRY_SIZE)),
-            hashes: Vec::new(),
-        }
-    }
-
-    /// Adds the leaf of `entry`, which must not have been redacted.
-    pub fn push(&mut self, entry: &Entry) {
-        let bytes = &mut self.entries[self.openings.len()];
-        bytes.clear();
-        append_entry(self.encoder.outcome_in_leaf(entry), entry, bytes);
-        self.openings.push(self.encoder.opening(entry));
-        if self.openings.len() == LEAVES_PER_PASS {
-            self.hash_waiting();
+            batch: LeafBatch::default(),
         }
     }
 
     /// Takes the hashes of the leaves that have been added, in order.
     pub fn take_hashes(&mut self) -> Vec<TreeHash> {
-        self.hash_waiting();
-        std::mem::take(&mut self.hashes)
+        self.batch.take_hashes()
+    }
+}
+
+impl EntrySink for LeafHasher {
+    #[inline(always)]
+    fn plain(&mut self, entry: PlainEntry) {
+        const { assert!(PLAIN_ENTRY_ROOM <= LeafBatch::ROOM) };
+        let PlainEntry { position, time, .. } = entry;
+        let shown = self.encoder.outcome_in_leaf(position, entry.outcome);
+        let mut message = begin_entry(self.batch.room(), position, time);
+        message.plain_body(&entry, shown, IdForm::Text);
+        let length = message.length();
+        let opening = (self.encoder).opening(time, position, entry.request, Some(entry.outcome));
+        self.batch.push_written(opening, length);
     }
 
-    fn hash_waiting(&mut self) {
-        let entries = &self.entries[..self.openings.len()];
-        self.hashes.extend(hash_leaves(&self.openings, entries));
-        self.openings.clear();
+    fn other(&mut self, entry: Entry) {
+        let (message, opening) = self.encoder.encode(&entry);
+        self.batch.push(opening, message);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::applied_batch::tests::mixed_batch;
 
     #[test]
     fn leaves_hash_together_as_they_do_alone() {
-        let entry = |position| Entry {
-            position: Position(position),
-            time: Timestamp(position / 50),
-            request: None,
-            author: None,
-            result: None,
-            annex: Default::default(),
-        };
-        let mut encoder = LeafEncoder::new(&[7; 32], None);
-        let mut hasher = LeafHasher::new(LeafEncoder::new(&[7; 32], None));
-        for count in [0, 1, 63, 64, 65, 200] {
-            (1..=count).for_each(|position| hasher.push(&entry(position)));
-            let alone = (1..=count).map(|position| encoder.hash(&entry(position)));
-            assert_eq!(hasher.take_hashes(), alone.collect::<Vec<_>>());
+        let applied = mixed_batch();
+        for masked_from in [None, Some(Position(300))] {
+            let mut encoder = LeafEncoder::new(&[7; 32], masked_from);
+            let mut alone = Vec::new();
+            applied.visit(|view| alone.push(encoder.hash(&view.into_entry())));
+
+            let mut hasher = LeafHasher::new(LeafEncoder::new(&[7; 32], masked_from));
+            applied.visit(|view| hasher.applied(view));
+            assert_eq!(hasher.take_hashes(), alone);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! SHA-256 of sixteen inputs at once, one in each 32-bit lane of an AVX-512 register. The names of
 //! the variables are those of FIPS 180-4, section 6.2.2.
 //!
-//! Every function is inlined into [`hash`], because only there may the compiler use AVX-512.
+//! Every function is inlined into the two public ones, because only there may the compiler use AVX-512.
 
 use std::arch::x86_64::__m512i;
 use std::ops::{Add, BitAnd, BitXor};
@@ -24,20 +24,18 @@ const ROUND_CONSTANTS: [u32; 64] = [
     0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 ];
 
-/// Hashes the first `lengths[lane]` blocks of each input, which must already be padded.
-pub fn hash<const BLOCKS: usize>(
-    simd: V4,
-    inputs: &[[Block; BLOCKS]; LANES],
-    lengths: [u32; LANES],
-) -> [[u8; 32]; LANES] {
+/// Hashes sixteen inputs, which must already be padded. None may be empty.
+pub fn hash(simd: V4, inputs: [&[Block]; LANES]) -> [[u8; 32]; LANES] {
     simd.vectorize(
         #[inline(always)]
         || {
+            let lengths = inputs.map(|input| input.len() as u32);
             let mut state = INITIAL_STATE.map(|word| Words::splat(simd, word));
             for block in 0..lengths.into_iter().fold(0, u32::max) {
                 let mut rows = [state[0]; LANES];
                 for (row, input) in rows.iter_mut().zip(inputs) {
-                    *row = Words(simd, cast(input[block as usize])).swap_bytes();
+                    let bytes = input.get(block as usize).unwrap_or(&input[0]);
+                    *row = Words(simd, cast(*bytes)).swap_bytes();
                 }
                 let mixed = rounds(simd, state, transpose(rows));
                 // The state of an input that has ended stays as it is.
@@ -46,18 +44,50 @@ pub fn hash<const BLOCKS: usize>(
                     *words = *words + (mixed & Words(simd, cast(mask)));
                 }
             }
-            let mut hashes = [[0; 32]; LANES];
-            for (pair, words) in hashes
-                .as_chunks_mut::<2>()
-                .0
-                .iter_mut()
-                .zip(transpose(state))
-            {
-                *pair = cast(words.swap_bytes().1);
-            }
-            hashes
+            digests(state)
         },
     )
+}
+
+/// Hashes sixteen inputs, each of which is the byte `prefix` and then one block. They are shifted
+/// and padded in registers, so they are never copied.
+pub fn hash_prefixed(simd: V4, prefix: u8, inputs: &[Block; LANES]) -> [[u8; 32]; LANES] {
+    simd.vectorize(
+        #[inline(always)]
+        || {
+            let mut state = INITIAL_STATE.map(|word| Words::splat(simd, word));
+            let mut rows = [state[0]; LANES];
+            for (row, input) in rows.iter_mut().zip(inputs) {
+                *row = Words(simd, cast(*input)).swap_bytes();
+            }
+            let mut w = transpose(rows);
+            let mut before = Words::splat(simd, prefix.into());
+            for words in &mut w {
+                let shifted = before.shift_left::<24>() ^ words.shift::<8>();
+                before = std::mem::replace(words, shifted);
+            }
+            let mut last = [Words::splat(simd, 0); 16];
+            last[0] = before.shift_left::<24>() ^ Words::splat(simd, 0x80 << 16);
+            last[15] = Words::splat(simd, 8 * (1 + size_of::<Block>() as u32));
+            for block in [w, last] {
+                let mixed = rounds(simd, state, block);
+                for (words, mixed) in state.iter_mut().zip(mixed) {
+                    *words = *words + mixed;
+                }
+            }
+            digests(state)
+        },
+    )
+}
+
+#[inline(always)]
+fn digests(state: [Words; 8]) -> [[u8; 32]; LANES] {
+    let mut hashes = [[0; 32]; LANES];
+    let pairs = hashes.as_chunks_mut::<2>().0;
+    for (pair, words) in pairs.iter_mut().zip(transpose(state)) {
+        *pair = cast(words.swap_bytes().1);
+    }
+    hashes
 }
 
 /// Returns lane 0 of every row, then lane 1 of every row, and so on.
@@ -119,6 +149,12 @@ impl Words {
     #[inline(always)]
     fn shift<const BITS: u32>(self) -> Self {
         Self(self.0, self.0.avx512f._mm512_srli_epi32::<BITS>(self.1))
+    }
+
+    /// Shifts each word to the left.
+    #[inline(always)]
+    fn shift_left<const BITS: u32>(self) -> Self {
+        Self(self.0, self.0.avx512f._mm512_slli_epi32::<BITS>(self.1))
     }
 
     /// Reverses the bytes of each word.

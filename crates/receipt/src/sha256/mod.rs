@@ -10,9 +10,9 @@ mod lanes;
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
 
-const BLOCK_SIZE: usize = 64;
+pub const BLOCK_SIZE: usize = 64;
 
-type Block = [u8; BLOCK_SIZE];
+pub type Block = [u8; BLOCK_SIZE];
 
 /// The fewest bytes of padding that SHA-256 adds: the byte 0x80, and the input's length in eight
 /// bytes.
@@ -31,37 +31,63 @@ pub fn sha256<const BLOCKS: usize>(parts: &[&[u8]]) -> [u8; 32] {
     let Some(blocks) = pad(parts, &mut buffer) else {
         return Sha256::digest(parts.concat()).into();
     };
+    hash_padded(blocks)
+}
+
+#[inline(always)]
+fn hash_padded(blocks: &[Block]) -> [u8; 32] {
     let mut state = INITIAL_STATE;
     compress256(&mut state, blocks);
     let words = state.map(u32::to_be_bytes);
     words.as_flattened().try_into().expect("eight words")
 }
 
-/// Hashes `count` inputs, each as [`sha256`] would. `parts` is given an input's index.
+/// Hashes `count` inputs that are already padded. `input` is given an index, and `output` that index
+/// and its hash. This is fastest if neighbours have the same length.
 #[inline(always)]
-pub fn sha256_each<'a, const BLOCKS: usize, const PARTS: usize>(
+pub fn hash_each_padded<'a>(
     count: usize,
-    parts: impl Fn(usize) -> [&'a [u8]; PARTS],
-) -> Vec<[u8; 32]> {
-    let mut hashes = Vec::with_capacity(count);
+    input: impl Fn(usize) -> &'a [Block],
+    mut output: impl FnMut(usize, [u8; 32]),
+) {
+    let mut done = 0;
     #[cfg(target_arch = "x86_64")]
     if let Some(simd) = pulp::x86::V4::try_new() {
-        for _ in 0..count / lanes::LANES {
-            let first = hashes.len();
-            let mut inputs = [[[0; BLOCK_SIZE]; BLOCKS]; lanes::LANES];
-            let mut lengths = [0; lanes::LANES];
-            for (lane, input) in inputs.iter_mut().enumerate() {
-                lengths[lane] = pad(&parts(first + lane), input).map_or(0, <[_]>::len) as u32;
-            }
-            hashes.extend(lanes::hash(simd, &inputs, lengths));
-            // An input that did not fit in its lane is hashed alone.
-            for lane in (0..lanes::LANES).filter(|&lane| lengths[lane] == 0) {
-                hashes[first + lane] = sha256::<BLOCKS>(&parts(first + lane));
+        while done + lanes::LANES <= count {
+            let inputs = std::array::from_fn(|lane| input(done + lane));
+            for hash in lanes::hash(simd, inputs) {
+                output(done, hash);
+                done += 1;
             }
         }
     }
-    hashes.extend((hashes.len()..count).map(|index| sha256::<BLOCKS>(&parts(index))));
+    (done..count).for_each(|index| output(index, hash_padded(input(index))));
+}
+
+/// Hashes the byte `prefix` followed by each of `blocks`.
+pub fn hash_each_prefixed(prefix: u8, blocks: &[Block]) -> Vec<[u8; 32]> {
+    let mut hashes = Vec::with_capacity(blocks.len());
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = pulp::x86::V4::try_new() {
+        for inputs in blocks.as_chunks().0 {
+            hashes.extend_from_slice(&lanes::hash_prefixed(simd, prefix, inputs));
+        }
+    }
+    let rest = blocks[hashes.len()..].iter();
+    hashes.extend(rest.map(|block| sha256::<2>(&[&[prefix], block])));
     hashes
+}
+
+/// Pads the first `length` bytes of `buffer`, and returns how many blocks they then take. The buffer
+/// must have two blocks beyond the last whole one of the input.
+#[inline(always)]
+pub fn pad_in_place(buffer: &mut [Block], length: usize) -> usize {
+    let blocks = (length + MIN_PADDING).div_ceil(BLOCK_SIZE);
+    let bytes = buffer.as_flattened_mut();
+    bytes[length] = 0x80;
+    bytes[length + 1..][..BLOCK_SIZE].fill(0);
+    bytes[blocks * BLOCK_SIZE - 8..][..8].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+    blocks
 }
 
 /// Writes `parts` and their padding to `buffer`, which must be all zeros. Returns the blocks that
@@ -99,9 +125,24 @@ mod tests {
     fn inputs_of_mixed_lengths_hash_together_as_they_do_alone() {
         let bytes: Vec<u8> = (0..=255).cycle().take(600).collect();
         let input = |index: usize| &bytes[index..][..index * 37 % 256];
+        let padded = Vec::from_iter((0..300).map(|index| {
+            let mut buffer = vec![[0xff; BLOCK_SIZE]; 5];
+            let input = input(index);
+            buffer.as_flattened_mut()[..input.len()].copy_from_slice(input);
+            let blocks = pad_in_place(&mut buffer, input.len());
+            buffer[..blocks].to_vec()
+        }));
         for count in [0, 1, 15, 16, 17, 300] {
             let alone: Vec<_> = (0..count).map(|i| sha256::<3>(&[input(i)])).collect();
-            assert_eq!(sha256_each::<3, 1>(count, |i| [input(i)]), alone);
+            let mut together = vec![[0; 32]; count];
+            hash_each_padded(count, |i| &padded[i], |i, hash| together[i] = hash);
+            assert_eq!(together, alone);
+
+            let blocks = Vec::from_iter((0..count).map(|i| *bytes[i..].first_chunk().unwrap()));
+            let alone = blocks
+                .iter()
+                .map(|block: &Block| sha256::<2>(&[&[0x81], block]));
+            assert_eq!(hash_each_prefixed(0x81, &blocks), Vec::from_iter(alone));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use mendlog_ledger::Caller;
 use mendlog_replica::Rejection;
-use mendlog_state::feed::Page;
+use mendlog_state::feed::PageSummary;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -82,15 +82,15 @@ impl Default for FeedMetrics {
 impl FeedMetrics {
     /// Counts a page that is about to be sent. `previous` is the source of the same feed's previous
     /// page.
-    pub fn sent(&self, page: &Page, source: PageSource, previous: PageSource) {
+    pub fn sent(&self, page: PageSummary, source: PageSource, previous: PageSource) {
         let (pages, entries) = &self.by_source[source as usize];
         pages.inc();
-        entries.inc_by(page.entries.len() as u64);
+        entries.inc_by(page.entries as u64);
         if (previous, source) == (PageSource::Tail, PageSource::History) {
             self.fallbacks.inc();
         }
-        if let (PageSource::Tail, Some(oldest)) = (source, page.entries.first()) {
-            let logged_at = UNIX_EPOCH + Duration::from_nanos(oldest.time.0);
+        if let (PageSource::Tail, Some(oldest)) = (source, page.oldest) {
+            let logged_at = UNIX_EPOCH + Duration::from_nanos(oldest.0);
             self.lag.observe(
                 SystemTime::now()
                     .duration_since(logged_at)

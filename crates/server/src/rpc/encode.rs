@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use buffa::EnumValue;
-use connectrpc::{ConnectError, ErrorCode, PreEncoded};
+use connectrpc::{ConnectError, ErrorCode};
 use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_ledger::{
@@ -11,7 +11,6 @@ use mendlog_ledger::{
     TransferId, TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
-use mendlog_state::feed::{Page, PageEncoder};
 use mendlog_state::{Entry, FirstUse, Repeat};
 
 use super::decode::WriteName;
@@ -138,13 +137,6 @@ pub fn transfers(
         window_start: horizon.time.0,
         ..Default::default()
     }
-}
-
-/// Encodes a page of a feed.
-pub fn page(page: &Page, incarnation: u64, is_compact: bool) -> PreEncoded<api::ReadLogResponse> {
-    let mut encoder = PageEncoder::new(is_compact);
-    page.entries.iter().for_each(|entry| encoder.push(entry));
-    PreEncoded::from_bytes_unchecked(encoder.finish(page.through, incarnation))
 }
 
 /// Encodes log entries.

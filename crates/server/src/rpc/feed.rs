@@ -6,6 +6,7 @@
 //! pages. So a stalled consumer holds just one page, which is charged to its quota, and delays no
 //! other consumer.
 
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{BankId, Caller, StaleCursor};
 use mendlog_replica::{Call, Overload, Rejection, Reply};
-use mendlog_state::feed::{Cursor, Page};
+use mendlog_state::feed::{Cursor, Page, PageEncoder, PageSummary};
 use mendlog_state::{Answer, Found, Query};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -30,6 +31,45 @@ use crate::config::{
 };
 use crate::metrics::PageSource;
 use crate::quota::Reservation;
+
+/// A page's response, with what is known of it.
+struct EncodedPage {
+    bytes: Vec<u8>,
+    summary: PageSummary,
+}
+
+/// How the pages of one call are encoded.
+#[derive(Clone, Copy)]
+struct PageFormat {
+    incarnation: u64,
+    is_compact: bool,
+}
+
+impl PageFormat {
+    /// Encodes the entries that `fill` gives the encoder, unless it fails.
+    fn encode(
+        self,
+        fill: impl FnOnce(&mut PageEncoder) -> Option<PageSummary>,
+    ) -> Option<EncodedPage> {
+        thread_local! {
+            static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+        }
+        BUFFER.with_borrow_mut(|buffer| {
+            let mut encoder = PageEncoder::new(buffer, self.is_compact);
+            let summary = fill(&mut encoder)?;
+            let bytes = encoder.finish(summary.through, self.incarnation).to_vec();
+            Some(EncodedPage { bytes, summary })
+        })
+    }
+
+    fn encode_page(self, page: &Page) -> EncodedPage {
+        let encoded = self.encode(|encoder| {
+            page.entries.iter().for_each(|entry| encoder.push(entry));
+            Some(page.into())
+        });
+        encoded.expect("it was given a page")
+    }
+}
 
 /// The state of one `ReadLog` call.
 pub struct Feed {
@@ -135,8 +175,8 @@ impl Feed {
                 // Send an empty page only for a bank's feed, where it reports progress past other
                 // banks' entries. The operator's feed has an entry at every position, so its empty
                 // pages report nothing.
-                if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
-                    return Ok(Some((feed.encode(page).await, feed)));
+                if page.summary.entries > 0 || feed.cursor.feed() != Caller::Operator {
+                    return Ok(Some((PreEncoded::from_bytes_unchecked(page.bytes), feed)));
                 }
             }
             Ok(None)
@@ -149,10 +189,10 @@ impl Feed {
         let give_up_at = Instant::now() + PAGE_WAIT;
         self.check_cursor().await?;
         self.resolve_times().await?;
-        let mut page = Page {
+        let mut page = self.format().encode_page(&Page {
             entries: Vec::new(),
             through: self.start,
-        };
+        });
         while !self.cursor.is_finished() {
             // A follower that has caught up may otherwise wait for as long as nothing is logged.
             page = match self.cursor.is_caught_up() {
@@ -162,14 +202,14 @@ impl Feed {
                 },
                 false => self.next_checked_page().await?,
             };
-            if !page.entries.is_empty() || Instant::now() >= give_up_at {
+            if page.summary.entries > 0 || Instant::now() >= give_up_at {
                 break;
             }
         }
-        Ok(self.encode(page).await)
+        Ok(PreEncoded::from_bytes_unchecked(page.bytes))
     }
 
-    async fn next_checked_page(&mut self) -> Result<Page, ConnectError> {
+    async fn next_checked_page(&mut self) -> Result<EncodedPage, ConnectError> {
         let page = self.next_page().await.map_err(|refusal| {
             let metrics = &self.subscribers.metrics.feeds;
             metrics.cut_off(self.caller_context.caller, refusal);
@@ -179,16 +219,21 @@ impl Feed {
         Ok(page)
     }
 
-    /// Encodes a page, on the offload thread if it is large.
-    async fn encode(&self, page: Page) -> PreEncoded<api::ReadLogResponse> {
-        let is_large = page.entries.len() > OFFLOAD_PAGE_ENTRIES;
-        let incarnation = self.incarnation;
-        let is_compact = self.is_compact;
-        let encode = async move { encode::page(&page, incarnation, is_compact) };
-        if is_large {
+    fn format(&self) -> PageFormat {
+        PageFormat {
+            incarnation: self.incarnation,
+            is_compact: self.is_compact,
+        }
+    }
+
+    /// Encodes a page of history, on the offload thread if it is large.
+    async fn encode(&self, page: Page) -> EncodedPage {
+        let format = self.format();
+        if page.entries.len() > OFFLOAD_PAGE_ENTRIES {
+            let encode = async move { format.encode_page(&page) };
             self.offload_thread.run(encode).await
         } else {
-            encode.await
+            format.encode_page(&page)
         }
     }
 
@@ -284,7 +329,7 @@ impl Feed {
         }
     }
 
-    async fn next_page(&mut self) -> Result<Page, Rejection> {
+    async fn next_page(&mut self) -> Result<EncodedPage, Rejection> {
         self.charge = None;
         match &mut self.subscription {
             Some(subscription) if self.cursor.is_caught_up() => subscription.wait().await?,
@@ -306,23 +351,28 @@ impl Feed {
 
     /// Reads the next page. The cursor advances only on success, so a failed attempt can be
     /// retried.
-    async fn read_page(&mut self) -> Result<Page, Rejection> {
+    async fn read_page(&mut self) -> Result<EncodedPage, Rejection> {
         let mut cursor = self.cursor.clone();
-        let (page, source) = match self
-            .subscription
-            .as_ref()
-            .and_then(|it| it.read(&mut cursor))
-        {
-            Some(page) => (page, PageSource::Tail),
-            None => (self.read_history(&mut cursor).await?, PageSource::History),
+        let subscription = self.subscription.as_ref();
+        let from_tail = (self.format()).encode(|encoder| subscription?.read(&mut cursor, encoder));
+        let charge = |bytes| {
+            let charge = self.caller_context.quota.charge(bytes);
+            charge.ok_or(Rejection::Overloaded(Overload::Memory))
         };
-        let charge = self.caller_context.quota.charge(page.bytes());
-        self.charge = Some(charge.ok_or(Rejection::Overloaded(Overload::Memory))?);
+        let (charge, page, source) = match from_tail {
+            Some(page) => (charge(page.bytes.len())?, page, PageSource::Tail),
+            None => {
+                let page = self.read_history(&mut cursor).await?;
+                let charge = charge(page.bytes())?;
+                (charge, self.encode(page).await, PageSource::History)
+            }
+        };
+        self.charge = Some(charge);
         self.cursor = cursor;
         self.subscribers
             .metrics
             .feeds
-            .sent(&page, source, self.last_source);
+            .sent(page.summary, source, self.last_source);
         self.last_source = source;
         Ok(page)
     }

@@ -1068,9 +1068,10 @@ fn a_page_of_either_form_has_the_entries_that_other_calls_show() {
         ..Default::default()
     };
     let encoded = |is_compact| {
-        let mut encoder = mendlog_state::feed::PageEncoder::new(is_compact);
+        let mut buffer = Vec::new();
+        let mut encoder = mendlog_state::feed::PageEncoder::new(&mut buffer, is_compact);
         entries.iter().for_each(|entry| encoder.push(entry));
-        encoder.finish(Position(9000), 7)
+        encoder.finish(Position(9000), 7).to_vec()
     };
     let decode = |bytes: &[u8]| mendlog_api::ReadLogResponse::decode_from_slice(bytes).unwrap();
     assert_eq!(decode(&encoded(false)), expected);

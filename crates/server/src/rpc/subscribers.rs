@@ -14,7 +14,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Holder, Restores};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::Query;
-use mendlog_state::feed::{Cursor, Page, Tail, TailChunk};
+use mendlog_state::feed::{Cursor, PageEncoder, PageSummary, Tail, TailChunk};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
@@ -298,9 +298,9 @@ impl Subscription {
         self.signal.borrow_and_update().map_or(Ok(()), Err)
     }
 
-    /// The cursor's next page, if the tail has it.
-    pub fn read(&self, cursor: &mut Cursor) -> Option<Page> {
-        cursor.read_tail(&self.subscribers.tail.read())
+    /// Encodes the cursor's next page, if the tail has it.
+    pub fn read(&self, cursor: &mut Cursor, encoder: &mut PageEncoder) -> Option<PageSummary> {
+        cursor.encode_tail(&self.subscribers.tail.read(), encoder)
     }
 }
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::Caller;
 
-use super::{Page, Tail};
-use crate::{Answer, Found, Query};
+use super::{Page, PageEncoder, Tail};
+use crate::plain_entry::{EntrySink, PlainEntry};
+use crate::{Answer, Entry, Found, Query};
 
 /// The most entries in a page. An entry is under 500 bytes even as JSON, so a page is well under
 /// gRPC's 4 MiB.
@@ -133,9 +134,22 @@ impl Cursor {
     /// be a linearizable read, so that a feed includes every entry that was acknowledged before the
     /// feed was opened.
     pub fn read_tail(&mut self, tail: &Tail) -> Option<Page> {
+        let mut entries = Vec::new();
+        let through = self.read_tail_into(tail, &mut entries)?.through;
+        Some(Page { entries, through })
+    }
+
+    /// Like [`read_tail`](Self::read_tail), but appends the page's entries to `encoder`.
+    pub fn encode_tail(&mut self, tail: &Tail, encoder: &mut PageEncoder) -> Option<PageSummary> {
+        self.read_tail_into(tail, encoder)
+    }
+
+    fn read_tail_into(&mut self, tail: &Tail, sink: &mut impl EntrySink) -> Option<PageSummary> {
         self.opened_at?;
-        let page = tail.read(self.feed, self.after, self.page_size.min(self.remaining))?;
-        Some(self.advance(page, tail.through()?))
+        let limit = self.page_size.min(self.remaining);
+        let mut wanted = self.wanted(sink);
+        let through = tail.read(self.feed, self.after, limit, &mut wanted)?;
+        Some(self.advance(wanted, through, tail.through()?))
     }
 
     /// The query for the next page of history.
@@ -153,7 +167,14 @@ impl Cursor {
             return None;
         };
         self.opened_at.get_or_insert(answer.position);
-        Some(self.advance(Page { entries, through }, answer.position))
+        let mut kept = Vec::with_capacity(entries.len());
+        let mut wanted = self.wanted(&mut kept);
+        entries.into_iter().for_each(|entry| wanted.other(entry));
+        let through = self.advance(wanted, through, answer.position).through;
+        Some(Page {
+            entries: kept,
+            through,
+        })
     }
 
     /// Limits the next page to the entries that can be read in half of `deadline`, given that the
@@ -169,19 +190,91 @@ impl Cursor {
         self.page_size = self.page_size.min(MIN_PAGE);
     }
 
-    /// Trims `page` to the entries that the consumer wants, moves the cursor past the page, and
-    /// chooses the size of the next page.
-    fn advance(&mut self, mut page: Page, log_end: Position) -> Page {
+    fn wanted<'a, Sink>(&self, sink: &'a mut Sink) -> Wanted<'a, Sink> {
         let opened_at = self.opened_at.filter(|_| !self.follow);
-        let end = opened_at.map_or(self.last, |it| it.min(self.last));
-        page.entries
-            .retain(|entry| entry.position <= end && entry.time >= self.since);
-        page.through = page.through.min(end).max(self.after);
+        Wanted {
+            sink,
+            end: opened_at.map_or(self.last, |it| it.min(self.last)),
+            since: self.since,
+            count: 0,
+            oldest: None,
+        }
+    }
+
+    /// Moves the cursor past a page that was read through `through`, and chooses the size of the
+    /// next page.
+    fn advance<Sink>(
+        &mut self,
+        page: Wanted<Sink>,
+        through: Position,
+        log_end: Position,
+    ) -> PageSummary {
         self.last_page_size = self.page_size;
-        self.page_size = (page.entries.len() * 4).clamp(MIN_PAGE, MAX_PAGE);
-        self.remaining -= page.entries.len();
-        self.after = page.through;
-        self.behind = Some(log_end.0.saturating_sub(page.through.0));
-        page
+        self.page_size = (page.count * 4).clamp(MIN_PAGE, MAX_PAGE);
+        self.remaining -= page.count;
+        self.after = through.min(page.end).max(self.after);
+        self.behind = Some(log_end.0.saturating_sub(self.after.0));
+        PageSummary {
+            entries: page.count,
+            oldest: page.oldest,
+            through: self.after,
+        }
+    }
+}
+
+/// What is known of a page once it has been encoded.
+#[derive(Clone, Copy, Debug)]
+pub struct PageSummary {
+    /// How many entries it has.
+    pub entries: usize,
+    /// The time of the first.
+    pub oldest: Option<Timestamp>,
+    /// See [`Page::through`].
+    pub through: Position,
+}
+
+impl From<&Page> for PageSummary {
+    fn from(page: &Page) -> Self {
+        Self {
+            entries: page.entries.len(),
+            oldest: page.entries.first().map(|entry| entry.time),
+            through: page.through,
+        }
+    }
+}
+
+/// Passes on the entries of a page that the consumer wants, and counts them.
+struct Wanted<'a, Sink> {
+    sink: &'a mut Sink,
+    end: Position,
+    since: Timestamp,
+    count: usize,
+    oldest: Option<Timestamp>,
+}
+
+impl<Sink> Wanted<'_, Sink> {
+    #[inline(always)]
+    fn admit(&mut self, position: Position, time: Timestamp) -> Option<&mut Sink> {
+        if position > self.end || time < self.since {
+            return None;
+        }
+        self.count += 1;
+        self.oldest.get_or_insert(time);
+        Some(self.sink)
+    }
+}
+
+impl<Sink: EntrySink> EntrySink for Wanted<'_, Sink> {
+    #[inline(always)]
+    fn plain(&mut self, entry: PlainEntry) {
+        if let Some(sink) = self.admit(entry.position, entry.time) {
+            sink.plain(entry);
+        }
+    }
+
+    fn other(&mut self, entry: Entry) {
+        if let Some(sink) = self.admit(entry.position, entry.time) {
+            sink.other(entry);
+        }
     }
 }

@@ -4,12 +4,13 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{ClientId, RequestId};
 
 use crate::Entry;
-use crate::protobuf::{ENTRY_ROOM, IdForm, Message};
+use crate::plain_entry::{EntrySink, PlainEntry};
+use crate::protobuf::{ENTRY_ROOM, IdForm, Message, PLAIN_ENTRY_ROOM};
 
 /// Writes one page, an entry at a time.
-pub struct PageEncoder {
+pub struct PageEncoder<'a> {
     /// The page so far, and then room to write in.
-    buffer: Vec<u8>,
+    buffer: &'a mut Vec<u8>,
     length: usize,
     heading: HeadingEncoder,
 }
@@ -54,11 +55,11 @@ impl HeadingEncoder {
     }
 }
 
-impl PageEncoder {
-    /// Begins a page. `is_compact` is `ReadLogRequest`'s `compact`.
-    pub fn new(is_compact: bool) -> Self {
+impl<'a> PageEncoder<'a> {
+    /// Begins a page in `buffer`, which is best used again for other pages. `is_compact` is `ReadLogRequest`'s `compact`.
+    pub fn new(buffer: &'a mut Vec<u8>, is_compact: bool) -> Self {
         Self {
-            buffer: Vec::new(),
+            buffer,
             length: 0,
             heading: HeadingEncoder {
                 ids: if is_compact {
@@ -74,7 +75,7 @@ impl PageEncoder {
 
     /// Appends an entry, which must have been redacted for its reader.
     pub fn push(&mut self, entry: &Entry) {
-        let mut message = Message::new(room(&mut self.buffer, self.length, ENTRY_ROOM));
+        let mut message = Message::new(room(self.buffer, self.length, ENTRY_ROOM));
         message.nested(1, |m| {
             self.heading
                 .write(m, entry.position, entry.time, entry.request.as_ref());
@@ -86,12 +87,29 @@ impl PageEncoder {
     }
 
     /// Ends the page, and returns its bytes.
-    pub fn finish(mut self, through: Position, incarnation: u64) -> Vec<u8> {
-        let mut message = Message::new(room(&mut self.buffer, self.length, 32));
+    pub fn finish(self, through: Position, incarnation: u64) -> &'a [u8] {
+        let mut message = Message::new(room(self.buffer, self.length, 32));
         message.number(2, through.0);
         message.number(3, incarnation);
         let length = self.length + message.length();
-        self.buffer[..length].to_vec()
+        &self.buffer[..length]
+    }
+}
+
+impl EntrySink for PageEncoder<'_> {
+    #[inline(always)]
+    fn plain(&mut self, entry: PlainEntry) {
+        let mut message = Message::new(room(self.buffer, self.length, PLAIN_ENTRY_ROOM));
+        let start = message.begin_nested(1);
+        let request = entry.request.as_ref();
+        (self.heading).write(&mut message, entry.position, entry.time, request);
+        message.plain_body(&entry, entry.outcome, self.heading.ids);
+        message.end_nested(start);
+        self.length += message.length();
+    }
+
+    fn other(&mut self, entry: Entry) {
+        self.push(&entry);
     }
 }
 

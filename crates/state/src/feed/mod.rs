@@ -14,12 +14,14 @@
 //!
 //! `docs/design/feeds.md` describes the design.
 
+mod chunk;
 mod cursor;
 mod encoder;
 mod tail;
 
-pub use cursor::Cursor;
+pub use chunk::TailChunk;
+pub use cursor::{Cursor, PageSummary};
 pub use encoder::PageEncoder;
-pub use tail::{Pushed, Tail, TailChunk};
+pub use tail::{Pushed, Tail};
 
 pub use crate::feed_pages::{Page, WINDOW_POSITIONS};

@@ -5,7 +5,7 @@ use mendlog_ledger::{Account, Author, Caller, Operation, Original, Outcome, Step
 
 use super::{IdForm, Message};
 use crate::Entry;
-use crate::flat_transfer::FlatTransfer;
+use crate::plain_entry::{FlatTransfer, PlainEntry};
 
 /// The parts of a transfer that are not in a [`FlatTransfer`].
 #[derive(Default)]
@@ -16,26 +16,18 @@ struct Extras<'a> {
 }
 
 impl Message<'_> {
-    /// Appends what [`body`](Self::body) would for a transfer that is no note or return, and has no
-    /// author or annex.
+    /// Appends what [`body`](Self::body) would for the same entry.
     #[inline(always)]
-    pub fn plain_body(
-        &mut self,
-        transfer: &FlatTransfer,
-        reference: &[u8],
-        outcome: Outcome,
-        sender: Option<Caller>,
-        ids: IdForm,
-    ) {
+    pub fn plain_body(&mut self, entry: &PlainEntry, outcome: Outcome, ids: IdForm) {
         self.number(5, outcome as u8);
         let extras = Extras {
-            reference,
+            reference: entry.reference,
             ..Extras::default()
         };
         let start = self.begin_nested(7);
-        self.transfer(transfer, extras, ids);
+        self.transfer(entry.transfer, extras, ids);
         self.end_nested(start);
-        self.sender(sender);
+        self.sender(entry.sender());
     }
 
     /// Appends the fields of `entry` from its outcome on, with this outcome and attachment.

@@ -18,12 +18,13 @@ use super::{ReceiptSecret, TreeHead, TreeStart, TreeState};
 use crate::applied_batch::AppliedBatch;
 use crate::leaf::LeafHasher;
 use crate::open_segment::OpenSegment;
+use crate::plain_entry::EntrySink;
 use crate::work::STEP_BLOCKS;
 
 /// A task starts once this many blocks are queued, or sooner if a tree head is wanted or a segment
 /// has ended. Fewer, longer tasks wake a thread less often.
 const MIN_TASK_BLOCKS: usize = 128;
-/// How many tasks may have begun and not yet joined the tree. One thread hashes about two million
+/// How many tasks may have begun and not yet joined the tree. One thread hashes about five million
 /// entries a second.
 const MAX_TASKS: usize = 4;
 /// How many of the newest tree heads are kept for the replica to sign.
@@ -47,7 +48,7 @@ impl Step {
     /// Gives `leaves` each entry that this step adds to the tree.
     fn push_entries(&self, leaves: &mut LeafHasher) {
         if let Self::Batch(applied, _) = self {
-            applied.visit(|view| leaves.push(&view.into_entry()));
+            applied.visit(|view| leaves.applied(view));
         }
     }
 }

@@ -176,11 +176,13 @@ impl Writer {
         open.append(&decoded.batch, &results.records, &results.recipients);
         open.append_cycles(&state.ledger.take_closed_cycles());
         let applied = AppliedBatch::new(decoded.clone(), results.records, results.recipients);
+        let applied = Arc::new(applied);
+        self.shared.recent_batches.push(&applied);
         if state.level >= Level::RECEIPTS
             && let Some(key) = state.ledger.key()
         {
             let tree = &mut self.shared.maintenance.lock().tree;
-            tree.push(parent, Arc::new(applied), open, key, state.level);
+            tree.push(parent, applied, open, key, state.level);
         }
         self.shared.change_trackers.note_changes(&decoded.prepared);
         state.position = head.position;

@@ -113,6 +113,7 @@ pub(crate) struct Shared {
     pub maintenance: Mutex<Maintenance>,
     pub counts: Mutex<BankCounts>,
     pub statement_index: Arc<StatementIndex>,
+    pub recent_batches: crate::recent_batches::RecentBatches,
     /// The newest tree heads that a majority has signed, by position.
     pub signed_heads: Mutex<BTreeMap<Position, Arc<SignedHead>>>,
 }

@@ -243,6 +243,7 @@ impl Handles {
             clients: RwLock::new(clients),
             change_trackers: ChangeTrackers::default(),
             known_duplicates: Mutex::default(),
+            recent_batches: Default::default(),
             signed_heads: Mutex::default(),
             store,
             seed,

@@ -1,0 +1,230 @@
+//! Ordinary transfers in the form from which leaves and feeds are encoded, which takes a third of
+//! an [`Entry`]'s memory.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{
+    AccountId, Caller, ClientId, Operation, Outcome, Reason, Reference, RequestId, Transfer,
+    TransferId, TransferKind,
+};
+
+use crate::Entry;
+use crate::applied_batch::EntryView;
+
+/// The entry of a transfer that is no note or return, and has no author or annex.
+#[derive(Clone, Copy)]
+pub(crate) struct PlainEntry<'a> {
+    pub position: Position,
+    pub time: Timestamp,
+    pub request: Option<RequestId>,
+    pub outcome: Outcome,
+    pub transfer: &'a FlatTransfer,
+    pub reference: &'a [u8],
+}
+
+/// Takes entries, each in the quickest form that can hold it.
+pub(crate) trait EntrySink {
+    fn plain(&mut self, entry: PlainEntry);
+
+    /// Takes any entry, which may also be a plain one.
+    fn other(&mut self, entry: Entry);
+
+    /// Takes an entry of an applied batch.
+    #[inline(always)]
+    fn applied(&mut self, entry: EntryView) {
+        match entry {
+            EntryView::Transfer(view) if is_plain(&view.kind) => {
+                let transfer = Transfer {
+                    id: view.transfer.id,
+                    kind: view.kind,
+                    debit: view.transfer.debit,
+                    credit: view.transfer.credit,
+                    amount: view.transfer.amount,
+                    linked: view.transfer.linked,
+                    reference: Reference::EMPTY,
+                    created_at: view.transfer.created_at(),
+                    named_by_date: view.transfer.named_by_date(),
+                    id_checked: view.transfer.id_checked(),
+                };
+                self.plain(PlainEntry {
+                    position: view.position,
+                    time: view.time,
+                    request: view.request.copied(),
+                    outcome: view.outcome,
+                    transfer: &FlatTransfer::from(&transfer),
+                    reference: view.reference,
+                });
+            }
+            other => self.other(other.into_entry()),
+        }
+    }
+}
+
+impl EntrySink for Vec<Entry> {
+    fn plain(&mut self, entry: PlainEntry) {
+        self.push(entry.to_entry());
+    }
+
+    fn other(&mut self, entry: Entry) {
+        self.push(entry);
+    }
+}
+
+#[inline(always)]
+fn is_plain(kind: &TransferKind) -> bool {
+    !matches!(kind, TransferKind::Note | TransferKind::Return { .. })
+}
+
+impl PlainEntry<'_> {
+    /// Who sent the entry, or `None` if the cluster wrote it.
+    #[inline(always)]
+    pub fn sender(&self) -> Option<Caller> {
+        self.request.map(|request| request.caller)
+    }
+
+    /// Does what [`Entry::redact_for`] does.
+    #[inline(always)]
+    pub fn redact_for(&mut self, viewer: Caller) {
+        if let Some(request) = &mut self.request
+            && viewer != Caller::Operator
+            && viewer != request.caller
+        {
+            request.client = ClientId(0);
+            request.number = 0;
+            self.outcome = self.outcome.for_counterparty();
+        }
+    }
+
+    /// Returns the entry as queries do.
+    pub fn to_entry(self) -> Entry {
+        let flat = self.transfer;
+        let hold = flat.hold();
+        let reason = flat.reason;
+        let timeout_seconds = flat.timeout_seconds;
+        let reference = str::from_utf8(self.reference).ok().and_then(Reference::new);
+        let transfer = Transfer {
+            id: flat.id(),
+            kind: match flat.kind {
+                ApiKind::Immediate if flat.has(FlatTransfer::FUNDING) => TransferKind::Funding,
+                ApiKind::Immediate => TransferKind::Immediate,
+                ApiKind::Hold if flat.has(FlatTransfer::FIRM) => {
+                    TransferKind::FirmHold { timeout_seconds }
+                }
+                ApiKind::Hold => TransferKind::Hold { timeout_seconds },
+                ApiKind::Post => TransferKind::Post { hold },
+                ApiKind::Void => TransferKind::Void { hold, reason },
+                ApiKind::Expire => TransferKind::Expire { hold },
+                ApiKind::Return | ApiKind::Note => unreachable!("such an entry is not plain"),
+            },
+            debit: flat.debit,
+            credit: flat.credit,
+            amount: flat.amount,
+            linked: flat.has(FlatTransfer::LINKED),
+            reference: reference.expect("it came from a reference"),
+            created_at: (flat.created_at != 0).then_some(Timestamp(flat.created_at)),
+            named_by_date: flat.has(FlatTransfer::NAMED_BY_DATE),
+            id_checked: flat.has(FlatTransfer::ID_CHECKED),
+        };
+        Entry {
+            position: self.position,
+            time: self.time,
+            request: self.request,
+            result: Some((Operation::Transfer(transfer), self.outcome)),
+            author: None,
+            annex: Default::default(),
+        }
+    }
+}
+
+/// The API's `TransferKind`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ApiKind {
+    Immediate = 0,
+    Hold = 1,
+    Post = 2,
+    Void = 3,
+    Expire = 4,
+    Return = 5,
+    Note = 6,
+}
+
+/// The fields of the API's `Transfer`, apart from its reference, its original and its attachment.
+/// A field that is unset is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FlatTransfer {
+    // The IDs are bytes because a `u128` would pad the struct to a multiple of 16.
+    id: [u8; 16],
+    hold: [u8; 16],
+    pub debit: AccountId,
+    pub credit: AccountId,
+    pub amount: u64,
+    pub created_at: u64,
+    pub timeout_seconds: u32,
+    reason: Reason,
+    pub kind: ApiKind,
+    flags: u8,
+}
+
+impl FlatTransfer {
+    pub const LINKED: u8 = 1;
+    pub const NAMED_BY_DATE: u8 = 2;
+    pub const ID_CHECKED: u8 = 4;
+    pub const FIRM: u8 = 8;
+    pub const FUNDING: u8 = 16;
+
+    #[inline(always)]
+    pub fn id(&self) -> TransferId {
+        TransferId(u128::from_be_bytes(self.id))
+    }
+
+    /// The hold that the transfer closes, or nil.
+    #[inline(always)]
+    pub fn hold(&self) -> TransferId {
+        TransferId(u128::from_be_bytes(self.hold))
+    }
+
+    #[inline(always)]
+    pub fn reason(&self) -> &str {
+        if self.reason == Reason::NONE {
+            ""
+        } else {
+            self.reason.as_str()
+        }
+    }
+
+    #[inline(always)]
+    pub fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+}
+
+impl From<&Transfer> for FlatTransfer {
+    #[inline(always)]
+    fn from(transfer: &Transfer) -> Self {
+        let kind = &transfer.kind;
+        let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
+        Self {
+            id: transfer.id.0.to_be_bytes(),
+            hold: kind.closes().map_or(0, |hold| hold.0).to_be_bytes(),
+            debit: transfer.debit,
+            credit: transfer.credit,
+            amount: transfer.amount,
+            created_at: transfer.created_at.map_or(0, |date| date.0),
+            timeout_seconds: kind.timeout_seconds().unwrap_or(0),
+            reason: kind.reason(),
+            kind: match kind {
+                TransferKind::Immediate | TransferKind::Funding => ApiKind::Immediate,
+                TransferKind::Hold { .. } | TransferKind::FirmHold { .. } => ApiKind::Hold,
+                TransferKind::Post { .. } => ApiKind::Post,
+                TransferKind::Void { .. } => ApiKind::Void,
+                TransferKind::Expire { .. } => ApiKind::Expire,
+                TransferKind::Return { .. } => ApiKind::Return,
+                TransferKind::Note => ApiKind::Note,
+            },
+            flags: flag(transfer.linked, Self::LINKED)
+                | flag(transfer.named_by_date, Self::NAMED_BY_DATE)
+                | flag(transfer.id_checked, Self::ID_CHECKED)
+                | flag(kind.is_firm(), Self::FIRM)
+                | flag(matches!(kind, TransferKind::Funding), Self::FUNDING),
+        }
+    }
+}
