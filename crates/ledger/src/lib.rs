@@ -82,7 +82,7 @@ pub use operation::{
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
 pub use prepared::{Prepared, PreparedBatch, PreparedTransfer};
-pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
+pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestBuilder, RequestId};
 pub use restores::{Restores, StaleCursor};
 pub use returns::{AcceptedReturn, KeySeed, MacKey};
 pub use stores::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};

@@ -122,6 +122,65 @@ impl Sizes {
     }
 }
 
+/// Makes a [`Request`] an operation at a time, for a caller that has no list of them.
+pub struct RequestBuilder {
+    id: RequestId,
+    count: usize,
+    pushed: usize,
+    first: Option<Operation>,
+    sizes: Sizes,
+    items: Vec<u8>,
+}
+
+impl RequestBuilder {
+    /// Begins a request that will have `count` operations.
+    #[inline]
+    pub fn new(id: RequestId, count: usize) -> Result<Self, Invalid> {
+        check_heading(id, count)?;
+        Ok(Self {
+            id,
+            count,
+            pushed: 0,
+            first: None,
+            sizes: Sizes::default(),
+            items: Vec::with_capacity(count * USUAL_ITEM_SIZE),
+        })
+    }
+
+    /// Validates the next operation by the API's rules, and encodes it.
+    #[inline]
+    pub fn push(&mut self, operation: &Operation, annex: Annex) -> Result<(), Invalid> {
+        let index = self.pushed;
+        let first = self.first.get_or_insert_with(|| *operation);
+        check_item(self.id.caller, operation, first, index, self.count)?;
+        let items = &mut self.items;
+        if annex.size() > 0 {
+            items.push(ANNEXED);
+            annex.encode(items);
+        }
+        let start = items.len();
+        items.push(0);
+        operation.encode(items);
+        items[start] = (items.len() - start - 1) as u8;
+        self.pushed += 1;
+        self.sizes.add(index, operation, &items[start + 1..], annex)
+    }
+
+    /// Returns the request. Panics unless it has all its operations.
+    #[inline]
+    pub fn finish(self) -> Request {
+        assert_eq!(self.pushed, self.count);
+        Request {
+            id: self.id,
+            count: self.count as u16,
+            first_hold_step: first_hold_step(&self.items),
+            bulk: self.sizes.bulk,
+            items: self.items.into(),
+            author: None,
+        }
+    }
+}
+
 impl Request {
     /// Validates a request by the API's rules, and encodes its operations.
     pub fn new(id: RequestId, operations: &[Operation]) -> Result<Self, Invalid> {
@@ -134,37 +193,12 @@ impl Request {
         operations: &[Operation],
         annexes: impl IntoIterator<Item = Annex<'a>>,
     ) -> Result<Self, Invalid> {
-        check_heading(id, operations.len())?;
+        let mut builder = RequestBuilder::new(id, operations.len())?;
         let mut annexes = annexes.into_iter().fuse();
-        let mut sizes = Sizes::default();
-        let mut items = Vec::with_capacity(operations.len() * USUAL_ITEM_SIZE);
-        for (index, operation) in operations.iter().enumerate() {
-            check_item(
-                id.caller,
-                operation,
-                &operations[0],
-                index,
-                operations.len(),
-            )?;
-            let annex = annexes.next().unwrap_or(Annex::NONE);
-            if annex.size() > 0 {
-                items.push(ANNEXED);
-                annex.encode(&mut items);
-            }
-            let start = items.len();
-            items.push(0);
-            operation.encode(&mut items);
-            items[start] = (items.len() - start - 1) as u8;
-            sizes.add(index, operation, &items[start + 1..], annex)?;
+        for operation in operations {
+            builder.push(operation, annexes.next().unwrap_or(Annex::NONE))?;
         }
-        Ok(Self {
-            id,
-            count: operations.len() as u16,
-            first_hold_step: first_hold_step(&items),
-            bulk: sizes.bulk,
-            items: items.into(),
-            author: None,
-        })
+        Ok(builder.finish())
     }
 
     /// Records that the request was sent with a certificate that has no name, if it is the operator's.
@@ -444,6 +478,7 @@ fn check_heading(id: RequestId, count: usize) -> Result<(), Invalid> {
     }
 }
 
+#[inline]
 fn check_item(
     caller: Caller,
     operation: &Operation,

@@ -670,3 +670,15 @@ pub const RECEIPT_KEY_READ_RETRIES: u32 = 2;
 
 /// How often a start tries again to list its data directory.
 pub const LISTING_RETRY_PERIOD: Duration = Duration::from_millis(100);
+
+/// Above this many entries a second, a feed may wait longer than [`FEED_MAX_WAKE_DELAY`], in
+/// proportion to the rate. Processor time is then what limits payments, and a page costs as much
+/// as several hundred of its entries.
+pub const FEED_BUSY_RATE: u64 = 300_000;
+
+/// How many times as long a feed may wait at the highest rates. Ticks grow by the same factor.
+pub const FEED_MAX_SLOWDOWN: f64 = 2.0;
+
+/// The period over which the log's rate is measured for [`FEED_BUSY_RATE`]. One large request does
+/// not make the log busy.
+pub const FEED_RATE_PERIOD: Duration = Duration::from_millis(200);

@@ -46,6 +46,7 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
 }
 
 /// A request of transfers, and the incarnation that it names.
+#[derive(PartialEq)]
 pub struct Transfers {
     pub request: Request,
     incarnation: Option<u64>,
@@ -69,6 +70,23 @@ impl From<RequestId> for WriteName {
 }
 
 impl Transfers {
+    /// Joins a request with the fields of `heading` that are not its transfers.
+    #[inline]
+    pub fn new(
+        origin: Origin,
+        heading: &api::CreateTransfersRequestView,
+        request: Request,
+    ) -> Result<Self> {
+        if origin.may_be_outdated && !heading.long_references {
+            outdated_import::check(&request)?;
+        }
+        Ok(Self {
+            request,
+            incarnation: heading.incarnation,
+            has_binary_client_id: heading.client_id.is_empty(),
+        })
+    }
+
     /// The request's name, and the call that makes it.
     #[inline]
     pub fn into_call(self) -> (WriteName, Call) {
@@ -94,19 +112,21 @@ pub struct Origin {
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(origin: Origin, request: &api::CreateTransfersRequestView) -> Result<Transfers> {
     check_known(request)?;
-    let id = RequestId {
+    let id = transfers_id(origin, request)?;
+    let transfers = write_transfers(id, &request.transfers, request.long_references)?;
+    Transfers::new(origin, request, transfers)
+}
+
+/// Decodes the ID of a request of transfers.
+#[inline]
+pub fn transfers_id(
+    origin: Origin,
+    request: &api::CreateTransfersRequestView,
+) -> Result<RequestId> {
+    Ok(RequestId {
         caller: origin.caller,
         client: client_id(request.client_id, request.binary_client_id)?,
         number: request.request_number,
-    };
-    let transfers = write_transfers(id, &request.transfers, request.long_references)?;
-    if origin.may_be_outdated && !request.long_references {
-        outdated_import::check(&transfers)?;
-    }
-    Ok(Transfers {
-        request: transfers,
-        incarnation: request.incarnation,
-        has_binary_client_id: request.client_id.is_empty(),
     })
 }
 
@@ -334,7 +354,9 @@ fn account(account: &api::AccountView) -> std::result::Result<Operation, Flaw> {
     }))
 }
 
-fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw> {
+/// Decodes a transfer, apart from its annex.
+#[inline(always)]
+pub fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw> {
     let kind = kind(transfer)?;
     let id = api::id::from_either(transfer.id, transfer.binary_id).map_err(|flaw| match flaw {
         IdFlaw::Text => ".id must be a UUID, with its hyphens",
@@ -352,10 +374,14 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
         named_by_date: transfer.named_by_date,
         id_checked: transfer.id_checked,
         // A longer reference is in the annex.
-        reference: Reference::new(transfer.reference).unwrap_or(Reference::EMPTY),
+        reference: match transfer.reference {
+            "" => Reference::EMPTY,
+            text => Reference::new(text).unwrap_or(Reference::EMPTY),
+        },
     }))
 }
 
+#[inline(always)]
 fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw> {
     use api::TransferKind::*;
     let hold = || {
@@ -366,8 +392,11 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
             IdFlaw::Mismatch => ".binary_hold_id must be the same UUID as hold_id",
         })
     };
-    let reason = Reason::new(transfer.reason)
-        .ok_or(".reason must be up to four capital letters or digits, such as AC04")?;
+    let reason = match transfer.reason {
+        "" => Reason::NONE,
+        code => Reason::new(code)
+            .ok_or(".reason must be up to four capital letters or digits, such as AC04")?,
+    };
     let kind = match transfer
         .kind
         .as_known()

@@ -28,7 +28,7 @@ use super::dispatch::Dispatcher;
 use super::frames::PINNED_BUFFER_BYTES;
 use super::offload_thread::OffloadThread;
 use super::pipeline::TransferStream;
-use super::{CallerContext, decode, encode};
+use super::{CallerContext, decode, encode, quick_decode};
 use crate::config::{FREE_BYTES, MAX_DECODED_BYTES, MAX_MESSAGE, STREAM_OFFLOAD_BYTES};
 use crate::quota::Reservation;
 
@@ -180,6 +180,9 @@ fn decode_message(
     origin: decode::Origin,
     message: &[u8],
 ) -> Result<decode::Transfers, ConnectError> {
+    if let Some(transfers) = quick_decode::transfers(origin, &message[PREFIX..]) {
+        return Ok(transfers);
+    }
     let view = DecodeOptions::new()
         .with_element_memory_limit(MAX_DECODED_BYTES)
         .decode_view(&message[PREFIX..])

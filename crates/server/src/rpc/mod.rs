@@ -36,6 +36,7 @@ mod outdated_import;
 mod page_pacer;
 mod pipeline;
 mod placement;
+mod quick_decode;
 mod response_body;
 mod shared_scan;
 mod subscribers;

@@ -21,9 +21,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::CallerContext;
-use crate::config::{
-    FEED_HEALTH_CHECK_PERIOD, FEED_TICK, MAX_BANK_SUBSCRIPTIONS, TAIL_RETRY_PAUSE,
-};
+use crate::config::{FEED_HEALTH_CHECK_PERIOD, MAX_BANK_SUBSCRIPTIONS, TAIL_RETRY_PAUSE};
 
 use super::dispatch::Dispatcher;
 use super::shared_scan::SharedScan;
@@ -69,6 +67,8 @@ struct FollowedFeed {
     /// Whether this feed has been created or queued for a wake-up since the last health check, or
     /// was woken by that check.
     active: bool,
+    /// Whether the feed is in the wake queue. Most are on a busy log, and need no look at a new chunk.
+    is_queued: bool,
 }
 
 /// One subscriber's access to the tail and to its feed's wake-ups.
@@ -119,6 +119,7 @@ impl Subscribers {
             signal: watch::Sender::new(None),
             queued_at: Position(0),
             active: true,
+            is_queued: false,
         };
         let signal = feeds
             .followed
@@ -167,7 +168,7 @@ impl Subscribers {
                 Ok(Reply::Tail(Some(chunk))) => {
                     let reaches_end = chunk.reaches_end();
                     self.add(chunk);
-                    reaches_end.then_some(FEED_TICK)
+                    reaches_end.then(|| self.feeds.lock().queue.tick())
                 }
                 Ok(_) => None,
                 Err(_) => {
@@ -190,7 +191,8 @@ impl Subscribers {
     async fn keep_waking<T>(&self, other: impl Future<Output = T>) -> T {
         let mut other = pin!(other);
         while !self.feeds.lock().queue.is_empty() {
-            match timeout(FEED_TICK, &mut other).await {
+            let tick = self.feeds.lock().queue.tick();
+            match timeout(tick, &mut other).await {
                 Ok(output) => return output,
                 Err(_) => self.feeds.lock().wake_due(),
             }
@@ -201,6 +203,7 @@ impl Subscribers {
     /// Appends new entries to the tail, and queues a wake-up for each feed that needs one.
     fn add(&self, chunk: TailChunk) {
         let through = chunk.through();
+        let entries = through - chunk.after();
         let banks: Vec<BankId> = chunk.banks().collect();
         // Add the chunk before queuing wake-ups, so that a woken feed finds it.
         let pushed = self.tail.write().push(chunk);
@@ -209,7 +212,8 @@ impl Subscribers {
             followed, queue, ..
         } = &mut *self.feeds.lock();
         let now = Instant::now();
-        for (&caller, feed) in followed {
+        queue.count_entries(entries, now);
+        for (&caller, feed) in followed.iter_mut().filter(|it| !it.1.is_queued) {
             let has_entries = match caller {
                 Caller::Operator => true,
                 Caller::Bank(bank) => banks.binary_search(&bank).is_ok(),
@@ -220,6 +224,7 @@ impl Subscribers {
             {
                 feed.queued_at = through;
                 feed.active = true;
+                feed.is_queued = true;
                 queue.push(caller, now);
             }
         }
@@ -257,7 +262,8 @@ impl Subscribers {
 impl Feeds {
     fn wake_due(&mut self) {
         for caller in self.queue.take_due(Instant::now()) {
-            if let Some(feed) = self.followed.get(&caller) {
+            if let Some(feed) = self.followed.get_mut(&caller) {
+                feed.is_queued = false;
                 feed.signal.send_replace(None);
             }
         }

@@ -3,15 +3,20 @@
 //! Sending a page costs a wake-up, a TLS record and a system call, however few entries the page
 //! has. So only a few feeds are woken per tick, in the order in which their entries arrived, and
 //! the other feeds accumulate entries meanwhile. When the log is quiet, no feed waits. When the log
-//! is busy, the feeds' writes are spread evenly between the responses to payments.
+//! is busy, the feeds' writes are spread evenly between the responses to payments. When it is
+//! very busy, everything here happens less often: see [`FEED_BUSY_RATE`].
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::config::{FEED_MAX_WAKE_DELAY, WAKES_PER_TICK};
+use crate::config::{
+    FEED_BUSY_RATE, FEED_MAX_SLOWDOWN, FEED_MAX_WAKE_DELAY, FEED_RATE_PERIOD, FEED_TICK,
+    WAKES_PER_TICK,
+};
 use crate::metrics::QueueMeter;
 
 /// The feeds that have new entries and have not yet been woken, oldest first.
@@ -19,6 +24,10 @@ pub struct WakeQueue<Feed> {
     waiting: VecDeque<(Feed, Instant)>,
     members: HashSet<Feed>,
     meter: Arc<QueueMeter>,
+    /// When the log's rate was last measured, and how many entries it has gained since.
+    period: (Instant, u64),
+    /// By how much ticks and delays are stretched at that rate.
+    slowdown: f64,
 }
 
 impl<Feed> Default for WakeQueue<Feed> {
@@ -34,7 +43,25 @@ impl<Feed> WakeQueue<Feed> {
             waiting: VecDeque::new(),
             members: HashSet::new(),
             meter,
+            period: (Instant::now(), 0),
+            slowdown: 1.0,
         }
+    }
+
+    /// Counts new entries of the log, for its rate.
+    pub fn count_entries(&mut self, entries: u64, now: Instant) {
+        let (began, count) = &mut self.period;
+        *count += entries;
+        if now - *began >= FEED_RATE_PERIOD {
+            let rate = *count as f64 / (now - *began).as_secs_f64();
+            self.slowdown = (rate / FEED_BUSY_RATE as f64).clamp(1.0, FEED_MAX_SLOWDOWN);
+            self.period = (now, 0);
+        }
+    }
+
+    /// The time between two calls of [`take_due`](Self::take_due).
+    pub fn tick(&self) -> Duration {
+        FEED_TICK.mul_f64(self.slowdown)
     }
 }
 
@@ -55,9 +82,10 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
     /// Removes and returns the feeds to wake on this tick: the oldest [`WAKES_PER_TICK`], and any
     /// others that have waited for [`FEED_MAX_WAKE_DELAY`].
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
+        let max_delay = FEED_MAX_WAKE_DELAY.mul_f64(self.slowdown);
         let overdue = self
             .waiting
-            .partition_point(|&(_, since)| now - since >= FEED_MAX_WAKE_DELAY);
+            .partition_point(|&(_, since)| now - since >= max_delay);
         let count = overdue.max(WAKES_PER_TICK).min(self.waiting.len());
         if let Some(&(_, since)) = self.waiting.front() {
             self.meter.leave(count, now - since);
@@ -72,10 +100,7 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
-    use crate::config::FEED_TICK;
 
     /// Simulates `feeds` feeds that all get entries on every tick. Returns the longest delay, and
     /// the wake-ups per tick.
@@ -102,6 +127,21 @@ mod tests {
                 .fold(longest, Ord::max);
         }
         (longest, wakes / TICKS as usize)
+    }
+
+    #[test]
+    fn feeds_wait_longer_only_while_the_log_is_very_busy() {
+        let mut queue = WakeQueue::default();
+        let mut now = Instant::now();
+        for (rate, slowdown) in [(150_000, 1), (1_000_000, 2), (10_000_000, 2), (10, 1)] {
+            now += Duration::from_secs(1);
+            queue.count_entries(rate, now);
+            assert_eq!(queue.tick(), FEED_TICK * slowdown);
+            (0..900).for_each(|feed| queue.push(feed, now));
+            let due = now + FEED_MAX_WAKE_DELAY * slowdown;
+            assert_eq!(queue.take_due(due - FEED_TICK).len(), WAKES_PER_TICK);
+            assert_eq!(queue.take_due(due).len(), 900 - WAKES_PER_TICK);
+        }
     }
 
     #[test]

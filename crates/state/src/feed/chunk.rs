@@ -118,6 +118,7 @@ impl TailChunk {
                 chunk.applied(entry);
             });
         }
+        assert_eq!(chunk.through(), head.position);
         chunk
     }
 
@@ -133,7 +134,7 @@ impl TailChunk {
     }
 
     /// The position before the chunk's first entry.
-    pub(super) fn after(&self) -> Position {
+    pub fn after(&self) -> Position {
         self.after
     }
 
