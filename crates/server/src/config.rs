@@ -455,7 +455,7 @@ pub const FEED_TICK: Duration = Duration::from_millis(3);
 /// How many pages a client thread sends before it looks for calls and replies again.
 pub const PAGES_PER_TURN: usize = 4;
 
-/// A page with more entries than this is encoded on the offload thread. Encoding them takes about as
+/// A page of history with more entries than this is encoded on the offload thread. Encoding them takes about as
 /// long as waking that thread.
 pub const OFFLOAD_PAGE_ENTRIES: usize = 512;
 

@@ -139,8 +139,8 @@ impl AppliedBatch {
             let recipients = self.recipients[offset];
             let transfer = prepared.operations()[offset].as_transfer();
             let transfer = transfer.expect("any other operation is unusual");
-            visit(match self.records[offset].outcome() {
-                Some(outcome) => EntryView::Transfer(TransferView {
+            match self.records[offset].outcome() {
+                Some(outcome) => visit(EntryView::Transfer(TransferView {
                     position,
                     time: stamp.time,
                     request,
@@ -149,7 +149,7 @@ impl AppliedBatch {
                     transfer,
                     kind: prepared.kind_of(transfer),
                     reference: prepared.reference(offset),
-                }),
+                })),
                 None => {
                     let placeholder = Entry {
                         position,
@@ -159,9 +159,9 @@ impl AppliedBatch {
                         author: None,
                         annex: Default::default(),
                     };
-                    EntryView::Other(placeholder, recipients)
+                    visit(EntryView::Other(placeholder, recipients));
                 }
-            });
+            }
         }
     }
 

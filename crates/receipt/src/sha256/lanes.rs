@@ -26,7 +26,8 @@ const ROUND_CONSTANTS: [u32; 64] = [
 
 /// Hashes sixteen inputs, which must already be padded. None may be empty.
 pub fn hash(simd: V4, inputs: [&[Block]; LANES]) -> [[u8; 32]; LANES] {
-    simd.vectorize(
+    with_avx512(
+        simd,
         #[inline(always)]
         || {
             let lengths = inputs.map(|input| input.len() as u32);
@@ -52,7 +53,8 @@ pub fn hash(simd: V4, inputs: [&[Block]; LANES]) -> [[u8; 32]; LANES] {
 /// Hashes sixteen inputs, each of which is the byte `prefix` and then one block. They are shifted
 /// and padded in registers, so they are never copied.
 pub fn hash_prefixed(simd: V4, prefix: u8, inputs: &[Block; LANES]) -> [[u8; 32]; LANES] {
-    simd.vectorize(
+    with_avx512(
+        simd,
         #[inline(always)]
         || {
             let mut state = INITIAL_STATE.map(|word| Words::splat(simd, word));
@@ -78,6 +80,13 @@ pub fn hash_prefixed(simd: V4, prefix: u8, inputs: &[Block; LANES]) -> [[u8; 32]
             digests(state)
         },
     )
+}
+
+/// Runs `work` with AVX-512. The bound makes `work` an `FnOnce`. Any other closure would be called
+/// through a function that the compiler may not inline, and would then be thirty times as slow.
+#[inline(always)]
+fn with_avx512<T>(simd: V4, work: impl FnOnce() -> T) -> T {
+    simd.vectorize(work)
 }
 
 #[inline(always)]
@@ -106,27 +115,54 @@ fn transpose<const ROWS: usize>(mut rows: [Words; ROWS]) -> [Words; ROWS] {
 /// Runs the 64 rounds for one block.
 #[inline(always)]
 fn rounds(simd: V4, state: [Words; 8], mut w: [Words; 16]) -> [Words; 8] {
-    let [mut a, mut b, mut c, mut d, mut e, mut f, mut g, mut h] = state;
-    // `w` holds only sixteen words of the message schedule at a time, so that it fits in registers.
-    for (pass, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
-        if pass > 0 {
-            for t in 0..16 {
-                let (x, y) = (w[(t + 1) % 16], w[(t + 14) % 16]);
-                let s0 = x.rotate::<7>() ^ x.rotate::<18>() ^ x.shift::<3>();
-                let s1 = y.rotate::<17>() ^ y.rotate::<19>() ^ y.shift::<10>();
-                w[t] = w[t] + s0 + w[(t + 9) % 16] + s1;
+    let mut working = state;
+    // `w` holds only sixteen words of the message schedule at a time. With every index a constant,
+    // it stays in registers.
+    macro_rules! sixteen_rounds {
+        ($constants:expr, $extends:expr) => {
+            sixteen_rounds!($constants, $extends, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
+        };
+        ($constants:expr, $extends:expr, $($t:literal)*) => {$(
+            if $extends {
+                w[$t] = next_word(w[$t], w[($t + 1) % 16], w[($t + 9) % 16], w[($t + 14) % 16]);
             }
-        }
-        for t in 0..16 {
-            let s0 = a.rotate::<2>() ^ a.rotate::<13>() ^ a.rotate::<22>();
-            let s1 = e.rotate::<6>() ^ e.rotate::<11>() ^ e.rotate::<25>();
-            let choice = g ^ (e & (f ^ g));
-            let majority = (a & b) ^ (c & (a ^ b));
-            let t1 = h + w[t] + Words::splat(simd, constants[t]) + choice + s1;
-            (a, b, c, d, e, f, g, h) = (t1 + s0 + majority, a, b, c, d + t1, e, f, g);
-        }
+            working = round(working, w[$t] + Words::splat(simd, $constants[$t]));
+        )*};
     }
-    [a, b, c, d, e, f, g, h]
+    let passes = ROUND_CONSTANTS.as_chunks::<16>().0;
+    sixteen_rounds!(passes[0], false);
+    for constants in &passes[1..] {
+        sixteen_rounds!(constants, true);
+    }
+    working
+}
+
+/// The next word of the message schedule, from those that are 16, 15, 7 and 2 before it.
+#[inline(always)]
+fn next_word(oldest: Words, x: Words, middle: Words, y: Words) -> Words {
+    let s0 = x.rotate::<7>() ^ x.rotate::<18>() ^ x.shift::<3>();
+    let s1 = y.rotate::<17>() ^ y.rotate::<19>() ^ y.shift::<10>();
+    oldest + s0 + middle + s1
+}
+
+/// One round. `input` is the round's word plus its constant.
+#[inline(always)]
+fn round([a, b, c, d, e, f, g, h]: [Words; 8], input: Words) -> [Words; 8] {
+    const CHOICE: i32 = 0xca;
+    const MAJORITY: i32 = 0xe8;
+    let s0 = a.rotate::<2>() ^ a.rotate::<13>() ^ a.rotate::<22>();
+    let s1 = e.rotate::<6>() ^ e.rotate::<11>() ^ e.rotate::<25>();
+    let t1 = h + input + e.combine::<CHOICE>(f, g) + s1;
+    [
+        t1 + (s0 + a.combine::<MAJORITY>(b, c)),
+        a,
+        b,
+        c,
+        d + t1,
+        e,
+        f,
+        g,
+    ]
 }
 
 /// Sixteen 32-bit words, with the proof that the processor has AVX-512.
@@ -155,6 +191,17 @@ impl Words {
     #[inline(always)]
     fn shift_left<const BITS: u32>(self) -> Self {
         Self(self.0, self.0.avx512f._mm512_slli_epi32::<BITS>(self.1))
+    }
+
+    /// Applies the function of three bits that has this truth table.
+    #[inline(always)]
+    fn combine<const TABLE: i32>(self, y: Self, z: Self) -> Self {
+        Self(
+            self.0,
+            self.0
+                .avx512f
+                ._mm512_ternarylogic_epi32::<TABLE>(self.1, y.1, z.1),
+        )
     }
 
     /// Reverses the bytes of each word.

@@ -110,13 +110,16 @@ impl TailChunk {
         chunk.slots.reserve_exact(count);
         chunk.keys.reserve_exact(2 * count);
         for batch in batches {
-            batch.visit(|entry| {
-                let offset = chunk.slots.len() as u64;
-                for bank in entry.recipients().banks() {
-                    chunk.keys.push(BankKey::lower_bound(bank, offset));
-                }
-                chunk.applied(entry);
-            });
+            batch.visit(
+                #[inline(always)]
+                |entry| {
+                    let offset = chunk.slots.len() as u64;
+                    for bank in entry.recipients().banks() {
+                        chunk.keys.push(BankKey::lower_bound(bank, offset));
+                    }
+                    chunk.applied(entry);
+                },
+            );
         }
         assert_eq!(chunk.through(), head.position);
         chunk

@@ -48,7 +48,10 @@ impl Step {
     /// Gives `leaves` each entry that this step adds to the tree.
     fn push_entries(&self, leaves: &mut LeafHasher) {
         if let Self::Batch(applied, _) = self {
-            applied.visit(|view| leaves.applied(view));
+            applied.visit(
+                #[inline(always)]
+                |view| leaves.applied(view),
+            );
         }
     }
 }
