@@ -151,7 +151,7 @@ impl RequestBuilder {
     #[inline]
     pub fn push(&mut self, operation: &Operation, annex: Annex) -> Result<(), Invalid> {
         let index = self.pushed;
-        let first = self.first.get_or_insert_with(|| *operation);
+        let first = self.first.get_or_insert(*operation);
         check_item(self.id.caller, operation, first, index, self.count)?;
         let items = &mut self.items;
         if annex.size() > 0 {
