@@ -79,7 +79,7 @@ def flood(seconds=10, runs=3, clients=12, in_flight=4):
     def measure(*names):
         with Cluster(banks=2) as cluster:
             # Raise the flooding bank's rate limit, so that the cluster's capacity is what limits it.
-            cluster.run("limits", "set", "--bank=2", "--transfers-per-second=100000000")
+            cluster.run("limits", "set", "--bank=2", "--in-advance", "--transfers-per-second=100000000")
             own = {"bank_certs": cluster.certs, "accounts": 10_000}
             small = {"first_bank": 1, "first_account": 10**9, "rate": 2000, "clients": 6, "threads": 1}
             large = {"first_bank": 2, "batch": 10_000, "clients": clients, "in_flight": in_flight}

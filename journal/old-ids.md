@@ -44,5 +44,5 @@ Outcomes should follow from the entries alone anyway. Such a batch is now search
 
 ## What is left
 
-[S60](bugs/S60.md) is one kind of version 7 ID from below level 4. A ledger from which TLS is *removed* has only one sender again, whose repeat of a bank's payment is not checked.
+[S60](bugs/S60.md) was one kind of version 7 ID from below level 4, which the commands now log again. A ledger from which TLS is *removed* has only one sender again, whose repeat of a bank's payment is not checked.
 Until the raise to level 6, all three bugs remain as they were in 0.5.0. Deleting the approvals' search made that level worse, so it is back ([S62](bugs/S62.md)).

@@ -1,13 +1,22 @@
 # S60: a version 7 ID that was paid far ahead of its date below level 4 is paid again
 
-**Status:** open
+**Status:** fixed
 
 **Found by** reading the rules for level 6, by a model. It is what is left of [K25](K25.md).
 
-**How it shows.** Below level 4, a sender whose clock is days fast pays under a version 7 ID, with no `created_at`. The entry leaves the window before the raise to level 5. If the ID is sent again while its own date is in the window, it is paid again. Before that it is unverifiable, and afterwards too old.
+**How it showed.** Below level 4, a sender whose clock is days fast pays under a version 7 ID, with no `created_at`. The entry leaves the window before the raise to level 5. If the ID is sent again while its own date is in the window, it is paid again. Before that it is unverifiable, and afterwards too old.
 
 **Cause.** Those levels recorded nothing about the dates in IDs, so this ID looks like any new one.
 
-**Why it stays open.** Refusing it would refuse every version 7 ID on such a ledger. One pass over the archive could find the latest such date, as [K63](K63.md) says, and that was not built.
+**Fix.** Before the raise to level 6, and after opening a ledger, the commands read that history. The operator logs each such transfer again, dated with its first entry's time. That is too old to run, but takes the ID, for the debited bank too. A repeat is then a duplicate, and its search starts from that date.
 
-**Test.** `known_bug_s60_an_id_that_was_forgotten_before_its_own_date_is_not_paid_again`
+| Option | Against it |
+|---|---|
+| Refuse version 7 IDs until a pass has found the latest such date | It stops those senders at the raise. One ID from the year 9000 would then stop its sender for good |
+| A new kind of entry that lists the IDs | A format, a leaf and four verifiers, for what an ordinary refusal already does |
+| Have the primary make the pass | It would have to send as the operator, and every new primary would have to know that it was done |
+
+**What is left.** A raise through the API makes no pass. And the operator has one key for each ID, so if two banks used the same such ID, only the first is protected.
+
+**Test.** `the_ids_that_were_forgotten_before_their_own_dates_are_in_use_again`, on a ledger that a release wrote at level 3, and `an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_been_logged_as_too_old`.
+The old expected failure asked the ledger to refuse the ID with no pass, which nothing can do: its bytes are those of a new payment.

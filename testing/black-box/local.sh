@@ -57,7 +57,7 @@ recorder=$!
 
 sleep 2
 # Set limits low enough for the banks to reach, so that the limits are checked through all the faults.
-limit() { "$MENDLOG" limits set --addresses "$addresses" "$@" >/dev/null; }
+limit() { MENDLOG_LIMITS_SET_IN_ADVANCE=true "$MENDLOG" limits set --addresses "$addresses" "$@" >/dev/null; }
 limit --bank 1 --open-holds 20
 limit --bank 2 --transfers-per-second 200
 limit --default --total-open-holds 150 --reserved-holds 40

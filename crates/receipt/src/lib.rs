@@ -34,7 +34,7 @@ pub use name::{KeyName, Origin};
 pub use proof::{Consistency, Receipt};
 pub use text::MAX_TEXT_SIZE;
 pub use tree::{
-    CompactRange, Frontier, Subtree, TreeHash, consistency_proof, inclusion_proof, leaf_hash,
-    node_hash, root_hash,
+    CompactRange, Frontier, Subtree, TreeHash, consistency_proof, inclusion_proof, is_consistent,
+    leaf_hash, node_hash, root_hash,
 };
 pub use verify::{Keys, ProvedKey, VerifiedCheckpoint, VerifiedLeaf};

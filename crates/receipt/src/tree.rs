@@ -223,7 +223,7 @@ pub(crate) fn is_included(
 
 /// Whether `proof` shows that the tree with `size` and `root` extends the tree with `old_size` and
 /// `old_root`. The old tree must have at least one leaf.
-pub(crate) fn is_consistent(
+pub fn is_consistent(
     old_size: u64,
     old_root: &TreeHash,
     proof: &[TreeHash],

@@ -4,7 +4,7 @@ use clap::Subcommand;
 use mendlog_client::Control;
 
 use super::controls::Controlling;
-use super::status;
+use super::{early_ids, status};
 use crate::error::{Error, Result};
 
 /// Finish an upgrade by raising the ledger's level; only the operator may
@@ -30,6 +30,10 @@ Examples:
         /// The new level
         #[arg(value_parser = clap::value_parser!(u8).range(1..))]
         level: u8,
+        /// Do not read the history from below level 4. An ID that was paid then, far ahead of the date in it, can be
+        /// paid again on that date
+        #[arg(long)]
+        skip_early_ids: bool,
         #[command(flatten)]
         controlling: Controlling,
     },
@@ -37,7 +41,11 @@ Examples:
 
 /// Runs `mendlog level`.
 pub async fn run(args: Args) -> Result {
-    let Action::Raise { level, controlling } = args.action;
+    let Action::Raise {
+        level,
+        skip_early_ids,
+        controlling,
+    } = args.action;
     let level = level.into();
     // The ledger accepts a raise to a lower level and ignores it. Refuse it here, so that an
     // operator who is trying to go back to the old release does not see a success.
@@ -56,6 +64,14 @@ pub async fn run(args: Args) -> Result {
     let notices = notices.filter(|it| it.contains(&format!("from level {level},")));
     for notice in std::collections::BTreeSet::from_iter(notices) {
         eprintln!("note: {notice}");
+    }
+    if level >= 6 && !skip_early_ids {
+        let logged = early_ids::log_again(&controlling.cluster.client()?).await;
+        logged.map_err(|cause| {
+            Error::from(cause)
+                .during("the level was not raised, because the history from below level 4 could not be checked")
+                .help("run this again; if that history is lost for good, add --skip-early-ids")
+        })?;
     }
     controlling.send([Control::RaiseLevel { level }]).await
 }

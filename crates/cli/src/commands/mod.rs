@@ -13,6 +13,7 @@ mod cycle;
 mod cycle_export;
 mod demo;
 mod dev;
+mod early_ids;
 mod end_wait;
 mod export;
 mod format;

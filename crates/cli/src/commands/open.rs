@@ -6,7 +6,7 @@ use mendlog_client::{Client, Control, Error as ClientError};
 use mendlog_server::{COMPARING_STORES, STAYS_CLOSED};
 use serde_json::json;
 
-use super::status;
+use super::{early_ids, status};
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::Format;
@@ -91,7 +91,14 @@ pub async fn run(args: Args) -> Result {
                     .to_owned()
             }
         },
-    )
+    )?;
+    // A migration has not made this check, and a restore may have undone it. Payments go on meanwhile.
+    if was_closed && let Err(cause) = early_ids::log_again(&client).await {
+        eprintln!(
+            "warning: the history from below level 4 could not be checked for IDs that were dated ahead, so run `mendlog level raise 6`, which does that: {cause}"
+        );
+    }
+    Ok(())
 }
 
 /// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client

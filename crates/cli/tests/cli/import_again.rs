@@ -421,3 +421,19 @@ async fn a_bank_is_shown_the_operators_markers_and_nothing_like_them() {
         assert_eq!(found, ids[..shown]);
     }
 }
+
+#[tokio::test]
+async fn a_sender_that_has_claimed_a_file_and_sent_no_line_keeps_the_other_from_running_it() {
+    let cluster = Cluster::secure(1).await;
+    let id = Uuid::new_v4();
+    // The operator's run stops just after logging this, as `markers::claim` makes it.
+    let claim_id = Uuid::from_u128(id.as_u128() ^ 0x1c3a_97e5_52d1_6b4f);
+    let hold = Transfer::new(AccountId(1), AccountId(u64::MAX), 1).with_id(claim_id);
+    let claim = hold.with_reference("claim of mendlog import").void();
+    let _refused = cluster.client().pay(claim.with_id(claim_id)).await;
+
+    let text = format!("id,from,to,amount\n{id},1,2,5\n");
+    import(&cluster, "bank-1", "", &text).assert_fails(2, "has begun this file");
+    import(&cluster, "operator", "", &text).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 5);
+}

@@ -112,11 +112,41 @@ async fn the_commands_pay_no_old_id_again_for_either_sender() {
     }
 }
 
-/// An ID from below level 4 whose own date was far ahead is left out: that is bug S60.
+/// Bug S60. The state machine's tests show that such an entry refuses a repeat on the ID's own date.
+#[tokio::test]
+async fn the_ids_that_were_forgotten_before_their_own_dates_are_in_use_again() {
+    let (cluster, payments) = migrated().await;
+    let end = cluster.replica(0).status().await.unwrap().commit_position;
+    operate(&cluster, "level raise 6").assert_ok();
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let mut feed = cluster.client().read_log(end).in_incarnation(incarnation);
+    let since = feed.next().await.unwrap().unwrap();
+    assert!(
+        since
+            .iter()
+            .all(|it| it.transfer().is_none_or(|it| it.id.is_nil()))
+    );
+    forget(&cluster).await;
+
+    let bank = resending(&cluster.client_as("certs/bank-1")).await;
+    for sender in ["bank-1", "operator"] {
+        let payment = find(&payments, ["level-3", sender, "far-ahead"]);
+        let in_use = bank
+            .transfers_in_use(Some(Sender::Own), &[payment.id])
+            .await;
+        assert_eq!(in_use.unwrap().entries.len(), 1, "{sender}");
+        let receipts = bank.submit(vec![payment]).await.unwrap();
+        let receipt = receipts.iter().next().unwrap();
+        assert!(
+            receipt.outcome == Outcome::Accepted && receipt.earlier,
+            "{receipt:?}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_program_that_sends_an_old_transfer_again_pays_nothing() {
-    let (cluster, mut payments) = migrated().await;
-    payments.retain(|it| it.stage != "level-3" || it.kind != "far-ahead");
+    let (cluster, payments) = migrated().await;
     let before = spent(&cluster).await;
     for is_after_window in [false, true] {
         if is_after_window {
@@ -162,7 +192,28 @@ async fn only_a_party_is_shown_the_operators_old_transfer() {
     let id = find(&payments, ["recent", "operator", "undated"]).id;
     let changed = Transfer::new(AccountId(1), AccountId(2), 6).with_id(id);
     let answer = cluster.client_as("certs/bank-1").pay(changed).await;
-    assert!(matches!(answer, Err(Error::IdConflict(_))), "{answer:?}");
+    assert!(matches!(answer, Err(Error::Precondition(_))), "{answer:?}");
+    let line = format!("pay --from 1 --to 2 --amount 6 --id {id}");
+    run_as(&cluster, "bank-1", &line).assert_fails(6, "already used");
+}
+
+#[tokio::test]
+async fn a_post_or_void_of_a_closed_hold_never_closes_another_senders() {
+    let (cluster, payments) = migrated().await;
+    assert_holds_nothing(&cluster).await;
+    let later = Transfer {
+        id_checked: true,
+        created_at: None,
+        ..find(&payments, ["recent", "operator", "hold"])
+    };
+    let id = later.id;
+    cluster.client_as("certs/bank-1").pay(later).await.unwrap();
+
+    for verb in ["post", "void"] {
+        let line = format!("{verb} {id} --sender operator");
+        run_as(&cluster, "bank-2", &line).assert_fails(4, "another has since been placed");
+    }
+    run_as(&cluster, "bank-2", &format!("post {id} --sender 1")).assert_ok();
 }
 
 /// Bugs K25 and W210.

@@ -103,7 +103,8 @@ impl Client {
     }
 
     /// Finds the entries that have used from 1 to 10,000 IDs, however long ago and with whichever
-    /// date, oldest first. No money has moved under an ID for which this finds nothing. `sender` is
+    /// date, oldest first. The search for an ID ends at a payment, so for an ID that was named by its date and
+    /// then used again, see [`accepted_uses`](Self::accepted_uses). No money has moved under an ID for which this finds nothing. `sender` is
     /// as in a [`Search`](crate::Search). If it names nobody, only your own payment ends the search
     /// early, so name the sender if you can.
     ///

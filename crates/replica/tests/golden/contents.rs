@@ -1,6 +1,7 @@
 //! What a running ledger says about its first entries, in a form that no migration may change.
 
 use mendlog_base::{Hash, Position};
+use mendlog_receipt::{Frontier, is_consistent, leaf_hash};
 use mendlog_state::{Found, Query, ReceiptOf};
 
 use crate::host::Host;
@@ -30,6 +31,36 @@ pub fn entries(host: &mut Host, end: Position, has_receipts: bool) -> String {
         }
     }
     Hash::of(&bytes).to_string()
+}
+
+/// Checks the receipt of each entry through `end`, and the proof of consistency from each size of the tree. The
+/// roots are those that the release signed, since they follow from the leaves that [`entries`] covers.
+pub fn assert_proofs_hold(host: &mut Host, end: Position) {
+    let first = host.replica.status().receipts.first.unwrap();
+    let mut tree = Frontier::default();
+    for index in 0..=end - first {
+        let receipt = host.read(Query::Receipt {
+            of: ReceiptOf::Position(first + index),
+            with_request: true,
+        });
+        let consistency = host.read(Query::Consistency {
+            old_size: index + 1,
+            through: None,
+        });
+        let (Found::Receipt(found), Found::Consistency(link)) = (receipt, consistency) else {
+            panic!("leaf {index} has no proofs");
+        };
+        assert!(found.1.is_included() && found.1.index == index);
+        tree.push(leaf_hash(&found.1.leaf));
+        let new = link.signed.checkpoint;
+        assert!(is_consistent(
+            tree.size(),
+            &tree.root(),
+            &link.proof,
+            new.size,
+            &new.root
+        ));
+    }
 }
 
 /// Each account's number, balance and held amount.

@@ -245,6 +245,14 @@ fn a_golden_ledger_gives_the_same_receipts_and_consistency_proofs() {
 }
 
 #[test]
+fn a_migrated_ledger_proves_every_old_entry_and_every_old_root() {
+    let migrated = Level::RECEIPTS..Level::OLDEST_SERVED;
+    for golden in Golden::all().filter(|it| migrated.contains(&it.level)) {
+        contents::assert_proofs_hold(&mut golden.start(), golden.end());
+    }
+}
+
+#[test]
 fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
     for golden in Golden::all().filter(|golden| golden.level >= Level::FINALITY) {
         assert_eq!(table_kinds(&golden.disk), [1, 2, 3, 4, 5, 6, 8, 9].into());

@@ -118,7 +118,8 @@ impl Bucket for DirectoryBucket {
     }
 
     fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
-        super::run_on_threads(tasks);
+        // Any more would only wait for their turn.
+        super::run_on_threads(tasks, MAX_CALLS);
     }
 
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {

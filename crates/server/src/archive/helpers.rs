@@ -3,6 +3,7 @@
 //! They are kept between reads. Starting or ending a thread locks the process's address space, and on a
 //! busy machine a thread of low priority can hold that lock until the backups give up on the primary.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
@@ -14,8 +15,21 @@ use tokio::sync::Semaphore;
 use crate::config::POOL_THREAD_IDLE_TIMEOUT;
 use crate::threads::{ThreadPriority, release_pages_if_due, spawn_runtime_with};
 
-/// A permit for each busy helper. Every old read may want 32 of them, each with a connection to the store.
-static PERMITS: Semaphore = Semaphore::const_new(512);
+/// The most helpers that may be busy, each with a connection to the store.
+const MAX_HELPERS: usize = 512;
+
+/// A permit for each busy helper.
+static PERMITS: Semaphore = Semaphore::const_new(MAX_HELPERS);
+
+thread_local! {
+    static SERVES_CALLERS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Says that this thread reads pruned history for callers. Every such read may want 32 helpers, and hundreds
+/// can run at once, so they get only a share. The rest are left for uploads and anchors.
+pub fn note_serves_callers() {
+    SERVES_CALLERS.set(true);
+}
 
 /// `None` if no thread could be started.
 static POOL: LazyLock<Option<Handle>> = LazyLock::new(|| {
@@ -67,8 +81,9 @@ impl Drop for Scope<'_> {
     }
 }
 
-/// Runs `tasks` concurrently, on this thread and on as many helpers as can be had.
-pub(super) fn run_on_threads(tasks: Vec<Task<'_>>) {
+/// Runs `tasks` concurrently, on this thread and on as many helpers as can be had. A read for a caller
+/// gets none while `share` of them are busy.
+pub(super) fn run_on_threads(tasks: Vec<Task<'_>>, share: usize) {
     let count = tasks.len();
     // SAFETY: `scope` ends every task before this function returns or unwinds, so none outlives what it borrows.
     let tasks = unsafe { std::mem::transmute::<Vec<Task<'_>>, Vec<Task<'static>>>(tasks) };
@@ -82,7 +97,8 @@ pub(super) fn run_on_threads(tasks: Vec<Task<'_>>) {
         let (Some(pool), Ok(permit)) = (&*POOL, PERMITS.try_acquire()) else {
             break;
         };
-        if work.waiting.lock().is_empty() {
+        let is_over_share = MAX_HELPERS - PERMITS.available_permits() > share;
+        if is_over_share && SERVES_CALLERS.get() || work.waiting.lock().is_empty() {
             break;
         }
         let work = work.clone();
@@ -114,8 +130,29 @@ mod tests {
             threads.lock().insert(std::thread::current().id());
         };
         for _ in 0..READS {
-            run_on_threads(vec![Box::new(task), Box::new(task)]);
+            run_on_threads(vec![Box::new(task), Box::new(task)], MAX_HELPERS);
         }
         assert!(threads.lock().len() < READS / 2);
+    }
+
+    #[test]
+    fn many_callers_reads_take_only_their_share_of_the_helpers() {
+        const SHARE: usize = 4;
+        let (helping, most) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let task = || {
+            let is_helper = usize::from(!SERVES_CALLERS.get());
+            most.fetch_max(helping.fetch_add(is_helper, Relaxed) + is_helper, Relaxed);
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            helping.fetch_sub(is_helper, Relaxed);
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..16 {
+                scope.spawn(|| {
+                    note_serves_callers();
+                    run_on_threads(Vec::from_iter((0..32).map(|_| Box::new(task) as _)), SHARE);
+                });
+            }
+        });
+        assert!(most.into_inner() <= SHARE);
     }
 }

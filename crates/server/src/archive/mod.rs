@@ -28,6 +28,7 @@ pub use url::{ArchiveUrl, ArchiveUrlError};
 
 use crate::threads::{ThreadPriority, spawn_runtime_that_blocks};
 use directory::DirectoryBucket;
+pub(crate) use helpers::note_serves_callers;
 use helpers::run_on_threads;
 use s3::S3Bucket;
 use url::Location;

@@ -92,7 +92,8 @@ impl Bucket for S3Bucket {
     }
 
     fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
-        super::run_on_threads(tasks);
+        // This lets four large reads run at full speed.
+        super::run_on_threads(tasks, 128);
     }
 
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {

@@ -127,6 +127,9 @@ impl Pool {
 /// The loop of one pool thread.
 fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
     priority(lane).apply();
+    if lane == Lane::OldRead {
+        crate::archive::note_serves_callers();
+    }
     let me = thread::current();
     let mut done = None;
     let mut worked_at = Instant::now();

@@ -1,14 +1,23 @@
-//! Checks that no transfer from before a restore was logged after it, unless its sender meant that.
+//! Checks that no transfer from before a restore was logged after it, unless its sender meant that,
+//! and that no new one was stopped.
 
 use std::time::Duration;
 
 use mendlog_base::{Level, Timestamp};
-use mendlog_ledger::{Caller, Control, Limit, Operation, Outcome, Step};
+use mendlog_ledger::{Caller, Control, Limit, Operation, Outcome, Request, Step, Transfer};
 use mendlog_state::Entry;
 
 use super::id_window::date_in;
 use super::model::Model;
 use super::{Guarantee, ensure};
+
+/// An attempt that named no incarnation, and was told to name this one.
+pub(super) struct Fenced {
+    pub request: Request,
+    pub incarnation: u64,
+    /// When the request was first sent, if every clock has been right.
+    pub sent: Option<Timestamp>,
+}
 
 /// What the log has shown of restores so far.
 #[derive(Default)]
@@ -23,6 +32,25 @@ impl FenceModel {
     /// Takes note of a plan's `Restored` entry.
     pub fn note_plan(&mut self, incarnation: u64) {
         self.incarnations.push(incarnation);
+    }
+
+    /// Checks that the request which is about to run was not fenced needlessly in the present incarnation.
+    pub fn check_was_needed(&self, fenced: &Fenced) {
+        if self.incarnations.last() != Some(&fenced.incarnation) {
+            return;
+        }
+        let is_new = |it: &Transfer| {
+            let date = name_date(it);
+            date > self.opened_at && date <= fenced.sent
+        };
+        let mut operations = fenced.request.operations();
+        ensure!(
+            self.opened_at.is_some() && !operations.all(|it| it.as_transfer().is_none_or(is_new)),
+            Guarantee::Live,
+            "{:?} was fenced, although the ledger was last opened at {:?}",
+            fenced.request,
+            self.opened_at
+        );
     }
 
     /// Checks the `entries` of a request that `model` is about to run, whose attempts have `named` these
@@ -47,9 +75,7 @@ impl FenceModel {
                     let Some(opened_at) = self.opened_at.filter(|_| is_alone) else {
                         return;
                     };
-                    let named_date = transfer.created_at.filter(|_| transfer.named_by_date);
-                    let date = date_in(transfer.id).or(named_date);
-                    let is_meant = match date {
+                    let is_meant = match name_date(&transfer) {
                         Some(date) => date + Duration::from_millis(1) > opened_at,
                         None => self.has_reconciled(model, entry),
                     };
@@ -71,4 +97,9 @@ impl FenceModel {
             it.limit == Limit::Reconciled && it.is_set && self.incarnations.contains(&it.value)
         })
     }
+}
+
+/// The date that is part of a transfer's name, if it has one.
+fn name_date(transfer: &Transfer) -> Option<Timestamp> {
+    date_in(transfer.id).or(transfer.created_at.filter(|_| transfer.named_by_date))
 }

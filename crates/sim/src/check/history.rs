@@ -14,7 +14,7 @@ use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::feed::Page;
 use mendlog_state::{Answer, Entry, Found, Query, Receipt, Repeat};
 
-use super::fence::FenceModel;
+use super::fence::{FenceModel, Fenced};
 use super::model::Model;
 use super::receipts::SignedTrees;
 use super::{Brief, Guarantee, caps, ensure, finality, first_uses, reads};
@@ -58,6 +58,8 @@ struct Write {
     told_number_used: Vec<Request>,
     /// The incarnations that its attempts have named.
     named: Vec<u64>,
+    /// Each attempt that named none and was fenced.
+    fenced: Vec<Fenced>,
     /// The acknowledgments that plans have given up.
     given_up: Vec<(Request, Receipt)>,
     awaits_receipt: bool,
@@ -107,6 +109,26 @@ impl History {
         };
         self.writes.get_mut(&request.id())?.named.push(incarnation);
         Some(Call::WriteInIncarnation(request.clone(), incarnation))
+    }
+
+    /// Records that `request`, which was first `sent` at that true time if it is known, has met the fence.
+    pub(crate) fn note_fenced(
+        &mut self,
+        request: &Request,
+        incarnation: u64,
+        sent: Option<Timestamp>,
+    ) {
+        ensure!(
+            incarnation != 0,
+            Guarantee::Live,
+            "{request:?} was fenced on a ledger that has never been restored"
+        );
+        let write = self.writes.entry(request.id()).or_default();
+        write.fenced.push(Fenced {
+            request: request.clone(),
+            incarnation,
+            sent,
+        });
     }
 
     /// Registers a feed subscriber, and returns the number under which it reports its pages.
@@ -605,6 +627,13 @@ impl Replay<'_> {
         );
         self.model.note_request(id, rest[0].time);
         let named = self.history.writes.get(&id).map_or(&[][..], |it| &it.named);
+        let fenced = self
+            .history
+            .writes
+            .get(&id)
+            .into_iter()
+            .flat_map(|it| &it.fenced);
+        fenced.for_each(|it| self.fence.check_was_needed(it));
         self.fence
             .check(&self.model, &rest[..operations.len()], named);
         let outcomes = self.run(id.caller, &operations, coverage);

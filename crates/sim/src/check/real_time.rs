@@ -78,6 +78,12 @@ impl RealTimeChecker {
         self.first_sent.entry(request).or_insert(now);
     }
 
+    /// When a request was first sent, unless any clock has been wrong.
+    pub(crate) fn sent_with_right_clocks(&self, request: RequestId) -> Option<Duration> {
+        let sent = self.first_sent.get(&request).copied();
+        sent.filter(|_| self.most_wrong == 0)
+    }
+
     pub(crate) fn observe_commit(&mut self, setup: &Setup, position: Position, now: Duration) {
         if self.is_running(setup) {
             self.committed.entry(position).or_insert(now);

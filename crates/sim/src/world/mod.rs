@@ -39,7 +39,7 @@ use pruning_checker::PruningChecker;
 
 use crate::check::{Brief, GroundTruth, Guarantee, History, RealTimeChecker, ensure};
 use crate::trace::Tracer;
-use crate::{Coverage, Fault, Mark, Response, Rng, Setup, Trace, micros, millis, seconds};
+use crate::{Clock, Coverage, Fault, Mark, Response, Rng, Setup, Trace, micros, millis, seconds};
 
 /// Something that is due to happen to one replica.
 #[allow(clippy::large_enum_variant, reason = "the large one is the common one")]
@@ -547,6 +547,11 @@ impl World {
         let Some(call) = self.history.name_incarnation(token, incarnation) else {
             return false;
         };
+        if let Call::WriteInIncarnation(request, _) = &call {
+            let sent = self.real_time.sent_with_right_clocks(request.id());
+            let sent = sent.map(|it| Clock::TRUE.wall(it));
+            self.history.note_fenced(request, incarnation, sent);
+        }
         self.coverage.reach(Mark::RefusedFenced);
         let limit = self.now + self.time_limit();
         let process = self.machine(me).process.as_mut().expect("it has answered");

@@ -315,7 +315,9 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     let write = cluster
         .stall([A], Lane::Read)
         .call(A, mendlog_replica::Call::Write(mixed));
-    assert!(cluster.run_for(millis(10)).status(A).applied > before);
+    let next = cluster.submit(A, transfer(1, 2, 1));
+    assert!(cluster.run_for(millis(10)).is_answered(next));
+    assert_eq!(cluster.status(A).applied, before + 3);
     // The duplicate's first outcome needs that lane too, so the answer goes without it.
     assert!(cluster.run_for(seconds(1)).is_answered(write));
     assert!(cluster.status(A).damaged_blocks > 0);

@@ -214,7 +214,7 @@ fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_a
 }
 
 #[test]
-fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
+fn no_outcome_waits_for_an_archive_that_is_known_to_be_out_and_nothing_is_forgotten_meanwhile() {
     let mut cluster = Cluster::led_by(A, with_window());
     let old = cluster.request(transfer(1, 2, 1));
     let forgotten = named_now(&cluster, transfer(1, 2, 10));
@@ -235,8 +235,16 @@ fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     assert_eq!(outcome(&mut cluster, with_new_date), Outcome::Accepted);
     assert_eq!(outcome(&mut cluster, recent), Outcome::DuplicateId);
     assert!(cluster.world.now() - began < millis(100));
-    // Its first outcome is in the archive, so the answer waits for that and then goes without it.
+    // Its first outcome is in the archive, which has just answered the start. So the answer waits for that,
+    // but only until the call's deadline.
     assert_eq!(outcome(&mut cluster, kept), Outcome::DuplicateId);
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.call_timeout + millis(200));
+
+    let began = cluster.run_for(seconds(10)).world.now();
+    for repeat in [kept, recent, kept, kept] {
+        assert_eq!(outcome(&mut cluster, repeat), Outcome::DuplicateId);
+    }
+    assert!(cluster.world.now() - began < millis(100));
     cluster.assert_refused(replicas([A, B, C]), &Call::Write(old));
     assert_eq!(cluster.balance(2), 121);
     cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();

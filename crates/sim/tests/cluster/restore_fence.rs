@@ -2,7 +2,7 @@
 
 use mendlog_ledger::{Control, Limit, Operation, Outcome, Request, SetLimit, Transfer};
 use mendlog_offline::restore::Target;
-use mendlog_replica::{Call, Rejection, Reply};
+use mendlog_replica::{Call, Rejection, Reply, Unavailability};
 use mendlog_sim::{Clock, Cluster, account, seconds, transfer};
 use mendlog_state::FirstUse;
 
@@ -133,4 +133,32 @@ fn a_transfer_that_the_restore_kept_passes_the_fence_and_gets_its_first_outcome(
     });
     assert!(!is_paid(&mut cluster, Call::Write(redated)));
     cluster.assert_guarantees_hold();
+}
+
+/// Bug S104.
+#[test]
+fn two_slow_clocks_among_four_cannot_date_the_fence_before_a_forgotten_refusal() {
+    let mut cluster = with_bucket();
+    cut_off_from_archive(cluster.assert_archived(), ALL).run_for(seconds(5));
+    let queued = every_kind(&mut cluster);
+    for request in &queued {
+        assert_eq!(*cluster.write(request).outcomes, [Outcome::AccountNotFound]);
+    }
+    cluster.destroy_all_disks();
+    cut_off_from_archive(&mut cluster, []).run_for(seconds(1));
+    let plan = cluster.restore(&to(Target::End), &[]);
+    cluster.world.stops_at_fence = true;
+    cluster
+        .jump_clock([C, D], -30)
+        .start([A, B, C, D])
+        .run_for(seconds(5));
+
+    let incarnation = plan.founding.incarnation;
+    let open = cluster.request_all([Operation::Control(Control::Open { incarnation })]);
+    let in_doubt = Rejection::Unavailable(Unavailability::ClockInDoubt);
+    assert_eq!(cluster.ask(B, Call::Write(open)), Err(in_doubt));
+
+    cluster.start([E, F]).open(&plan);
+    cluster.commit_all([Operation::Account(account(9))]);
+    assert_eq!(are_paid(&mut cluster, &queued), [false; 4]);
 }

@@ -208,3 +208,28 @@ fn the_late_retry_of_a_payment_that_is_kept_is_logged_again_as_its_duplicate() {
     assert_eq!(outcomes, [Outcome::Accepted, Outcome::DuplicateId]);
     cluster.assert_guarantees_hold();
 }
+
+#[test]
+fn a_kept_refusal_whose_id_the_older_window_still_has_is_a_duplicate_and_is_never_paid() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let first = named_now(&cluster, transfer(1, 2, 5));
+    let first = cluster.commit(first);
+    forget(&mut cluster);
+    let refused = Transfer {
+        id: first.transfer.id,
+        ..named_now(&cluster, transfer(1, 9, 7))
+    };
+    assert_eq!(outcome(&mut cluster, refused), Outcome::AccountNotFound);
+
+    assert_eq!(restore(&mut cluster, first.position).kept_refusals(), 1);
+    cluster.commit_all([Operation::Account(mendlog_sim::account(9))]);
+
+    while cluster.status(A).id_window.horizon.position < first.position {
+        cluster.commit(transfer(3, 4, 1));
+        cluster.run_for(mendlog_sim::millis(25));
+    }
+    let retried = outcome(&mut cluster, refused);
+    assert!(matches!(retried, Outcome::DuplicateId | Outcome::TooOld));
+    assert_eq!(cluster.balance(9), 0);
+    cluster.assert_guarantees_hold();
+}

@@ -157,7 +157,7 @@ impl Archived {
         self.remove_unneeded_files();
     }
 
-    fn reading_archive(&self) -> StateMachine {
+    pub fn reading_archive(&self) -> StateMachine {
         let source = Arc::new(ArchiveSource(self.archive.clone()));
         self.rig
             .state_machine

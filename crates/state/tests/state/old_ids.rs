@@ -3,22 +3,31 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Level, View};
+use mendlog_base::{Level, Timestamp, View};
 use mendlog_ledger::Outcome::{self, *};
 use mendlog_ledger::{
     BankId, Caller, ClientId, Control, Limit, Operation, Request, RequestId, SetLimit, Transfer,
-    TransferId,
+    TransferId, TransferKind,
 };
-use mendlog_state::{Found, Query, RequestResult, seal};
+use mendlog_state::{FirstOutcomes, FirstUse, Found, Query, RequestResult, Stage, seal};
 
 use crate::id_window::{Archived, GEOMETRY};
-use crate::traffic::{request, transfer};
+use crate::traffic::{payment, request, transfer};
 
 /// The banks of accounts 1 and 2.
 const PAYER: Caller = Caller::Bank(BankId(2));
 const PAYEE: Caller = Caller::Bank(BankId(3));
 
 fn send(archived: &mut Archived, caller: Caller, operations: &[Operation]) -> Vec<Outcome> {
+    send_after(archived, Duration::from_millis(1), caller, operations)
+}
+
+fn send_after(
+    archived: &mut Archived,
+    pause: Duration,
+    caller: Caller,
+    operations: &[Operation],
+) -> Vec<Outcome> {
     let rig = &mut archived.rig;
     let id = RequestId {
         caller,
@@ -26,7 +35,7 @@ fn send(archived: &mut Archived, caller: Caller, operations: &[Operation]) -> Ve
         number: rig.head().position.0,
     };
     let requests = [Request::new(id, operations).unwrap()];
-    let time = rig.head().time + Duration::from_millis(1);
+    let time = rig.head().time + pause;
     let batch = seal(
         rig.store.ledger(),
         rig.head(),
@@ -97,8 +106,8 @@ fn an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again() {
         raise(archived, path);
 
         for sender in [PAYER, Caller::Operator] {
-            for repeat in [undated, dated_now(archived, undated)] {
-                assert_eq!(pay(archived, sender, repeat), IdUnverifiable);
+            for again in [undated, dated_now(archived, undated)] {
+                assert_eq!(pay(archived, sender, again), IdUnverifiable);
             }
             assert_eq!(pay(archived, sender, named(paid)), TooOld);
         }
@@ -141,21 +150,203 @@ fn a_ledger_that_forgot_no_random_id_takes_new_ones() {
     }
 }
 
+/// A version 7 ID whose date is `lead` after the end of the log.
+fn dated_ahead(archived: &Archived, lead: Duration) -> u128 {
+    u128::from((archived.rig.head().time + lead).0 / 1_000_000) << 80 | 7 << 76 | 2 << 62
+}
+
+/// Sends a transfer, and returns its outcome with what its sender is told of the first use of its ID.
+fn repeat(archived: &mut Archived, caller: Caller, transfer: Transfer) -> (Outcome, FirstUse) {
+    let outcome = pay(archived, caller, transfer);
+    let id = RequestId {
+        caller,
+        client: ClientId(1),
+        number: 1,
+    };
+    let question = Query::FirstOutcomes(Box::new(FirstOutcomes {
+        request: Request::new(id, &[Operation::Transfer(transfer)]).unwrap(),
+        stage: Stage::Logged(archived.rig.head().position, vec![outcome]),
+        may_wait: true,
+    }));
+    match archived
+        .reading_archive()
+        .query(caller, &question)
+        .unwrap()
+        .found
+    {
+        Found::FirstOutcomes { repeats, .. } if repeats.len() == 1 => (outcome, repeats[0].1),
+        found => panic!("{outcome:?} came with {found:?}"),
+    }
+}
+
+/// Bug S60. `mendlog level raise` and `mendlog open` log the transfer again with its first time.
 #[test]
-#[should_panic(expected = "it was paid again")]
-fn known_bug_s60_an_id_that_was_forgotten_before_its_own_date_is_not_paid_again() {
-    let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
-    // This is as far beyond the test's short window as days are beyond a real one.
-    let milliseconds = u128::from(archived.rig.head().time.0 / 1_000_000) + 600_000;
-    let early = transfer(milliseconds << 80 | 7 << 76 | 2 << 62, 1, 2);
-    assert_eq!(archived.outcome(1, 1, early), Accepted);
-    archived.forget();
-    raise(archived, &[Level::V6]);
-    assert_ne!(
-        pay(archived, Caller::Operator, early),
-        Accepted,
-        "it was paid again"
-    );
+fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_been_logged_as_too_old()
+ {
+    // These are as far beyond the test's short window as days are beyond a real one.
+    for lead in [600, 3605].map(Duration::from_secs) {
+        for (before, after) in [(Level::EVIDENCE, Level::V6), (Level::V6, Level::V6)] {
+            let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
+            let early = transfer(dated_ahead(archived, lead * 2), 1, 2);
+            assert_eq!(archived.outcome(1, 1, early), Accepted);
+            let paid = FirstUse::Same(archived.rig.head().position, Accepted);
+            let too_old = dated_now(archived, early);
+            archived.forget();
+            raise(archived, &[before]);
+            assert_eq!(pay(archived, Caller::Operator, too_old), TooOld);
+            send(
+                archived,
+                Caller::Operator,
+                &[Operation::Control(Control::RaiseLevel(after))],
+            );
+
+            for _ in 0..2 {
+                assert_eq!(
+                    repeat(archived, Caller::Operator, early),
+                    (DuplicateId, paid)
+                );
+                send_after(archived, lead, PAYEE, &[payment(1 << 70, 2, 1)]);
+            }
+        }
+    }
+}
+
+/// The raises that take a ledger from below level 5 to a level at which it serves.
+const ALL_PATHS: [&[Level]; 3] = [&[Level::EVIDENCE], PATHS[0], PATHS[1]];
+
+/// Bugs U16 and W126.
+#[test]
+fn a_hold_that_is_open_at_the_raise_keeps_its_id_once_it_is_posted() {
+    for path in ALL_PATHS {
+        for (level, is_far_ahead) in [(Level::FINALITY, false), (Level::SAFEGUARDS, true)] {
+            let archived = &mut Archived::at_level(GEOMETRY, level);
+            let id = match is_far_ahead {
+                true => dated_ahead(archived, Duration::from_secs(86_400)),
+                false => 1,
+            };
+            let timeout_seconds = 3600;
+            let hold = Transfer {
+                kind: TransferKind::Hold { timeout_seconds },
+                ..dated_now(archived, transfer(id, 1, 2))
+            };
+            assert_eq!(archived.outcome(1, 1, hold), Accepted);
+            archived.forget();
+            raise(archived, path);
+
+            let post = Transfer {
+                kind: TransferKind::Post { hold: hold.id },
+                ..transfer(dated_ahead(archived, Duration::ZERO), 1, 2)
+            };
+            assert_eq!(pay(archived, Caller::Operator, post), Accepted);
+            let again = dated_now(archived, hold);
+            assert_eq!(pay(archived, Caller::Operator, again), DuplicateId);
+            assert_eq!(pay(archived, PAYER, again), taken_by_operator(path));
+        }
+    }
+}
+
+/// What a bank gets for an ID that the operator used below level 5.
+fn taken_by_operator(path: &[Level]) -> Outcome {
+    match path.contains(&Level::V6) {
+        true => IdUnverifiable,
+        false => DuplicateId,
+    }
+}
+
+/// Bug U27.
+#[test]
+fn the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near() {
+    for path in ALL_PATHS {
+        let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+        let lead = Duration::from_secs(7200);
+        let early = transfer(dated_ahead(archived, lead), 1, 2);
+        assert_eq!(archived.outcome(1, 1, early), Accepted);
+        raise(archived, path);
+        archived.forget();
+
+        let outcomes = send_after(archived, lead, PAYER, &[Operation::Transfer(early)]);
+        assert_eq!(outcomes, [taken_by_operator(path)]);
+    }
+}
+
+/// Bugs W93 and W123.
+#[test]
+fn a_bank_learns_nothing_of_the_operators_old_transfer_between_other_banks() {
+    const STRANGER: Caller = Caller::Bank(BankId(1));
+    for path in ALL_PATHS {
+        let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+        assert_eq!(archived.outcome(1, 1, transfer(1, 1, 2)), Accepted);
+        raise(archived, path);
+        let shown = |archived: &Archived| {
+            let ids = || vec![TransferId(1)];
+            let senders = [None, Some(STRANGER), Some(Caller::Operator)];
+            let queries = senders.into_iter().flat_map(|sender| {
+                let times = Timestamp(0)..=Timestamp(u64::MAX);
+                [
+                    Query::TransfersOrKept { sender, ids: ids() },
+                    Query::TransfersDuring {
+                        sender,
+                        ids: ids(),
+                        times,
+                    },
+                ]
+            });
+            let entries = |query| match archived
+                .reading_archive()
+                .query(STRANGER, &query)
+                .unwrap()
+                .found
+            {
+                Found::Transfers(entries, _) | Found::TransfersOrKept(entries, ..) => entries,
+                found => panic!("{found:?}"),
+            };
+            Vec::from_iter(queries.flat_map(entries))
+        };
+        assert_eq!(shown(archived), []);
+
+        let due = match taken_by_operator(path) {
+            DuplicateId => (DuplicateId, FirstUse::Conflict(None)),
+            refusal => (refusal, FirstUse::Unknown),
+        };
+        assert_eq!(repeat(archived, STRANGER, transfer(1, 3, 2)), due);
+        assert!(
+            shown(archived)
+                .iter()
+                .all(|it| it.sender() == Some(STRANGER))
+        );
+    }
+}
+
+/// Bugs W122 and W127.
+#[test]
+fn a_banks_repeat_finds_its_forgotten_payment_whoever_sent_it_and_whatever_the_operator_sent_since()
+{
+    for path in ALL_PATHS {
+        for (first_sender, is_passed_on) in [(PAYER, true), (Caller::Operator, false)] {
+            let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+            let paid = dated_now(archived, transfer(1, 1, 2));
+            let id = RequestId {
+                caller: first_sender,
+                client: ClientId(1),
+                number: 1,
+            };
+            let request = Request::new(id, &[Operation::Transfer(paid)]).unwrap();
+            assert_eq!(archived.send(&request), Some(vec![Accepted]));
+            let first = FirstUse::Same(archived.rig.head().position, Accepted);
+            archived.forget();
+            if is_passed_on {
+                let onward = dated_now(archived, transfer(1, 2, 3));
+                assert_eq!(archived.outcome(2, 1, onward), Accepted);
+            }
+            raise(archived, path);
+
+            assert_eq!(
+                repeat(archived, PAYER, paid).1,
+                first,
+                "{path:?} {first_sender:?}"
+            );
+        }
+    }
 }
 
 /// Bug W210.

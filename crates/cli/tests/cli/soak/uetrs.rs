@@ -23,9 +23,6 @@ const BANKS: u64 = 900;
 const PAYEE: AccountId = AccountId(BANKS + 1);
 /// The most payments in one request.
 const REQUEST_PAYMENTS: u64 = 1000;
-/// In each window, one bank in this many repeats payments that have left the window. Each answer needs
-/// a search from an hour before the payment's date, which here is the whole archive.
-const LATE_REPEAT_STRIDE: u64 = 30;
 
 /// A bank, which has the account with its own number.
 struct Bank {
@@ -152,11 +149,7 @@ impl Bank {
         self.firsts.extend(first);
 
         // These are in the window, at its edge, and long before it.
-        let oldest = (self.number + window)
-            .is_multiple_of(LATE_REPEAT_STRIDE)
-            .then_some(0);
-        let edge = oldest.and(window.checked_sub(2));
-        for window in [Some(window), edge, oldest].into_iter().flatten() {
+        for window in [window, window.saturating_sub(2), 0] {
             let (payment, position) = self.firsts[window as usize].clone();
             let receipts = self.client.submit(vec![payment]).await.unwrap();
             let receipt = receipts.iter().next().unwrap();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{Account, AccountId, Change, Error, Outcome, Transfer, Uuid};
+use mendlog_client::{Account, AccountId, Change, Error, Outcome, Search, Sender, Transfer, Uuid};
 
 use super::{banks, hold, outcome, pay};
 use crate::cluster::{Cluster, Ran};
@@ -169,6 +169,70 @@ async fn an_import_names_lines_by_their_dates_and_an_export_shows_that() {
     );
     let row = entries.lines().find(|it| it.contains(&id)).unwrap();
     assert!(row.trim_end_matches('"').ends_with("true"), "{row}");
+}
+
+#[tokio::test]
+async fn a_post_or_void_of_one_senders_hold_never_closes_anothers() {
+    let cluster = at_level(6).await;
+    let [payer, _, stranger] = banks(&cluster);
+    let held = hold(1, 2, 100);
+    assert_eq!(
+        outcome(&stranger, held.clone()).await,
+        Outcome::NotPermitted
+    );
+    payer.pay(held.clone()).await.unwrap();
+
+    let run = |line: &str| run_as(&cluster, "operator", &format!("{line} {}", held.id));
+    for verb in ["post", "void"] {
+        run(&format!("{verb} --sender 3")).assert_fails(4, "nothing was sent");
+    }
+    run("post --sender 1").assert_ok();
+}
+
+#[tokio::test]
+async fn a_proposed_post_does_not_close_a_hold_that_was_placed_after_it() {
+    let cluster = at_level(6).await;
+    let [payer, ..] = banks(&cluster);
+    let id = Uuid::new_v4();
+    let named_hold = |amount| hold(1, 2, amount).named_by_date(id, SystemTime::now());
+    let propose = || {
+        let line = format!("post {id} --sender 1 --propose --json");
+        let said = run_as(&cluster, "operator-alice", &line).assert_ok();
+        let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+        format!("approval grant {}", said["position"])
+    };
+    let meant = named_hold(10);
+    payer.pay(meant.clone()).await.unwrap();
+    let grant = propose();
+    payer.pay(meant.void()).await.unwrap();
+    forget(&cluster).await;
+    payer.pay(named_hold(999)).await.unwrap();
+
+    run_as(&cluster, "operator-bob", &grant).assert_fails(6, "since the proposal");
+    assert_eq!(balance(&cluster, 2).await, 0);
+}
+
+/// Bug W149.
+#[tokio::test]
+async fn a_search_from_its_date_finds_both_payments_under_a_reused_id() {
+    let cluster = at_level(6).await;
+    let [payer, ..] = banks(&cluster);
+    let (id, date) = (Uuid::new_v4(), SystemTime::now());
+    let first = payer.pay(pay(1, 2, 5).named_by_date(id, date)).await;
+    forget(&cluster).await;
+    let second = cluster.client().pay(pay(1, 3, 7).with_id(id)).await;
+    let both = [first.unwrap(), second.unwrap()];
+
+    let since_then = Search {
+        sender: Some(Sender::Own),
+        since: Some(date - Duration::from_secs(3600)),
+        ..Search::default()
+    };
+    let found = payer.search_transfers(since_then, &[id]).await.unwrap();
+    let accepted = payer.accepted_uses(Sender::Own, id).await.unwrap();
+    for entries in [found.entries, accepted] {
+        assert_eq!(Vec::from_iter(entries.iter().map(|it| it.position)), both);
+    }
 }
 
 pub fn dated_now(transfer: &Transfer) -> Transfer {

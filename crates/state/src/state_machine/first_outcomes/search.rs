@@ -20,6 +20,8 @@ use crate::{Entry, Found, StateMachine};
 /// Searches that start this close together are made as one. Their first step covers twice as long,
 /// since most transfers run soon after their dates.
 const FIRST_STEP: Duration = Duration::from_secs(2 * 3600);
+/// How far on each side of its date a payment is sought before that, in turn. Two hours can be hundreds of epochs.
+const NEAR_SPANS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 /// How many times longer each further step is.
 const STEP_GROWTH: u32 = 8;
 /// How many look-ups of one ID in one epoch fetch their blocks together.
@@ -31,7 +33,7 @@ pub(super) enum Doubt {
     /// The ledger has refused the transfer, and only the entry that it did so for is wanted.
     UntilOwnerIsFound,
     /// The ledger cannot verify the ID. Every new payment of such a sender gets that outcome, so the
-    /// archive is searched only if the index has a use, which could hide a forgotten payment.
+    /// archive is searched only for an old date, or if the index has a use, which could hide a forgotten payment.
     OnlyIfInUse,
     /// The ledger may accept the transfer. A refusal is not enough to stop at, since it may be the
     /// late retry of a payment.
@@ -48,7 +50,13 @@ impl Doubt {
     /// Whether the uses found so far leave the archive to be searched.
     fn remains(self, asked: &Asked, forgotten: &Forgotten) -> bool {
         match self {
-            Self::OnlyIfInUse => !asked.uses.is_empty() && !asked.was_paid(),
+            Self::OnlyIfInUse => {
+                let is_old = asked
+                    .transfer
+                    .created_at
+                    .is_some_and(|it| it <= forgotten.until);
+                (is_old || !asked.uses.is_empty()) && !asked.was_paid()
+            }
             Self::UntilPaid { .. } => !asked.has_paid_leg(),
             Self::UntilOwnerIsFound => {
                 let transfer = &asked.transfer;
@@ -129,6 +137,9 @@ impl Search<'_> {
             let may_be_forgotten = id.date().is_some() || forgotten.random.is_some();
             (may_be_forgotten && remains(it)).then(|| before(date, MAX_DATE_LEAD)..=forgotten.until)
         };
+        for span in NEAR_SPANS {
+            self.find_paid_near_dates(sender, &mut wanted, span, after_date)?;
+        }
         self.find_forward(sender, &mut wanted, after_date)?;
 
         wanted.retain(|it| remains(it) && !doubt.trusts_date(&it.transfer));
@@ -195,13 +206,45 @@ impl Search<'_> {
                 return Ok(());
             }
             let start = before(end, step).max(*times.start());
-            self.find_during(sender, &mut orphans, start..=end)?;
+            self.find_during(sender, &mut orphans, start..=end, bears_on)?;
             if start == *times.start() {
                 return Ok(());
             }
             end = Timestamp(start.0 - 1);
             step = step.saturating_mul(STEP_GROWTH);
         }
+    }
+
+    /// Searches the part of each transfer's `range` that is within about `span` of its date. Only the same
+    /// transfer's payment counts, since no other use that the rest of the range has could change that answer.
+    fn find_paid_near_dates(
+        &self,
+        sender: Caller,
+        wanted: &mut [&mut Asked],
+        span: Duration,
+        range: impl Fn(&Asked) -> Option<RangeInclusive<Timestamp>>,
+    ) -> Result<(), Damage> {
+        let mut by_date = BTreeMap::<u64, (RangeInclusive<Timestamp>, Vec<&mut Asked>)>::new();
+        for asked in wanted.iter_mut().filter(|_| self.may_wait) {
+            let date = asked.transfer.id.date().or(asked.transfer.created_at);
+            if let Some((date, own)) = date.zip(range(asked)) {
+                let group = by_date.entry(date.0 / nanos(span));
+                group.or_insert((own, Vec::new())).1.push(asked);
+            }
+        }
+        for (nth, (range, mut members)) in by_date {
+            let [start, end] = [nth.saturating_sub(1), nth + 2];
+            let [start, end] = [start, end].map(|it| Timestamp(it.saturating_mul(nanos(span))));
+            let times = start.max(self.since)..=end.min(*range.end());
+            let is_payment = |asked: &Asked, entry: &Entry| {
+                let unchanged = transfer_of(entry) == Some(asked.transfer);
+                unchanged && entry.result.is_some_and(|it| it.1 == Outcome::Accepted)
+            };
+            if !times.is_empty() {
+                self.find_during(sender, &mut members, times, is_payment)?;
+            }
+        }
+        Ok(())
     }
 
     /// Searches each transfer's `range` from its start, in growing steps, for as long as it has one.
@@ -225,7 +268,7 @@ impl Search<'_> {
             let mut step = 2 * FIRST_STEP;
             while start <= *times.end() && !members.is_empty() {
                 let end = Timestamp(start.0.saturating_add(nanos(step))).min(*times.end());
-                self.find_during(sender, &mut members, start..=end)?;
+                self.find_during(sender, &mut members, start..=end, bears_on)?;
                 members.retain(|it| range(it).is_some());
                 start = Timestamp(end.0 + 1);
                 step = step.saturating_mul(STEP_GROWTH);
@@ -249,7 +292,7 @@ impl Search<'_> {
             let size = self.old_epochs(&times)?.len() * wanted.len();
             self.unsearched = self.unsearched.max(size as u64);
         }
-        self.find_during(sender, wanted, times)
+        self.find_during(sender, wanted, times, bears_on)
     }
 
     fn find_during(
@@ -257,6 +300,7 @@ impl Search<'_> {
         sender: Caller,
         wanted: &mut [&mut Asked],
         times: RangeInclusive<Timestamp>,
+        counts: fn(&Asked, &Entry) -> bool,
     ) -> Result<(), Damage> {
         if !self.may_wait {
             wanted.iter_mut().for_each(|it| it.is_in_doubt = true);
@@ -284,10 +328,6 @@ impl Search<'_> {
                 state_machine.transfers_during(self.caller, Some(sender), &ids, &times)?;
             let Found::Transfers(entries, _) = found else {
                 unreachable!("a look-up returns its own kind of result");
-            };
-            // A duplicate was refused for an entry in the ID window, whatever its date.
-            let counts = |asked: &Asked, entry: &Entry| {
-                asked.is_duplicate || !asked.is_namesake(entry) || asked.resembles(entry)
             };
             self.add(position, sender, wanted, entries, counts)?;
         }
@@ -335,6 +375,12 @@ impl Search<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether an entry from the archive says anything about a transfer with its ID. A duplicate was refused for an
+/// entry in the ID window, whatever its date.
+fn bears_on(asked: &Asked, entry: &Entry) -> bool {
+    asked.is_duplicate || !asked.is_namesake(entry) || asked.resembles(entry)
 }
 
 /// The IDs of `wanted`, each once.
