@@ -10,7 +10,7 @@ The note on the only holder of a payment was then rolled back to before the chan
 **Fix.** A start that finds a note and no record makes the record from the note. If the note is rolled back while the level 2 release still runs, nothing on
 the disk shows the change, and it is the disk of a copy at the former addresses ([A14](A14.md)).
 
-**Test.** `rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release`
+**Test.** `rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release` (deleted in 5f67beb5)
 
 **Cost.** None. The 16 bytes are now filled from a replica's second start on.
 

@@ -12,8 +12,8 @@ release has acknowledged, a candidate also tries every longer log if fewer than 
 It does not if three have that view, since the tail could as well be a copy's. A tail that cannot be fetched holds nothing up, because an honest cluster
 has such tails. One that would bring back a dropped raise is left out. What these exceptions leave takes an earlier release: see [A163](A163.md).
 
-**Test.** `rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start`,
-`rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head`,
+**Test.** `rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start` (deleted in 4ade8d25),
+`rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head` (deleted in 4ade8d25),
 `rule_17_a_longer_tail_that_does_not_follow_the_best_log_replaces_nothing`, and the others in `first_commits.rs`
 
 **Cost.** A cold start can bring back an entry that was never acknowledged from one disk, and can make one more fetch for each longer log. If the payment is

@@ -10,7 +10,7 @@ there showed the payment, and a later read at the primary did not.
 **Fix.** A read waits until the primary has committed what four had acked when the read arrived, as it already does for acks that distant backups count.
 Since [A161](A161.md), the backup does not show such a payment either, unless it has gone back to an earlier release. So the wait is still needed.
 
-**Test.** `rule_12_a_read_misses_nothing_that_a_backup_has_shown_from_its_record`, `rule_12_a_read_misses_nothing_that_a_backup_has_shown_after_going_back_a_release`,
+**Test.** `rule_12_a_read_misses_nothing_that_a_backup_has_shown_from_its_record`, `rule_12_a_read_misses_nothing_that_a_backup_has_shown_after_going_back_a_release` (deleted in 5f67beb5),
 `reads_go_on_if_a_commit_cannot_be_recorded_because_the_other_disks_are_full`
 
 **Cost.** A read that arrives while a commit is being recorded waits for that. If one of the four stops just then and the other two disks are full, it waits for a view change, as in [E5](E5.md).

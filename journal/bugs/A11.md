@@ -16,12 +16,12 @@ run again or replaced. Disks that were recovered in the first way still get thei
 
 **Test.** `a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position`,
 `a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log`,
-`rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries`,
+`rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries` (deleted in 5f67beb5),
 `a_recovery_that_is_cut_short_never_serves_without_its_entry_and_can_be_finished_later`,
 `a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan`,
 `an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superblock`,
-`a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts`,
-`a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_was`
+`a_disk_that_was_recovered_without_its_restored_entry_is_migrated_with_its_doubt`,
+`a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_was` (deleted in 5a012422)
 
 **Cost.** Two positions. Consumers of feeds see a new incarnation. If the ledger has been restored or recovered before, and no disk shows that it has been open
 since, it needs `mendlog open`, as the plan says.

@@ -10,7 +10,7 @@ its disks were lost. A recovery from the two, with `--archive`, was not refused 
 **Fix.** It is compared with every other incarnation that is not superseded or a rehearsal. It is refused if one has an entry that the kept log lacks.
 An incarnation of an earlier generation, whose log is no longer and ends no later, was abandoned and does not stand in the way.
 
-**Test.** `a_recovery_is_refused_if_its_disks_missed_an_earlier_one_whose_payments_are_archived`,
+**Test.** `a_recovery_is_refused_if_its_disks_missed_an_earlier_one_whose_payments_are_archived` (deleted in 6033abcc),
 `an_earlier_recovery_that_took_no_payment_does_not_stand_in_the_way_of_another`
 
 **Cost.** A few listings and one part are read for each such incarnation. While an abandoned one with entries of its own is of the same generation or a later one, or is ahead, a recovery needs `--no-archive`.

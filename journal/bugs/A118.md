@@ -12,7 +12,7 @@ An inverted checksum marks the numbers to which the rule applies, so what earlie
 
 **Test.** `a_lost_payment_cannot_be_returned_although_another_was_kept_in_its_place`,
 `the_flags_of_the_first_builds_of_level_3_are_read_and_void_no_seal`,
-`the_seals_that_a_recovery_voids_change_only_with_the_raise_to_level_3`
+`the_seals_that_a_recovery_voids_change_only_with_the_raise_to_level_3` (deleted in 5f67beb5)
 
 **Cost.** It changes an outcome, so it holds only from level 3. A seal that was looked up before the recovery, or before a later raise, is refused for a doubted payment even if
 that is genuine, and must be looked up again. An older release's number is twice as likely to seem to have flags: 1 in 131,072. Earlier builds of level 3 see no flags in the new numbers,

@@ -10,8 +10,8 @@ the plan passed its check against the store, and claimed a proof. From surveys a
 **Fix.** A machine that has the furthest commit point or the kept log refuses the plan, unless a hash or a committed block's header shows the store's last block.
 No view can start without such a machine. Any other says `PROVEN, IF THE ARCHIVE AGREES` and `NOT COMPARED YET`.
 
-**Test.** `a_recovery_does_not_take_a_damaged_hash_for_agreement_with_the_archive`, `surveys_alone_leave_the_comparison_with_the_archive_to_a_holders_machine`,
-`a_recovery_is_not_refused_for_damaged_hashes_if_a_header_shows_the_archives_last_block`, `a_report_from_surveys_alone_says_that_the_archive_is_still_to_be_compared`
+**Test.** `a_recovery_does_not_take_a_damaged_hash_for_agreement_with_the_archive`, `surveys_alone_leave_the_comparison_with_the_archive_to_a_holders_machine` (deleted in 6033abcc),
+`a_recovery_is_not_refused_for_damaged_hashes_if_a_header_shows_the_archives_last_block`, `a_report_from_surveys_alone_says_that_the_archive_is_still_to_be_compared` (deleted in 7bb174e1)
 
 **Cost.** A holder that has lost both that hash and those two headers needs `--no-archive`. That was so in 9 of 1,800 simulated disasters with an archive.
 

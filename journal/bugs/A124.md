@@ -9,7 +9,7 @@
 
 **Fix.** A refusal gives every distinct reason. For a store that does not match, it advises leaving that store out, and `--no-archive` only if there is no other.
 
-**Test.** `a_refusal_for_an_abandoned_recovery_does_not_hide_one_that_was_missed`
+**Test.** `a_refusal_for_an_abandoned_recovery_does_not_hide_one_that_was_missed` (deleted in 6033abcc)
 
 **Cost.** None.
 

@@ -35,7 +35,7 @@ bytes and settings are those of a copy's disk beside five real ones, and going o
 `rule_17_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down`,
 `rule_17_a_pruned_copy_is_found_out_by_the_first_block_of_its_view`,
 `rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for`,
-`known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log`
+`known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log` (deleted in 82006f45)
 
 **Cost.** With an archive, two small writes after each view change, and one kind of message.
 

@@ -20,7 +20,7 @@ Refusing for want of a hash would stall a real last holder beside one old disk o
 
 **Test.** `rule_17_a_copy_replaces_no_payment_of_the_previous_release_that_a_majority_holds`, `rule_17_the_status_names_a_copy_that_lacks_what_a_majority_holds`,
 `rule_17_a_copy_that_leads_the_start_looks_for_a_fork_before_its_checkpoint`, `rule_17_a_copy_is_refused_although_it_wrote_in_an_earlier_view_than_the_majority`.
-Still failing, with four that start: `known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged`
+Still failing, with four that start: `known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged` (deleted in 4ade8d25)
 
 **Cost.** Such a start waits for the operator. The cluster's own disks could look the same only if two or more are old (one, with three or five replicas before level 3: see [E115](E115.md)), and a view has dropped entries that a majority of them hold.
 They could also if a view has set a majority's logs aside as unreadable for one that forks from them, and the power fails before its backups have installed it. A candidate may read one hash from its disk for each voter.

@@ -11,6 +11,6 @@ answered until there was room. Under load some payment is nearly always in that 
 Committing on three records would bring back A53. Waiting only once the primary has heard of a restart was considered, since the previous release shows nothing until the primary has answered its `Recovery`.
 It is not safe: a third replica can fetch the restarted one's checkpoint and show the payment, unknown to the primary ([A175](A175.md)), and the previous release cannot be made to hold that back. At level 3, reads go on after 0.8 s.
 
-**Test.** `known_bug_a164_reads_go_on_at_level_2_if_a_backup_dies_beside_two_full_disks`
+**Test.** `known_bug_a164_reads_go_on_at_level_2_if_a_backup_dies_beside_two_full_disks` (deleted in 4ade8d25)
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 that has lost its head may have acked (8 bytes). A rebuilt replica has neither, so the code already copes without them. Refusing to count such a record would not
 have been enough, since an entry can be lost after the record has been counted.
 
-**Test.** `a_vouched_commit_point_is_kept_beside_the_longest_name_and_a_lost_entry`, `only_what_a_replica_can_start_without_makes_room_for_a_vouched_commit_point`
+**Test.** `a_vouched_commit_point_is_kept_beside_the_longest_name_and_a_lost_entry` (deleted in 5f67beb5), `only_what_a_replica_can_start_without_makes_room_for_a_vouched_commit_point` (deleted in 5f67beb5)
 
 **Cost.** The layout is the same. A replica that restarts from such a superblock forgets its `--id-window`, as a rebuilt one does. The ledger's own window does not change.
 If it had also lost its head and was fetching a checkpoint, it counts as empty until it has caught up.

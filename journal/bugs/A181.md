@@ -22,7 +22,7 @@ The first test then served, but the second did not, since a candidate that has i
 if the block before the tail cannot be read, which might then let in a copy's payment, although a test of that did not. The attempt was undone: it weakens a rule against wrong payments, to end a stall that loses nothing.
 A fix must read that block in both cases, and wait if it cannot.
 
-**Test.** `known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment` and `known_bug_a181_one_holder_serves_a_recorded_payment_beside_a_copy`.
+**Test.** `known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment` (deleted in 82006f45) and `known_bug_a181_one_holder_serves_a_recorded_payment_beside_a_copy` (deleted in 82006f45).
 `rule_17_one_holder_keeps_a_recorded_payment_until_a_fourth_real_disk_starts` shows that nothing is lost.
 
 **Cost.** None.

@@ -19,7 +19,7 @@ without X, and let that primary lose its superblock. The guarantees require it t
 A checkpoint does show what was committed. So the replica could ask its peers for their hash at its newest checkpoint, and follow no view until one agrees. That needs a new exchange, and would make
 a sound replica's repair wait for the archive if its peers have pruned that far. It was not tried. Nor was refusing a disk whose noted addresses the peers deny, which would stop one that has only missed two changes.
 
-**Test.** `known_bug_a182_a_forked_disk_that_has_lost_its_superblock_is_not_overwritten`.
+**Test.** `known_bug_a182_a_forked_disk_that_has_lost_its_superblock_is_not_overwritten` (deleted in 82006f45).
 `rule_17_a_forked_disk_that_has_lost_its_superblock_brings_in_nothing` shows that the cluster which it joins comes to no harm.
 
 **Cost.** None.

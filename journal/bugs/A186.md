@@ -9,7 +9,7 @@ A recovery from the copies passed its check against the store, and claimed a pro
 
 **Fix.** The plan is refused if its own incarnation has archived a block of its own, unless the disks on this machine have installed one of its views.
 
-**Test.** `a_plan_is_refused_for_snapshots_of_its_disks_once_its_cluster_has_archived_a_payment`
+**Test.** `a_plan_is_refused_for_snapshots_of_its_disks_once_its_cluster_has_archived_a_payment` (deleted in 6033abcc)
 
 **Cost.** A disk that is given its plan after the cluster has archived a payment needs `--no-archive`. The refusal says so.
 

@@ -9,7 +9,7 @@ If it had not, the plan dropped the raise, but the replicas that had gone back r
 
 **Fix.** A survey marks the blocks that raise the level, and a lone tail ends before the first. A disk whose raise is dropped passes on only the level in force.
 
-**Test.** `a_recovery_does_not_bring_back_a_refused_raise_from_a_disk_with_no_superblock`, `replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise`
+**Test.** `a_recovery_does_not_bring_back_a_refused_raise_from_a_disk_with_no_superblock`, `replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise` (deleted in 5f67beb5)
 
 **Cost.** Surveys that an earlier build saved may have to be made again. Without a proof a raise is still kept, since it may have been acknowledged.
 

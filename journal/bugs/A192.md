@@ -9,7 +9,7 @@ The sixth had stopped before the payment. With the saved surveys, and all six on
 
 **Fix.** It is compared unless all the disks on the machine have, or enough to form a view.
 
-**Test.** `a_plan_is_refused_for_snapshots_of_its_disks_beside_one_that_has_run_in_its_cluster`
+**Test.** `a_plan_is_refused_for_snapshots_of_its_disks_beside_one_that_has_run_in_its_cluster` (deleted in 6033abcc)
 
 **Cost.** A late disk needs `--no-archive` even if its machine has another that has run.
 

@@ -11,6 +11,6 @@ A disk with no such superblock may hold anything, so it still gets the higher le
 
 **The rest** went with [the single planner](../one-planner.md), which reads the level from the kept log and takes none from other disks.
 
-**Test.** `replicas_that_went_back_start_after_a_recovery_that_drops_a_damaged_raise`, `a_replica_that_went_back_and_lost_its_superblock_starts_after_a_recovery`
+**Test.** `replicas_that_went_back_start_after_a_recovery_that_drops_a_damaged_raise` (deleted in 5f67beb5), `a_replica_that_went_back_and_lost_its_superblock_starts_after_a_recovery` (deleted in 5f67beb5)
 
 **Cost.** None.

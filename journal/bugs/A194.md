@@ -11,7 +11,7 @@ Its disks were then given to a recovery. The plan passed its check, and gave up 
 A machine that has the furthest commit point or the kept log also lists all of that incarnation's log, a page at a time, and compares the hash in each key with the kept log's.
 It reads only the objects that do not match, and refuses if an intact block differs. Where the disks' hash is lost, it compares the object with the store's next blocks, and refuses if there is a hole in their place.
 
-**Test.** `a_recovery_is_refused_if_a_store_has_a_record_of_two_logs`, `a_recovery_is_refused_if_the_record_is_all_that_is_left_of_a_second_log`,
+**Test.** `a_recovery_is_refused_if_a_store_has_a_record_of_two_logs`, `a_recovery_is_refused_if_the_record_is_all_that_is_left_of_a_second_log` (deleted in 6033abcc),
 `a_recovery_is_refused_if_a_store_has_two_logs_near_its_end_and_no_record_of_them`, `a_recovery_is_refused_if_a_store_has_two_logs_far_back_and_no_record_of_them`,
 `a_recovery_is_refused_if_a_hole_parts_the_real_log_from_a_copys`, `a_recovery_is_refused_for_an_old_fork_if_its_hashes_are_lost`
 

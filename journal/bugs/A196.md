@@ -9,7 +9,7 @@ Any plan missed the second store if `--archive` named only the first. With old d
 
 **Fix.** Every plan warns, unless `--archive` names all the stores that its directories have noted. It is not a refusal, since a ledger need not have an archive, and leaving a store out is how a bad one is passed over.
 
-**Test.** `a_plan_with_a_proof_says_if_some_store_may_not_have_been_read`
+**Test.** `a_plan_with_a_proof_says_if_some_store_may_not_have_been_read` (deleted in 7bb174e1)
 
 **Cost.** None.
 

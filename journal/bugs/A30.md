@@ -16,7 +16,7 @@ The second history forbids waiting, and the third forbids dropping it.
 
 **Since [one rule chooses the log](../log-choice.md).** A copy that starts cold under this release is kept out, at any addresses, because its cold start has a name (rule 19). The argument below
 assumed that the last holder beside three old disks must be served unaided; both now wait. `rule_19_a_copy_that_extends_an_idle_clusters_log_brings_in_no_payment`.
-What remains is a clone of running machines, or a copy on an earlier release: `known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start`.
+What remains is a clone of running machines, or a copy on an earlier release: `known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start` (deleted in a11c021d).
 The rest of this page is from before that.
 
 **How it showed.** It is what [A5](A5.md) leaves. The real cluster commits nothing after its disks are copied. The copy takes a
@@ -37,7 +37,7 @@ So it does if three of the copy's disks start with one real one: they look like 
 
 **Test.** `rule_17_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start`,
 `rule_17_three_old_disks_are_survived_whenever_the_addresses_change` and the others in `environments.rs`,
-`known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start`
+`known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start` (deleted in a11c021d)
 
 **Cost.** Two small files and one kind of message. The first view after a change of addresses waits for two more flushes. After two changes, a cold
 start waits for the operator if at least as many of its disks missed the first change as saw it: [A56](A56.md).

@@ -35,7 +35,7 @@ torn append. Or it may lose the only record of the view that committed an older 
 `a_holder_that_has_lost_its_superblock_still_reports_its_log_after_a_restart`,
 `a_holder_that_has_lost_its_superblock_keeps_a_view_that_no_other_disk_remembers`,
 `a_holder_that_has_lost_its_superblock_waits_for_a_log_that_it_cannot_read_at_first`. Still failing:
-`known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty`
+`known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty` (deleted in 4ade8d25)
 
 **Cost.** Only with three or five replicas. An empty replica reads the end of its log at each start, and waits ten seconds if that is
 unreadable. A cold start waits if that log has a lost block among several uncommitted ones, as it does for any other holder.

@@ -17,10 +17,10 @@ A replica that runs the older release still accepts such a cursor. Keeping that 
 makes it refuse the cursor, and nobody knows when the last bank has resumed its feed, so it would have to be kept out for good. That would break the promise of
 rollback just after a disaster, and a replica on an empty disk would get round it. The runbook says to put off a rollback instead.
 
-**Test.** `a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed`,
-`a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed`,
-`replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive`,
-`rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries`
+**Test.** `a_migration_from_level_2_refuses_a_cursor_at_an_entry_that_may_not_have_been_committed`,
+`a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed` (deleted in 5f67beb5),
+`replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive` (deleted in 5f67beb5),
+`rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries` (deleted in 5f67beb5)
 
 **Cost.** A count above 31 is rounded up by at most a sixteenth, so a bank may reconcile a few more entries. Two such plans that keep the same number
 of entries have 1 chance in 262,144 of sharing an incarnation. A restore by an older release has the same chance of seeming to have flags, and may then

@@ -9,7 +9,7 @@
 **Fix.** Those kinds travel in a new kind of frame, which earlier builds skip. A candidate still doubts such a build's longer log, since it never says where it
 ran, so a cold start may wait for that replica's own turn to lead.
 
-**Test.** `an_environment_is_sent_in_a_frame_that_earlier_builds_skip`
+**Test.** `an_environment_is_sent_in_a_frame_that_earlier_builds_skip` (deleted in 4ade8d25)
 
 **Cost.** One kind of frame.
 

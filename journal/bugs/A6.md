@@ -15,7 +15,7 @@ disasters now have an archive.
 A note may be lost, and cannot name a store that was added after its replica last ran. So a plan with no proof is refused until it is given one
 of the two flags. The stores of all the notes are read, and not only the first's.
 
-**Test.** `a_recovery_is_refused_if_the_archive_has_more_than_the_disks`,
+**Test.** `a_recovery_is_refused_if_the_archive_has_more_than_the_disks` (deleted in 6033abcc),
 `a_recovery_reads_the_archive_that_the_replicas_ran_with_and_gives_up_nothing_in_it`,
 `a_proof_from_old_disks_does_not_excuse_a_recovery_from_reading_the_archive`,
 `a_recovery_without_a_proof_asks_for_the_archive_if_an_older_release_may_have_run`,

@@ -11,7 +11,7 @@ archive. Otherwise the plan is refused. `--unchecked` overrides that for the dis
 
 `restore --salvage` had the same flaw. It now refuses if most disks cannot be compared, and otherwise takes none of them for a witness.
 
-**Test.** `a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_points`,
+**Test.** `a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_points` (deleted in 6033abcc),
 `a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points`,
 `a_recovery_finds_a_commit_point_from_pruned_history_in_the_archive`
 

@@ -10,7 +10,7 @@
 **Fix.** They are also counted against those that the store gives. The store's records are of every incarnation, so a cluster that was once twice its present size is still
 counted at the larger one. B3 lists that.
 
-**Test.** `the_peers_of_a_larger_new_cluster_do_not_outvote_an_old_one_that_is_unreachable`
+**Test.** `the_peers_of_a_larger_new_cluster_do_not_outvote_an_old_one_that_is_unreachable` (deleted in 4205b15d)
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ For a year's ledger that is an estimated day for each store, each time. The comm
 If there is more history, that plan warns that it may keep a copy's log. `--yes` refuses it, even with `--allow-unread-history`.
 The flag also holds when the plan is made again, at confirmation or in a rerun that is given it.
 
-**Test.** `a_quick_search_leaves_out_old_history_and_warns_of_that`, `a_long_search_names_the_quick_one_which_a_person_must_confirm`
+**Test.** `a_quick_search_leaves_out_old_history_and_warns_of_that` (deleted in 6033abcc), `a_long_search_names_the_quick_one_which_a_person_must_confirm` (deleted in 7bb174e1)
 
 **Cost.** The operator must choose between the wait and the risk. A script that gives `--yes` always waits.
 

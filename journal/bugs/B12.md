@@ -18,7 +18,7 @@ operator's word, and nothing can check it.
 `a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive`,
 `a_disk_that_is_filled_after_a_majority_cannot_make_a_cut_off_cluster_lose_a_payment`,
 `a_cluster_of_any_size_starts_on_disks_filled_one_by_one_with_a_crash_at_each_step`,
-`without_an_archive_only_the_operators_word_fills_some_of_the_directories`
+`without_an_archive_only_the_operators_word_fills_some_of_the_directories` (deleted in 7f077254)
 
 **Cost.** One more object in the archive, and one for each directory. Availability: the first view needs the first four
 directories that were finished, unless the others were filled with `--never-started`. If one of the four is lost, `mendlog recover` starts the rest.

@@ -11,7 +11,7 @@
 like any other table, so a rebuilt replica gets them too.
 
 **Test.** `a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archive`,
-`a_ledger_restored_with_all_its_history_can_drop_its_archive_later`
+`a_ledger_restored_with_all_its_history_can_drop_its_archive_later` (deleted in 152b6a5f)
 
 **Cost.** Disk: those runs. A restored cluster that has run with an archive, has pruned nothing, and is then started without
 it, recomputes the runs that it deleted by a replay.

@@ -23,9 +23,9 @@ write to the store. The store holds the same bytes, and every connection fails i
 second, which is what the archive is for, and so it does in the first. The only other choice is to refuse `--yes` from the archive alone even when every connection is refused. That moves the
 same guess to the script's `--confirm`.
 
-**Test.** `a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to`, `a_running_cluster_answers_a_roll_call_even_if_it_is_idle`,
+**Test.** `a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to` (deleted in 7bb174e1), `a_running_cluster_answers_a_roll_call_even_if_it_is_idle`,
 `a_restore_notices_a_running_cluster_that_cannot_write_to_the_store`, `a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty`,
-`a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses`, `an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped`,
+`a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses`, `an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped` (deleted in 7bb174e1),
 `a_cluster_that_cannot_be_reached_and_cannot_write_is_not_taken_for_stopped`
 
 **Cost.** A restore with an archive takes five seconds longer on its first machine, and ten more if a dead machine's address drops packets. It makes its

@@ -19,11 +19,11 @@ word, since it may have the wrong store. So there is no window if the store answ
 What is left is a store that is down, or slower than the start. No fix keeps the rule that no payment waits for the archive. Take two runs from the same disks,
 with such a store. In one a restore was made meanwhile. Until the store answers, no replica can tell them apart. The rule requires the run without a
 restore to acknowledge a payment by then, so the other does too. A bounded hold was tried, and failed
-`no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out`. It is kept only for the first start after `recover`.
+`no_outcome_waits_for_an_archive_that_is_known_to_be_out_and_nothing_is_forgotten_meanwhile`. It is kept only for the first start after `recover`.
 
-**Test.** `a_replaced_cluster_serves_nothing_if_one_round_trip_fits_in_its_start`, `one_replica_that_reaches_the_store_keeps_the_others_from_serving`,
-`replaced_disks_that_were_recovered_serve_nothing_at_a_later_start`, `one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster`,
-`known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing`
+**Test.** `a_replaced_cluster_serves_nothing_if_one_round_trip_fits_in_its_start` (deleted in c1457914), `one_replica_that_reaches_the_store_keeps_the_others_from_serving`,
+`replaced_disks_that_were_recovered_serve_nothing_at_a_later_start`, `one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster` (deleted in c1457914),
+`known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing` (deleted in c1457914)
 
 **Cost.** About six small calls to each store at each start. Protocol: the message `FirstLook`, from wire version 11. Availability: a replica with a wrong
 store that calls the cluster superseded holds up those of its peers whose own store has not answered since they started.

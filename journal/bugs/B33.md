@@ -13,7 +13,7 @@ Otherwise the unread history is itself a warning, and the plan claims only that 
 a store claims nothing new. Listing the keys was rejected: it cannot show that an object is intact, so the warning would have to stay.
 
 **Test.** `a_salvage_alone_warns_of_old_history_that_no_disk_has`, `a_plan_warns_of_pruned_history_that_the_archive_has_lost`,
-`a_plan_reads_archived_history_by_hash_and_takes_no_lost_index_for_lost_entries`, `a_plan_that_has_not_read_a_long_history_warns_of_that`
+`a_plan_reads_archived_history_by_hash_and_takes_no_lost_index_for_lost_entries`, `a_plan_that_has_not_read_a_long_history_warns_of_that` (deleted in 6033abcc)
 
 **Cost.** Speed: making a plan reads up to 4 GiB more, and the whole log with `--read-history` or without an archive.
 

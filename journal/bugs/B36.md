@@ -9,7 +9,7 @@ real store and a key that can write, it would have been the newest incarnation t
 
 **Fix.** Without one, it is read from the name of the disk's `recovery-N` file.
 
-**Test.** `a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks`
+**Test.** `a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks` (deleted in 6033abcc)
 
 **Cost.** Format: one more field in a survey's file.
 

@@ -14,7 +14,7 @@ continues the log of a cold start, payments are refused, and the status names bo
 and only until the next audit. What is left is [B40](B40.md). A copy that only extends the log, after the real cluster has gone for good,
 cannot be told from the real one.
 
-**Test.** `a_longer_log_that_a_copy_uploaded_is_reported_and_does_not_stop_the_upload`,
+**Test.** `a_longer_log_that_a_copy_uploaded_is_reported_and_does_not_stop_the_upload` (deleted in 6a218109),
 `a_cluster_that_starts_with_less_than_its_store_has_refuses_payments`, `the_prune_floor_of_a_copys_disk_does_not_stop_the_upload`,
 `a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_chooses`
 

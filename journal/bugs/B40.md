@@ -31,9 +31,9 @@ What is left is a store that is down, or slower than the start. No fix is possib
 current, and in the other the cluster went on after they were copied. Until the store answers, no replica can tell them apart. The first must
 acknowledge a payment without waiting for the store, so the second does too.
 
-**Test.** `a_cluster_on_old_disks_serves_nothing_if_two_round_trips_fit_in_its_start`, `one_replica_that_reaches_the_store_keeps_the_others_from_serving`,
+**Test.** `a_cluster_on_old_disks_serves_nothing_if_two_round_trips_fit_in_its_start` (deleted in c1457914), `one_replica_that_reaches_the_store_keeps_the_others_from_serving`,
 `a_replica_that_starts_late_does_not_take_the_clusters_own_entries_for_a_later_log`,
-`known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers`
+`known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers` (deleted in c1457914)
 
 **Cost.** As for B30. A replica whose wrong store continues the log makes a cold start refuse payments until its peers have audited theirs.
 

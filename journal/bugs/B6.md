@@ -12,7 +12,7 @@ from log keys alone.
 the log went, so the plan warns of a hole, and an unreadable newest marker is a warning too. One function, `Plan::assess`,
 now decides what a plan claims, and a salvage without a proof is a warning as well.
 
-**Test.** `epochs_that_were_passed_over_are_damage_and_a_warning`, `too_few_disks_for_a_proof_are_a_warning`
+**Test.** `epochs_that_were_passed_over_are_damage_and_a_warning`, `too_few_disks_for_a_proof_are_a_warning` (deleted in 6033abcc)
 
 **Cost.** `--yes` refuses a salvage from too few disks.
 

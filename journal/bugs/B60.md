@@ -10,7 +10,7 @@ each saw five other records and made a disk that counts as empty. All six report
 **Fix.** The lowest-numbered majority of the recorded disks are never made empty. If the cluster could have run without one, the restore
 refuses it, and names `--never-started`.
 
-**Test.** `restores_that_ran_at_once_and_were_cut_short_still_make_a_cluster`
+**Test.** `restores_that_ran_at_once_and_were_cut_short_still_make_a_cluster` (deleted in d2a37ed7)
 
 **Cost.** Such a restore needs that flag to go on.
 

@@ -10,8 +10,8 @@ that block, and went on. Later the copies were started, and kept it. They called
 **Fix.** They also look for a log that parts from it at or after the furthest commit point that any replica knew of at the start, or that a majority's logs show. One that parts earlier cannot
 come from an earlier start of these disks, and halts nothing. The audit reads more only from a store in which it has already found a foreign object.
 
-**Test.** `old_disks_are_noticed_even_if_they_start_from_a_block_that_the_real_cluster_dropped`, `old_disks_whose_heads_differ_serve_nothing_beside_a_quick_store`,
-`a_copys_log_that_parts_before_the_commit_point_does_not_halt_a_cold_start`
+**Test.** `old_disks_are_noticed_even_if_they_start_from_a_block_that_the_real_cluster_dropped`, `old_disks_whose_heads_differ_serve_nothing_beside_a_quick_store` (deleted in c1457914),
+`a_copys_log_that_parts_before_the_commit_point_does_not_halt_a_cold_start` (deleted in c1457914)
 
 **Cost.** A copy of such disks that writes to the real store halts the real cluster's start in this case too. The way out is the same.
 

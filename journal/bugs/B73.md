@@ -23,13 +23,13 @@ before it. The lost gossip would have told it as much, so this does not weaken B
 What is left is the halt under Cost. A voter that has restarted no longer knows whether its view began cold. Only a record on its disk could tell it, which is a new format, and
 an old disk would bring back an old record. That was not tried, since a mistake would lift the halt of old disks.
 
-**Test.** `two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster`, `two_replicas_that_missed_the_view_do_not_halt_a_running_cluster`,
+**Test.** `two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster` (deleted in 6a218109), `two_replicas_that_missed_the_view_do_not_halt_a_running_cluster`,
 `two_replicas_that_vote_as_they_start_do_not_take_a_view_change_for_a_cold_start`, `a_halt_by_replicas_that_missed_the_view_ends_when_they_restart`,
 `old_disks_stay_halted_if_two_replicas_restart_and_hear_only_each_other`, `old_disks_stay_halted_if_the_primary_of_the_cold_start_fails`,
 `a_halt_by_voters_that_missed_all_other_gossip_ends_when_they_restart`,
-`two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster`, `voters_that_hear_of_the_running_cluster_late_end_their_halt`,
-`a_replica_that_was_serving_but_did_not_vote_does_not_lift_the_halt_of_old_disks`, `a_halt_that_outlasts_the_serving_voters_ends_when_the_alarmed_replicas_restart`.
-Still failing: `known_bug_b73_a_running_cluster_is_not_halted_if_its_serving_voters_restart_unheard`
+`two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster`, `voters_that_hear_of_the_running_cluster_late_end_their_halt` (deleted in c1457914),
+`a_replica_that_was_serving_but_did_not_vote_does_not_lift_the_halt_of_old_disks`, `a_halt_that_outlasts_the_serving_voters_ends_when_the_alarmed_replicas_restart` (deleted in c1457914).
+Still failing: `known_bug_b73_a_running_cluster_is_not_halted_if_its_serving_voters_restart_unheard` (deleted in c1457914)
 
 **Cost.** A message at wire version 11. If it is lost too, payments are refused until one arrives. If every voter that was serving restarts before then, a majority has restarted,
 nothing tells that from a cold start, and the halt lasts until the alarmed replicas restart. Replicas of the previous release do not send it.

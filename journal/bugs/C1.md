@@ -15,7 +15,7 @@ guarantee words it, without the rule (`crates/sim/src/check/caps.rs`).
 
 **Test.** `what_a_bank_has_received_covers_a_payment_but_not_a_hold`,
 `holds_from_before_level_3_can_be_posted_and_leave_no_room_for_more`,
-`the_cap_covers_new_holds_from_the_raise_on_and_after_a_restart`
+`the_cap_covers_new_holds_from_the_raise_on_and_after_a_restart` (deleted in 5f67beb5)
 
 **Cost.** A new rule at level 3. A bank in net credit can no longer hold more than its cap, so some caps must be raised.
 Levels 1 and 2 keep the bug, because their logs must replay unchanged.

@@ -17,9 +17,9 @@ it knows what was acknowledged. Six replicas are unchanged.
 
 Before level 3 the wait remains if that primary has restarted. The disks then look just like those of A163's test with three replicas, in which going on loses a payment.
 
-**Test.** `rule_17_one_old_disk_of_three_does_not_make_the_latest_view_a_copy`, `rule_17_one_old_disk_of_three_does_not_stop_a_ledger_that_has_been_raised`,
-`rule_17_one_old_disk_of_three_does_not_stop_a_deposed_primary_that_has_not_restarted`, `rule_17_a_copy_of_three_that_has_been_raised_is_still_refused`.
-Still failing: `known_bug_e115_one_old_disk_of_three_does_not_stop_a_ledger_at_level_2`
+**Test.** `rule_17_one_old_disk_of_three_does_not_make_the_latest_view_a_copy` (deleted in 82006f45), `rule_17_one_old_disk_of_three_does_not_stop_a_ledger_that_has_been_raised` (deleted in 82006f45),
+`rule_17_one_old_disk_of_three_does_not_stop_a_deposed_primary_that_has_not_restarted` (deleted in 82006f45), `rule_17_a_copy_of_three_that_has_been_raised_is_still_refused`.
+Still failing: `known_bug_e115_one_old_disk_of_three_does_not_stop_a_ledger_at_level_2` (deleted in 82006f45)
 
 **Cost.** With three or five replicas at level 3, a payment is kept from a copy's disk only by the records of its commit. An unreleased build that wrote none is no longer covered by A163's check.
 

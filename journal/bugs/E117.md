@@ -22,7 +22,7 @@ The fourth's status names the cause, and says to bring the archive back. Both ex
 
 **Test.** Still failing: `known_bug_e117_three_replicas_start_beside_a_very_old_disk_while_the_archive_is_down` and
 `known_bug_e117_four_serve_without_the_archive_if_the_kept_hashes_are_lost`. Both show that nothing is lost, and that the wait ends with the outage.
-`four_serve_without_the_archive_at_level_2_if_this_release_did_the_pruning` differs from the second only in the release.
+`four_serve_without_the_archive_although_one_was_away_during_the_pruning` differs from the second only in the release.
 `rule_17_two_pruned_disks_of_a_copy_do_not_count_a_real_third_that_they_cannot_check` fails with the attempt.
 
 **Cost.** None.

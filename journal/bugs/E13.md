@@ -8,7 +8,7 @@
 
 **Fix.** Writes are submitted with `IOSQE_ASYNC`, so a worker of the kernel makes them.
 
-**Test.** `the_submitting_thread_does_none_of_the_writing`. Stalling a real device needs root. In the simulator,
+**Test.** `the_submitting_thread_does_none_of_the_writing` (deleted in a58ec0a4). Stalling a real device needs root. In the simulator,
 `no_last_resort_is_advised_however_many_disks_stall` checks what the status advises.
 
 **Cost.** Each of a commit's two writes now wakes a kernel thread. This was not measured.

@@ -13,7 +13,7 @@ any of these files is unusable. With no intact copy it still refuses to start, s
 nothing says who was meant. That is so on a new disk, and at the first start of this release.
 
 **Test.** `a_replica_starts_and_pays_without_its_supplied_key_and_signs_once_that_arrives`,
-`a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in`
+`a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in` (deleted in 7cce5244)
 
 **Cost.** A new file, `last-deny-list`, which earlier releases ignore. A mistyped `--receipt-key` now shows in the status, and no
 longer as an error at the start.

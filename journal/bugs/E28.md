@@ -12,8 +12,8 @@ and then from the start. For a transfer with no date, that search of all history
 query, so the replica goes on where it stopped.
 
 **Test.** `a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_window`,
-`test_a_duplicate_gets_the_outcome_of_an_owner_that_has_left_the_id_window`,
-`aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow`, `each_resolve_repeats_the_same_search_although_the_id_window_moves`, and a shared case
+`test_a_duplicate_gets_the_outcome_of_an_owner_that_has_left_the_id_window` (deleted in 29550a5a),
+`aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow`, `each_resolve_repeats_the_same_search_although_the_id_window_moves` (deleted in 29550a5a), and a shared case
 
 **Cost.** Resolving a transfer with no date, after the window, may take many calls.
 

@@ -9,7 +9,7 @@ joined a view. A restart with an unusable list would then forget the newer entri
 
 **Fix.** A copy that exists is kept current from the start. One that cannot be replaced is removed.
 
-**Test.** `the_copy_of_the_deny_list_is_kept_current_during_an_outage`, `a_copy_of_the_deny_list_that_cannot_be_replaced_is_removed`
+**Test.** `the_copy_of_the_deny_list_is_kept_current_during_an_outage` (deleted in 7cce5244), `a_copy_of_the_deny_list_that_cannot_be_replaced_is_removed` (deleted in 7cce5244)
 
 **Cost.** A replica whose list changed while its disk was full needs a usable list to restart.
 

@@ -11,6 +11,6 @@ is spoiled, or the file cannot be read. The replica started from its old copy of
 disk looks the same as a harmless typo. That assumed that the replica must serve in both cases. Now [denials are in the log](../denials.md), and a replica that has no peers,
 or is below level 4, does not start with an unusable file.
 
-**Test.** `a_line_of_the_file_is_logged_in_any_encoding_and_outlasts_the_file`, `without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4`
+**Test.** `a_line_of_the_file_is_logged_in_any_encoding_and_outlasts_the_file`, `without_a_usable_file_a_replica_does_not_start_alone`
 
 **Cost.** A typo keeps such a replica down until it is corrected.

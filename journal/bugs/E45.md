@@ -11,7 +11,7 @@ been told so by its peers, replaced that disk's `last-deny-list`. No other file 
 foundings share one replica's certificate, nothing on the machine tells this case from E43's, which must write. So before its first view a replica only adds entries, and the other
 ledger loses no denial.
 
-**Test.** `another_ledgers_copy_of_the_deny_list_is_left_as_it_was`, `nothing_is_taken_from_the_copy_of_the_deny_list_before_a_view`
+**Test.** `another_ledgers_copy_of_the_deny_list_is_left_as_it_was` (deleted in 7cce5244), `nothing_is_taken_from_the_copy_of_the_deny_list_before_a_view` (deleted in 7cce5244)
 
 **Cost.** One more line in the file. If a replica's certificate is renewed while it is stopped, its copy is not updated until it joins a view. Its peers
 make up for that ([E44](E44.md)).

@@ -8,7 +8,7 @@
 
 **Fix.** It also goes by the level in its primary's gossip. A superblock that vouches requires level 3, so the older release, which would forget that, cannot start on it.
 
-**Test.** `full_disks_that_missed_the_raise_vouch_and_keep_the_older_release_out`
+**Test.** `full_disks_that_missed_the_raise_vouch_and_keep_the_older_release_out` (deleted in 5f67beb5)
 
 **Cost.** None.
 

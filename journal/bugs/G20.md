@@ -11,4 +11,4 @@ The client also judged by its own clock, so one that was days slow took an old I
 **Fix.** In history from below level 4 the search starts 15 hours before the date. An ID whose date has left the window, and which is not found, is sought in all of that history.
 The fix of [G21](G21.md) then replaced the 15 hours with all of that history.
 
-**Test.** `an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draws_near`
+**Test.** `an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draws_near` (deleted in 5f67beb5)

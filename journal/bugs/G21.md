@@ -16,4 +16,4 @@ An import pays that for each `id`, so a large new file should use `--name`. The 
 
 **Not built.** A background pass could find the latest date in any ID of that history, or list the IDs that were dated ahead, and log that. It would remove the cost, but needs a change to the ledger.
 
-**Tests.** `an_id_that_was_dated_days_ahead_at_level_3_is_searched_for_on_that_day`, `an_id_dated_today_is_sought_in_all_history_below_level_4_or_is_not_sent`
+**Tests.** `an_id_that_was_dated_days_ahead_at_level_3_is_searched_for_on_that_day`, `an_id_dated_today_is_sought_in_all_history_below_level_4_or_is_not_sent` (deleted in 29550a5a)

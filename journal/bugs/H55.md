@@ -8,4 +8,4 @@
 
 **Fix.** A loopback client address is still asked, but its refusal does not count.
 
-**Test.** `a_refusal_at_a_loopback_client_address_does_not_stand_for_an_unreachable_machine`
+**Test.** `a_refusal_at_a_loopback_client_address_does_not_stand_for_an_unreachable_machine` (deleted in 4205b15d)

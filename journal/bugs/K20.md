@@ -20,4 +20,4 @@ What is left is a cluster with no archive, or clones of whole machines at the sa
 | Win each view in a store | A failover would wait for a store, and a cloned primary needs no new view |
 | Commit on five replicas | A lost site would stop payments |
 
-**Test.** `known_bug_k20_clones_of_two_replicas_form_no_second_majority`
+**Test.** `known_bug_k20_clones_of_two_replicas_form_no_second_majority` (deleted in a11c021d)

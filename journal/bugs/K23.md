@@ -13,6 +13,6 @@ The note is on the data disk, and not beside the founding file, so that it also 
 
 **What is left.** A disk from before this release has no note, and nothing on it names a store. The previous release's own cold start cannot be changed.
 
-**Test.** `before_the_raise_a_cold_start_awaits_a_store_that_only_a_rolling_restart_may_leave_out`
+**Test.** `before_the_raise_a_cold_start_awaits_a_store_that_only_a_rolling_restart_may_leave_out` (deleted in 5f67beb5)
 
 **Cost.** One small note. Removing a store during a stop of the whole cluster needs one waiver.

@@ -10,7 +10,7 @@
 
 **Fix.** The raise to level 5 carries the whole window. [The design](../one-id-one-payment.md) has the options.
 
-**Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it`.
+**Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it` (deleted in 5f67beb5).
 
 **Cost, and what is left.** The window's random IDs are kept for good, and so are all its IDs from below level 4: up to 10 GB of memory for 4 billion.
 

@@ -16,7 +16,7 @@ even if it was the later one. Letting the look-up return that later owner did no
 Two more cases paid twice. The operator's keys from below level 5 were not shared, so now no bank may use those IDs. And the operator's own `id-with-date` let the ledger forget
 the key of a bank that had made no such choice, so now both must have it.
 
-**Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, `a_bank_does_not_pay_again_what_the_operator_paid_below_level_5`, `the_operators_choice_of_id_with_date_lets_no_bank_pay_twice`, and a conformance case.
+**Test.** `a_bank_and_the_operator_make_one_payment_under_one_id`, `the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near`, `the_operators_choice_of_id_with_date_lets_no_bank_pay_twice`, and a conformance case.
 
 **Cost.** A second key and a look-up on the apply thread for each of the operator's transfers over TLS. On an upgraded ledger, a second look-up for each bank's transfer for one window, and for each random ID for good.
 None of that has been timed. The rule covers all of a bank's accounts, and not only the one.

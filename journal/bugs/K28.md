@@ -10,6 +10,6 @@
 
 **Fix.** The primary does not move the horizon past such IDs until the raise, and the status says so. [The design](../one-id-one-payment.md) has the options.
 
-**Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it`.
+**Test.** `an_upgrade_forgets_no_id_before_the_raise_or_after_it` (deleted in 5f67beb5).
 
 **Cost, and what is left.** The window grows until the raise, and writes are refused if it fills its memory.

@@ -10,6 +10,6 @@
 
 **Fix.** All three clients turn that answer from such a release into `Precondition`. This release cannot run beside it.
 
-**Test.** `test_an_older_release_is_sent_no_newer_field_and_is_not_believed_about_posted_holds`, and its twin in Java.
+**Test.** `test_an_older_release_is_sent_no_newer_field_and_is_not_believed_about_posted_holds` (deleted in 29550a5a), and its twin in Java.
 
 **Cost, and what is left.** A true `NOT_FOUND` from that release is not believed either.

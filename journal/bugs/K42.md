@@ -10,6 +10,6 @@
 
 **Fix.** The primary decides as it seals the batch, and seals none while such a raise is unapplied. A frontend still leaves the author out for a primary of the previous release, which would log it at any level. Refusing an entry with no author was not possible, since none has one without TLS.
 
-**Test.** `a_transfer_that_is_logged_just_after_the_raise_to_level_4_has_its_author`
+**Test.** `a_transfer_that_is_logged_just_after_the_raise_to_level_4_has_its_author` (deleted in 5f67beb5)
 
 **Cost.** Payments pause for one commit, once in a ledger's life.

@@ -10,7 +10,7 @@
 
 **Fix.** From level 4, a replica whose key is the one in its data directory makes a new key before it erases that. The old key is then [retired](../retired-keys.md) in each list that gets the new one.
 
-**Test.** `a_copy_from_before_level_4_has_no_key_that_is_in_use_after_the_raise`
+**Test.** `a_copy_from_before_level_4_has_no_key_that_is_in_use_after_a_start`
 
 **Cost.** After a raise past level 3, or when TLS is turned on, banks verify no new receipt until they have the new keys.
 If the previous release has already erased the old file, nothing records where the key came from, and the operator must replace it: [W212](W212.md).

@@ -17,6 +17,6 @@ A copy of the cluster has to start cold, so it never qualifies. The roster itsel
 Calling back every stranger was rejected. A staging copy has the real addresses in its log, and three of its successors and one real member would be a majority.
 So a member that missed a cold start too, or has an empty disk, still waits: it sees the same messages from real successors as from a copy's. Its status now names the caller, and says to give `--peers` the present members.
 
-**Test.** `a_member_that_missed_three_replacements_finds_the_successors`, `a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_what_to_do`. What remains: `known_bug_k55_a_member_that_missed_a_cold_start_too_is_the_fourth`
+**Test.** `a_member_that_missed_three_replacements_finds_the_successors`, `a_member_that_missed_a_cold_start_too_calls_no_stranger_back_and_says_what_to_do` (deleted in a11c021d). What remains: `known_bug_k55_a_member_that_missed_a_cold_start_too_is_the_fourth` (deleted in a11c021d)
 
 **Cost.** None. No message changed.

@@ -10,6 +10,6 @@
 
 **Fix.** A running cluster compares every store whose present URL and ID have not been checked since its cold start, and halts if one contradicts the log.
 
-**Test.** `a_waived_store_halts_the_cluster_when_it_returns_at_a_new_url`.
+**Test.** `a_waived_store_halts_the_cluster_when_it_returns_at_a_new_url` (deleted in 6a218109).
 
 **Cost.** See [checked stores](../checked-stores.md).

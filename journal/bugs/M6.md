@@ -10,6 +10,6 @@
 
 **Fix.** A running cluster compares every store whose present URL and ID have not been checked since its cold start, and halts if one contradicts the log. The comparison begins at that store's own newest epoch, however many the cluster has archived since.
 
-**Test.** `a_bare_mount_point_does_not_answer_for_the_waived_store_however_long_it_stands_in`.
+**Test.** `a_bare_mount_point_does_not_answer_for_the_waived_store_however_long_it_stands_in` (deleted in 6a218109).
 
 **Cost.** See [checked stores](../checked-stores.md).

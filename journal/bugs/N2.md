@@ -10,6 +10,6 @@
 
 **Fix.** Each client reads the replica's release from its status, and fails with `Precondition` instead of sending such a field. Replicas refuse unknown fields at any depth, by code that is generated from the proto.
 
-**Test.** `an_older_release_is_sent_no_field_that_it_would_drop`, its twins in Python and Java, and `a_protobuf_field_that_the_replica_does_not_know_is_refused_at_any_depth`.
+**Test.** `an_older_release_is_sent_no_field_that_it_would_drop` (deleted in 29550a5a), its twins in Python and Java, and `a_protobuf_field_that_the_replica_does_not_know_is_refused_at_any_depth`.
 
 **Cost, and what is left.** One test of an empty list for each transfer. Below level 4, Python and Java make a status call before each such request, since their channels reconnect unseen. The client does not try another replica.

@@ -3,6 +3,7 @@
 A page for each bug that the reviews of the level 2 release (2245b39e) and of its fixes found: how it showed, what caused it, how it was fixed,
 which test shows it, and what the fix costs. The first reviews found A1 to A16, B1 to B22, C1 to C20, D1 to D7 and E1 to E31. Higher numbers were
 found while those were being fixed, and some were caused by a fix. The numbering has gaps. Models made all the reviews.
+A test that is marked as deleted went with the mechanism or the level that it covered, or gave way to another. The commit says which.
 
 The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pages here: [the journal](../README.md) has the design that answers each kind.
 
@@ -542,7 +543,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [R5](R5.md) | `scrub` passes a replica that lacks committed payments | fixed |
 | [T1](T1.md) | A failed flush, a restart and a power cut lose a payment | fixed |
 | [T2](T2.md) | `scrub` reports a repair that the disk dropped | fixed |
-| [T3](T3.md) | After a restart, requests before a lost entry get no first answer | fixed |
+| [T3](T3.md) | After a restart, requests before a lost entry get no first answer | fixed with an archive, and without one by a change of the promise |
 | [T4](T4.md) | An unreadable receipt key is never mended | fixed |
 | [T5](T5.md) | Passing read errors beside one old disk drop acknowledged payments | fixed |
 | [T6](T6.md) | One failed listing ends a starting replica | fixed |
@@ -706,9 +707,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
 | [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | fixed from level 6 |
 | [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
-| [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed |
+| [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed by a change of the promise |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
-| [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | fixed |
+| [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | fixed by a change of the promise |
 | [S100](S100.md) | The operator's check misses a bank's payment that is named by its date | fixed |
 | [S102](S102.md) | A paid leg is said never to have run | fixed |
 | [S103](S103.md) | A retry with a rounded date is told that it was paid, and later that it never ran | fixed |

@@ -10,6 +10,6 @@
 
 **Fix.** Like a hold, the opening is refused while the clocks disagree.
 
-**Test.** Only the tester's script, which is not in the repository.
+**Test.** `two_slow_clocks_among_four_cannot_date_the_fence_before_a_forgotten_refusal`
 
 **Cost.** The operator must start more replicas, or correct the clocks, before opening.

@@ -12,6 +12,6 @@
 
 That would not stop two sites that claim at the same moment, each in one store. So a replica may now leave out a store that only its peers reach only once a witness set are at home. That rule alone was not enough either, since a rolling move claims wherever it can.
 
-**Test.** `a_left_machine_does_not_count_although_only_its_peer_reaches_the_store_that_says_so`, `a_cold_move_waits_until_a_majority_can_record_it_in_every_store`
+**Test.** `a_left_machine_does_not_count_although_only_its_peer_reaches_the_store_that_says_so` (deleted in 6a218109), `a_cold_move_waits_until_a_majority_can_record_it_in_every_store` (deleted in 6a218109)
 
 **Cost.** Each visit in a cold start makes five more reads for each voter, side by side. In a cold move or a plan's first start, three replicas of six must reach every store, or it must be waived. A replica of the previous release is judged only by its own stores.

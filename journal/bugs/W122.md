@@ -10,6 +10,6 @@
 
 **Fix.** The replica searches for the bank's own earlier use before it reports a conflict. [The design](../shared-ids.md) has the options.
 
-**Test.** `the_operators_id_from_before_the_raise_does_not_hide_a_banks_own_payment`
+**Test.** `a_banks_repeat_finds_its_forgotten_payment_whoever_sent_it_and_whatever_the_operator_sent_since`
 
 **Cost.** Such a conflict reads the epochs in which the bank or the operator has forgotten random IDs.

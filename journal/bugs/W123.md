@@ -10,6 +10,6 @@
 
 **Fix.** There is no blank entry. A bank that has sent the ID is shown its own duplicate. The black-box checker let the answer choose its branch for blank entries, and now compares every field with the model's.
 
-**Test.** `a_bank_is_shown_nothing_of_the_operators_old_transfer_between_other_banks`
+**Test.** `a_bank_learns_nothing_of_the_operators_old_transfer_between_other_banks`
 
 **Cost.** That duplicate takes the bank's ID for a window, so the bank cannot then use it for a post.

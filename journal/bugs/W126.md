@@ -10,6 +10,6 @@
 
 **Fix.** Every old open hold is carried unless its ID's date already refuses it.
 
-**Test.** `an_old_open_hold_keeps_an_id_whose_date_is_far_ahead`
+**Test.** `a_hold_that_is_open_at_the_raise_keeps_its_id_once_it_is_posted`
 
 **Cost.** Version 7 IDs are also looked up among the carried holds, if there are any.

@@ -10,6 +10,6 @@
 
 **Fix.** It reports the time of every sender whose entries the search can find.
 
-**Test.** `a_bank_finds_the_dated_random_id_that_the_operator_paid_before_the_raise`
+**Test.** `a_banks_repeat_finds_its_forgotten_payment_whoever_sent_it_and_whatever_the_operator_sent_since`
 
 **Cost.** A bank's search for a random ID also covers the time in which the operator used dated random IDs.

@@ -10,6 +10,6 @@
 
 **Fix.** A store's latest home is passed over if another store has that very record, followed by a latest one that the disk knows. That covers a store which was only down, too. Ignoring dropped stores was rejected: replicas that still name one go on writing to it, so it may have the only record of a real move. If no store shows the order of the two homes, the plan still doubts the disk.
 
-**Test.** `a_dropped_store_that_missed_two_replacements_does_not_discredit_the_current_disk`
+**Test.** `a_dropped_store_that_missed_two_replacements_does_not_discredit_the_current_disk` (deleted in 6a218109)
 
 **Cost.** A few more reads, if the stores disagree.

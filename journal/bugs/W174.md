@@ -12,6 +12,6 @@
 
 Asking for a token whenever a member has not been heard was rejected, since opening with a replica down is plain use. Having `mendlog open` ask every replica would cover neither other clients nor a restart of them all.
 
-**Test.** `no_restart_forgets_the_store_of_a_member_that_has_gone`. `a_member_that_returns_with_the_same_stores_as_the_others_needs_no_token` checks that an item goes.
+**Test.** `no_restart_forgets_the_store_of_a_member_that_has_gone` (deleted in 6a218109). `a_member_that_returns_with_the_same_stores_as_the_others_needs_no_token` checks that an item goes.
 
 **Cost.** A new note, and a new message in wire version 13. Neither is used while all members have the same stores.

@@ -14,6 +14,6 @@ Doubting every store without an ID needs no new field, but was rejected by readi
 
 **What it does not cover.** One URL is taken for one store. A member that runs 0.4.0 gives no URLs.
 
-**Test.** `a_store_that_only_one_member_names_and_has_never_reached_needs_a_token` and `a_new_store_does_not_stand_in_for_one_that_a_silent_member_never_reached`. `a_member_that_has_another_url_for_the_same_store_needs_no_token` checks plain use.
+**Test.** `a_store_that_only_one_member_names_and_has_never_reached_needs_a_token` (deleted in 6a218109) and `a_new_store_does_not_stand_in_for_one_that_a_silent_member_never_reached` (deleted in 6a218109). `a_member_that_has_another_url_for_the_same_store_needs_no_token` checks plain use.
 
 **Cost.** A new field in the `peer_stores` note and in its message of wire version 13. If members have different URLs for one store, one that goes down before it has reached that store costs a token.

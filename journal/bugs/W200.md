@@ -14,6 +14,6 @@
 
 Two designs were weighed by reading. Waiting for `accept-move` before a running cluster records its homes leaves the machines that a real move has left free to start, and to pay, until someone notices: that is [K3](K3.md) again. An enquiry would protect a real cluster that is running, but an answer does not say who gave it, so the peers in an ordinary rolling move would answer too. That needs a new kind of object, and was not tried.
 
-**Test.** `known_bug_w200_a_running_copy_that_is_given_the_real_store_displaces_nobody`
+**Test.** `known_bug_w200_a_running_copy_that_is_given_the_real_store_displaces_nobody` (deleted in a11c021d)
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** An item stays until its member gives the IDs of all its stores, or the ledger opens. It still needs no token while the replica has those stores, since `open` then reads them.
 
-**Test.** `naming_a_silent_members_store_for_a_while_does_not_forget_it`
+**Test.** `naming_a_silent_members_store_for_a_while_does_not_forget_it` (deleted in 6a218109)
 
 **Cost.** None.

@@ -15,6 +15,6 @@ Without founding files the timer remains, and three old disks are beyond the bou
 
 Keeping it for good, in a note, was rejected by reading. A caller may be a copy's, and a copy that has been stopped is as silent as a voter that is paused. One stray message would then hold every cold start that lacks that seat. Closing the gap takes an operator's command to end the wait, which was not built.
 
-**Test.** `known_bug_w281_a_long_pause_of_the_callers_does_not_end_the_wait_for_them`. `a_short_pause_of_the_callers_does_not_end_the_wait_for_them` shows the part that is fixed.
+**Test.** `known_bug_w281_a_long_pause_of_the_callers_does_not_end_the_wait_for_them` (deleted in a11c021d). `a_short_pause_of_the_callers_does_not_end_the_wait_for_them` shows the part that is fixed.
 
 **Cost.** A cold start that a copy holds up goes ahead 30 s after that copy is stopped, and not at once.

@@ -10,6 +10,6 @@
 
 **Fix.** It skips dated version 7 IDs, which the ledger refuses by itself.
 
-**Test.** `new_version_7_ids_are_granted_and_looked_up_without_searching_level_3_history`.
+**Test.** `new_version_7_ids_are_granted_and_looked_up_without_searching_level_3_history` (deleted in 5f67beb5).
 
 **Cost, and what is left.** None.

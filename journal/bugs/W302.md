@@ -10,6 +10,6 @@
 
 **Fix.** A peer's word also replaces an item that raises no doubt, if that word does. Comparing IDs alone failed three runs in 26: until a replica that has just started knows its own stores' IDs, the old item seems to raise a doubt. So URLs are compared too. A member's store that is known only by its ID can still be missed for one round of gossip after such a start.
 
-**Test.** `what_a_member_had_earlier_does_not_hide_a_store_that_it_named_later`. An independent test then found [W310](W310.md), and did not hit that gap in 1,570 calls.
+**Test.** `what_a_member_had_earlier_does_not_hide_a_store_that_it_named_later` (deleted in 6a218109). An independent test then found [W310](W310.md), and did not hit that gap in 1,570 calls.
 
 **Cost.** None.

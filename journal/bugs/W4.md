@@ -10,6 +10,6 @@
 
 **Fix.** The field is optional, and all three clients look up an open hold whose reference is absent.
 
-**Test.** `test_a_hold_that_the_level_4_release_lists_has_its_reference`.
+**Test.** `test_a_hold_that_the_level_4_release_lists_has_its_reference` (deleted in 29550a5a).
 
 **Cost, and what is left.** One more read for each sender on a page, at such a replica.

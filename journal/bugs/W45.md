@@ -10,6 +10,6 @@
 
 **Fix.** Below level 5 it is a notice, since the replica is no less safe than the release that it replaces. `level raise 5` repeats the notice, and from then on it is a warning.
 
-**Test.** `a_watermark_that_cannot_be_written_does_not_stall_an_upgrade_from_level_4`
+**Test.** `a_watermark_that_cannot_be_written_does_not_stall_an_upgrade_from_level_4` (deleted in 5f67beb5)
 
 **Cost.** None.

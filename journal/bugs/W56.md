@@ -10,6 +10,6 @@
 
 **Fix.** One replica must have as many answers with that ID as there are records that they could stand for.
 
-**Test.** `every_named_or_recorded_store_must_answer_some_replica_or_be_waived`
+**Test.** `every_named_or_recorded_store_must_answer_some_replica_or_be_lost`
 
 **Cost.** None.

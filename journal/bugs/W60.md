@@ -10,6 +10,6 @@
 
 **Fix.** Enquiries are numbered in series, and each probe seeks the next enquiry and the next home by name. Both waits grow by five times as long as the newcomer's own visit took.
 
-**Test.** `enquiries_and_later_homes_are_found_although_no_listing_shows_them`. The longer waits were checked only with the tester's script.
+**Test.** `enquiries_and_later_homes_are_found_although_no_listing_shows_them` (deleted in 6a218109). The longer waits were checked only with the tester's script.
 
 **Cost.** Two more reads in each probe, which is every three seconds for each replica and store.

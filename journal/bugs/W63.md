@@ -10,6 +10,6 @@
 
 **Fix.** A replica that claims in a running cluster notes the home that it follows. To B it has then only moved.
 
-**Test.** `a_new_machine_counts_in_a_cold_start_although_one_store_missed_its_arrival`
+**Test.** `a_new_machine_counts_in_a_cold_start_although_one_store_missed_its_arrival` (deleted in 6a218109)
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** The mark still counts for an incarnation that logged no entry of level 4 in its plan, or before it opened. Going by the level at which the ledger was founded was rejected, since every older ledger would have kept W50.
 
-**Test.** `entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_the_raise`
+**Test.** `entries_that_were_given_up_by_an_opening_below_level_4_halt_no_start_after_the_raise` (deleted in 5f67beb5)
 
 **Cost.** Such an incarnation does not halt for entries that reach a marked store later. `archive verify` reports them.

@@ -10,6 +10,6 @@
 
 **Fix.** A check now has [a mark](../checked-stores.md#the-mark) in the very store that was compared. A store without it is compared again, and halts the cluster. A store that has a record of a fork is listed from its beginning.
 
-**Test.** `a_store_that_takes_its_backups_place_unseen_halts_a_running_cluster`, `a_record_of_a_fork_makes_a_cold_start_look_behind_the_archived_epochs`. The first test of the record, `a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later`, passed without its fix: a cluster archives no epoch beside a forked store, so its start listed far enough back anyway.
+**Test.** `a_store_that_takes_its_backups_place_unseen_halts_a_running_cluster`, `a_record_of_a_fork_makes_a_cold_start_look_behind_the_archived_epochs`. The first test of the record, `a_fork_that_a_running_cluster_has_seen_halts_a_cold_start_epochs_later` (deleted in 6a218109), passed without its fix: a cluster archives no epoch beside a forked store, so its start listed far enough back anyway.
 
 **Cost.** One read a minute for each replica and store, and one before a process's first upload. Eight bytes for each store in a `Clearance`. A cold start beside a forked store lists all its log.

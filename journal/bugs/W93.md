@@ -10,7 +10,7 @@
 
 **Fix.** The bank's look-up gives that entry's position, time and ID, with no accounts or amount, and the outcome `DUPLICATE_ID`. Every client, old or new, then reports a conflict. A new field would have left existing programs waiting for good.
 
-**Test.** `an_id_that_the_operator_used_for_other_banks_gets_an_answer`
+**Test.** `a_bank_learns_nothing_of_the_operators_old_transfer_between_other_banks`
 
 **Cost.** The bank must still use a new ID, and learns when the operator used that one.
 

@@ -24,4 +24,7 @@ Restarts varied from 305 to 614 ms in the last five, and their mean is beyond th
 
 At first all 900 banks repeated an old payment in every window. Memory rose from 448 MiB in windows 6 to 10 to between 550 and 575 MiB by window 17, where the run was stopped.
 A replica then had about 825 threads, since the simultaneous searches of the archive had filled the pool for old reads. The workload was changed, so that one bank
-in thirty makes such a repeat in each window. The server was not changed.
+in thirty makes such a repeat in each window. The server was not changed then.
+
+Since then the first load is back, and every bank also repeats its oldest payment in every window. The threads had two causes. Each of up to 208 old reads could add 32 helpers, to a total of 512, although a directory store runs only 32 calls at once.
+Callers' reads now share 32 helpers for a directory, and 128 for S3. And each search began an hour before the payment's date and covered four hours, which in this run was the whole archive. It now looks within a second of the date first, and then within a minute.

@@ -139,7 +139,8 @@ fn a_transfer_that_the_restore_kept_passes_the_fence_and_gets_its_first_outcome(
 #[test]
 fn two_slow_clocks_among_four_cannot_date_the_fence_before_a_forgotten_refusal() {
     let mut cluster = with_bucket();
-    cut_off_from_archive(cluster.assert_archived(), ALL).run_for(seconds(5));
+    // A clock that is behind the last archived entry would be known to be wrong.
+    cut_off_from_archive(cluster.run_for(seconds(40)).assert_archived(), ALL);
     let queued = every_kind(&mut cluster);
     for request in &queued {
         assert_eq!(*cluster.write(request).outcomes, [Outcome::AccountNotFound]);
