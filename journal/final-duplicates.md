@@ -49,4 +49,6 @@ The second part is what finds the bug, since a random run seldom repeats a trans
 
 ## What is left
 
+The test of whether a request's undated IDs fit still counts its repeats. It is made before any ID is claimed, since a refused transfer must claim none, and the ledger and the index must agree on it. The refusal is not final, and the new transfers pass by themselves.
+
 A retry that changes its date, and that the ledger first sees after the window, is still a new payment. Nothing bounded can tell it from one.
