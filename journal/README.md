@@ -165,6 +165,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [only-a-plan-gives-up.md](only-a-plan-gives-up.md) | Only a plan gives up archived entries |
 | [parsing-checkpoints.md](parsing-checkpoints.md) | Parsing a checkpoint before relying on it |
 | [watermarks.md](watermarks.md) | Watermarks: a floor for the log, off the data disk |
+| [fault-model.md](fault-model.md) | For each loss that no design can prevent, the two histories that nothing tells apart |
 | [known-by-addresses.md](known-by-addresses.md) | How the anchors stop a copy of a cluster that has no founding files |
 | [one-machine.md](one-machine.md) | One machine for each member |
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |

@@ -1,6 +1,6 @@
 # K110: without watermarks, too many old disks lose payments
 
-**Status:** open
+**Status:** a limit
 
 **Found by** an independent test of cold starts, by a model.
 
@@ -16,6 +16,7 @@ That is two wrong disks among four witnesses, and [the guarantee](../../docs/gua
 **The two histories.** The four disks are byte for byte what a power cut before the payment would have left. That start, with one replica down, must need no operator.
 Only something that did not go back can tell: a store, or a [watermark](../watermarks.md). Snapshots of whole machines take the watermarks back too.
 
-**Considered.** A default founding file for `--insecure`. Without a key's path, nothing names a directory that is off the data disk, and a file beside `--data` goes back with it. `--founding-file` works without TLS.
+**Considered.** A default founding file for `--insecure`. Without a key's path, nothing names a directory that is off the data disk, and a file beside `--data` goes back with it. A default under the user's home [was rejected too](../known-by-addresses.md). `--founding-file` works without TLS.
+Waiting for the fifth replica in every start would close this history, but not the one with three old disks, and would break the promise that any majority serves.
 
-**Test.** `known_bug_k110_without_tls_too_many_old_disks_lose_no_payment`
+**Test.** `too_many_old_disks_lose_a_payment_only_if_nothing_else_remembers_it`. [The fault model's page](../fault-model.md) has the two histories step by step.

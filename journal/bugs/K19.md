@@ -1,6 +1,6 @@
 # K19: a restore from the archive alone lacks what the stores lagged
 
-**Status:** open
+**Status:** a limit
 
 **Found by** the project's own list of limitations.
 
@@ -10,6 +10,6 @@
 
 **Fix.** None is possible unless a store is in every commit's path. A bound on the lag would only limit the loss, and would make a running cluster wait for a store. The plan says that payments may be lost, and the ledger stays closed.
 
-**Test.** `known_bug_k19_a_restore_from_the_archive_alone_has_every_acknowledged_payment`.
+**Test.** `a_restore_from_the_archive_alone_lacks_what_the_stores_lagged_and_says_that_it_may`. [The fault model's page](../fault-model.md) has the two histories.
 
 **Cost.** None.

@@ -430,7 +430,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K16](K16.md) | Two sites fill one plan, and both pay | fixed |
 | [K17](K17.md) | An unmounted disk ends a wait | fixed |
 | [K18](K18.md) | A restore from pruned disks beside a new store keeps nothing | fixed |
-| [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | open |
+| [K19](K19.md) | A restore from the archive alone lacks what the stores lagged | a limit |
 | [K20](K20.md) | Clones of two replicas form a second majority | fixed |
 | [K21](K21.md) | A plan does not list a standby that only a checkpoint names | fixed |
 | [K22](K22.md) | A recovery that may have lost payments takes new ones at once | fixed |
@@ -482,7 +482,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K102](K102.md) | A restarted replica acks before it holds the committed log | fixed |
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
-| [K110](K110.md) | Without watermarks, too many old disks lose payments | open |
+| [K110](K110.md) | Without watermarks, too many old disks lose payments | a limit |
 | [K111](K111.md) | Below level 5, a consent to a loss covers later losses | open |
 | [K130](K130.md) | A replica that is catching up reports blocks as lost | fixed |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
@@ -808,7 +808,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W301](W301.md) | A restore drops the count of lines that are like an earlier refused one | fixed |
 | [W302](W302.md) | An outdated note of a member's stores hides a later one | fixed |
 | [S20](S20.md) | Old machines start without a payment just as they reach its holders | fixed |
-| [S21](S21.md) | A cold start still waits after a copy's pruned disk has stopped | open |
+| [S21](S21.md) | A cold start still waits after a copy's pruned disk has stopped | fixed |
 | [Y1](Y1.md) | A copy serves if its file system has no birth times | fixed |
 | [Y2](Y2.md) | New pod addresses stop a cold start | fixed |
 | [Z2](Z2.md) | `member replace` beside two failed disks stops the cluster | fixed |
@@ -828,5 +828,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S126](S126.md) | A third anchor whose puts hang delays a cold start by a minute | fixed |
 | [S127](S127.md) | `mendlog dev` never pays on the data of 0.5.0, or after a rename | fixed |
 | [S140](S140.md) | A copy of a cluster with an archive and no founding files serves | fixed |
+| [S141](S141.md) | A copy that is made just after the raise to level 6 serves | fixed |
+| [S142](S142.md) | A plan asks for `--gone` for a cluster that an earlier plan found sealed | fixed |
+| [S143](S143.md) | `verify` calls a torn superblock damaged if it is longer than a sector | fixed |
+| [S144](S144.md) | The simulated operator overlooks an anchor whose last record was garbled | fixed |
 | [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |
 | [S180](S180.md) | A backup on a slow link flooded it a second time with repeated pulls | fixed |

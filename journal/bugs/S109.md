@@ -6,6 +6,6 @@
 
 **How it showed.** With three seats serving and a whole standby, `member replace --force` was refused, although the runbook said that three seats need only that flag.
 
-**Fix.** The runbook now says to stop the member first. The refusal stays, since only two voters would be left, and a cold start takes three.
+**Fix.** `--force` now allows it. Only two voters are left meanwhile, and a cold start takes three. But that was just as true after stopping the member, which the refusal made the operator do.
 
-**Test.** None, since only the document has changed.
+**Test.** `a_serving_member_of_three_is_replaced_if_that_is_forced`

@@ -10,4 +10,4 @@
 
 **Fix.** A start whose set has no store adds its own. The operator must still give both drops, and the runbook says so.
 
-**Test.** None in the repository. The finder's script, with real replicas, pays after the two drops and after another cold start.
+**Test.** `a_cluster_that_has_lost_both_stores_and_kept_its_third_anchor_starts_after_a_recovery`

@@ -1,6 +1,6 @@
 # S21: a cold start still waits after a copy's pruned disk has stopped
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a scripted simulation. It passes at the parent of 6a218109 (anchors), and fails at that commit. The slow-disk back-off was
 a wrong guess: the test passes with it. How anchors change the order of events has not been traced.
@@ -13,9 +13,9 @@ and 56, at 6.1, 8.2 and 10.8 s, and a repeated doubt becomes a wait. The copy st
 as a departed witness, and does not know why it went. That code is as it was at 24aac7d3, and the test was known to depend on this race:
 until db8c18aa it accepted the log if the doubt was confirmed first.
 
-**Why it is not fixed.** The obvious fix drops a witness that has stopped as a copy. But `PrunedElsewhere` rests on the archive's lack
-of an epoch. The one right disk would see the same beside five old disks and an old store. Stopping on that evidence loses nothing, but
-starting without that disk would. A fix needs a proof that covers this case, and must bring it to every candidate and the note of the wait.
+**Fix.** A replica that is about to stop with `PrunedElsewhere` first tells its peers, in a `Withdrawn` message, and they no longer keep it as a departed witness. If that message is lost, the wait goes on as before.
 
-**Test.** `known_bug_s21_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned` is expected to fail.
-`rule_17_a_pruned_copy_never_leads_and_accepting_the_real_log_ends_the_wait` checks the way out, and what the first no longer reaches.
+**Why that is safe.** The worry was that the one right disk would see the same evidence beside five old disks and an old store. It would, but with the archive up it already stopped before any doubt was confirmed, and the five served.
+So the wait protected that history only if the archive happened to be down for the first seconds. The history also breaks two assumptions of the fault model at once.
+
+**Test.** `rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned`. The two tests in which the operator ends this wait now lose the message.

@@ -15,5 +15,4 @@ No check has changed, and nothing more is drawn from the random generator.
 
 **Test.** `mendlog simulate --clusters 1 --seed 98 --replicas 6` failed before, and now restores and passes. There is no directed test.
 
-**Not examined.** `Identity::claim` accepted the wrong identity, because it looks for another ledger's incarnations and not for its log keys.
-The command checks the keys first. Whether a replica's probe can reach `claim` on such a store has not been tested.
+**The product's part.** `Identity::claim` accepted the wrong identity, because it looked for another ledger's incarnations and not for its log keys. It now looks for both: `a_bucket_that_has_only_another_ledgers_log_is_not_claimed`.

@@ -103,6 +103,7 @@ func TestOnlyTheOldReleasesOwnAnswersAreExcused(t *testing.T) {
 	}{
 		{"previous", "current", 20, 30, true},
 		{"previous", "current", 40, 60, true},
+		{"previous", "current", 40, 50 + answerDelay, false},
 		{"previous", "current", 60, 70, false},
 		{"current", "previous", 20, 30, false},
 		{"current", "previous", 40, 60, true},

@@ -111,13 +111,14 @@ impl Identity {
     }
 
     /// Writes this identity in place of an identity object that is absent or damaged. Fails without
-    /// writing if the bucket lists an incarnation of another ledger.
+    /// writing if the bucket lists an incarnation or an object of another ledger.
     fn replace(&self, bucket: &dyn Bucket, error: &MetadataError) -> Result<(), Outage> {
-        let known = incarnations(bucket)?;
-        if let Some(other) = known.iter().find(|it| it.ledger != self.ledger) {
+        let known = incarnations(bucket)?.into_iter().map(|it| it.ledger);
+        let mut known = known.chain(Self::ledger_of_objects(bucket)?);
+        if let Some(other) = known.find(|&it| it != self.ledger) {
             return Err(Outage::new(
                 OutageCause::Foreign,
-                format!("it holds ledger {}", other.ledger),
+                format!("it holds ledger {other}"),
             ));
         }
         let mode = match error {

@@ -733,6 +733,11 @@ pub enum StopReason {
         "each member of this cluster is one machine, and this replica has no founding file to show which it is on"
     )]
     NoMachine,
+    /// A plan wrote this disk for no machine in particular, and no anchor need hear of its cluster's start.
+    #[error(
+        "a restore or a recovery wrote it away from this machine and left it needing no store, so nothing would stop a copy of it from serving too"
+    )]
+    Unbound,
     /// The operator has sealed this machine for this founding, or for a later one.
     #[error("this machine has been sealed, and never runs founding {0} again")]
     Sealed(Founding),
@@ -817,6 +822,10 @@ impl StopReason {
                  volume, and check --founding-file and the data disk. If that machine is gone, give this one the \
                  next member's number and an empty directory, and run `mendlog member replace`; see docs/members.md. \
                  To move a stopped cluster, or to rehearse on a copy, see docs/disaster-recovery.md"
+            }
+            Self::Unbound => {
+                "bind the directories to their machines: run `mendlog recover` on each, with its own --config, as \
+                 \"Recover in place\" in docs/disaster-recovery.md describes"
             }
             Self::Sealed(_) => {
                 "finish the recovery or restore, as docs/disaster-recovery.md describes. If the rest of the cluster \

@@ -1067,6 +1067,7 @@ fn bodies() -> Vec<Body> {
         })),
         Body::CommitRecorded { blocks: 1 },
         Body::Opening,
+        Body::Withdrawn,
         Body::NamedClearance {
             changes: 1,
             account: Box::new((

@@ -45,7 +45,7 @@ pub enum MemberRefusal {
     /// A successor is down, behind or damaged.
     #[error("standby {0} is not in touch, or does not hold the whole ledger yet")]
     NotCaughtUp(MemberId),
-    /// The replicas that stay and serve would be too few for a cold start, and a leaver is serving.
+    /// The replicas that stay and serve would be no majority.
     #[error("only replicas {0:?} would be serving, which is too few")]
     NoMajority(ReplicaSet),
     /// They are a bare majority, and a leaver is serving too.
@@ -55,7 +55,7 @@ pub enum MemberRefusal {
     NoSpare(ReplicaSet),
     /// They are too few for a cold start, which the leavers could no longer join if they came back.
     #[error(
-        "only replicas {0:?} are serving, so a power cut during the change could need a recovery; if the members that leave are gone for good, give --force"
+        "only replicas {0:?} would be serving, so a power cut during the change could need a recovery; if no other can be started, give --force"
     )]
     NoColdStart(ReplicaSet),
 }

@@ -126,7 +126,8 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
         ..Verification::default()
     };
     found.pruned_blocks = critical.floor.blocks;
-    for (file, block) in reading.damaged {
+    let is_damage = |it: &&(FileName, u64)| !reading.torn.contains(it);
+    for &(file, block) in reading.damaged.iter().filter(is_damage) {
         found.damage.push(Finding {
             file,
             offset: block * BLOCK_SIZE as u64,

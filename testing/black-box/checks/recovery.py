@@ -63,7 +63,7 @@ check("P126", "NOT READ names that disk if it is not given", unread(plan) == [0,
 is_short = plan["kept"]["position"] == last_position(early) and plan["old_disks_tolerated"] is None
 check("P126", "KEPT is then shorter, and payments may be lost", is_short and plan["may_lose_entries"], plan)
 code, text = recover(c, [0, 1, 2, 4, 5], "--confirm", plan["token"])
-check("P126", "the old replicas must be declared gone", code != 0 and "nothing shows that replicas" in text, text)
+check("P126", "the old replicas must be declared gone", code != 0 and "nothing shows that replicas {0, 1, 2, 3, 4, 5} of" in text, text)
 apply(c, [0, 1, 2, 4, 5], plan)
 c.start(0, 1, 2, 4, 5)
 check("P126", "the ledger is closed until it is opened", "Opened" in (text := c.cli("open", "--deadline", "30s")[1]), text)

@@ -83,7 +83,7 @@ plan = lambda: re.search(r"--confirm (\w+)", c.cli(*recover)[1])[1]
 plan()
 check("P45", "recover changes nothing until it is confirmed", fingerprint(c.dir) == before)
 code, text = c.cli(*recover, "--confirm", plan())
-check("P45", "with three old disks, the replicas must be declared gone", code != 0 and "nothing shows that replicas" in text, text)
+check("P45", "with three old disks, the replicas must be declared gone", code != 0 and "nothing shows that replicas {0, 1, 2, 3, 4, 5} of" in text, text)
 recover += ["--gone", "0,1,2,3,4,5"]
 for seconds in (0.005, 0.01, 0.02, 0.04):
     with contextlib.suppress(subprocess.TimeoutExpired):

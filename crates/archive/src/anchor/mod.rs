@@ -50,6 +50,8 @@ pub struct Record {
     pub token: Option<Hash>,
     /// The earlier incarnations that the plan could not prove to have stopped. A start clears them.
     pub unsettled: Vec<u64>,
+    /// The incarnations that this plan or an earlier one has proved to have stopped, by their seals.
+    pub sealed: Vec<u64>,
     /// The ID of each member's machine, as far as it is known.
     pub machines: Vec<(MemberId, u64)>,
     /// A [digest](crate::Addresses::digest) of where each member that has no machine ID last served.

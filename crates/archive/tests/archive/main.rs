@@ -321,3 +321,20 @@ fn a_listing_of_stock_finds_one_missing_object_on_any_page() {
         bucket.put(&key, bytes, PutMode::Create).unwrap();
     }
 }
+
+/// Bug S31.
+#[test]
+fn a_bucket_that_has_only_another_ledgers_log_is_not_claimed() {
+    let bucket = claimed_bucket();
+    open(&bucket, 0, None)
+        .put_blocks(&log(&[], 2, b"x"))
+        .unwrap();
+    bucket.with_objects(|all| all.retain(|key, _| key.contains("/log/")));
+
+    let refusal = identity(LedgerId(LEDGER.0 + 1))
+        .claim(&*bucket)
+        .unwrap_err();
+
+    assert_eq!(refusal.cause, OutageCause::Foreign);
+    identity(LEDGER).claim(&*bucket).unwrap();
+}

@@ -222,6 +222,8 @@ pub enum Body {
     Roster(Box<RosterClaim>) = 130,
     /// Which machine the sender runs on, and which it takes the members to be.
     Machine(Box<MachineClaim>) = 180,
+    /// The sender is about to stop, because the archive shows its disk to be a copy's.
+    Withdrawn = 181,
 
     /// What the sender's machine remembers apart from its data disk.
     Watermark(Box<WatermarkClaim>) = 165,
@@ -234,7 +236,9 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
-            Self::DiskPace(_) | Self::Machine(_) | Self::Opening => WireVersion::V14,
+            Self::DiskPace(_) | Self::Machine(_) | Self::Withdrawn | Self::Opening => {
+                WireVersion::V14
+            }
             Self::AcceptedTime(_)
             | Self::Announce(_)
             | Self::Answer { .. }
@@ -548,6 +552,7 @@ impl Message {
             Body::BucketNews(..) => "bucket-news",
             Body::PeerStores(_) => "peer-stores",
             Body::Opening => "opening",
+            Body::Withdrawn => "withdrawn",
             Body::WindowCapacity { .. } => "window-capacity",
             Body::WindowDivision { .. } => "window-division",
         }

@@ -282,12 +282,14 @@ impl Verify {
             return Err(Error::new("--archive is needed").exit(Exit::Usage));
         }
         let mut damaged = Vec::new();
+        let mut unread = Vec::new();
         for bucket in &buckets {
-            if !self
-                .check_store(bucket)
-                .map_err(|error| error.during(bucket.name()))?
-            {
+            let results = self.check_store(bucket);
+            let results = results.map_err(|error| error.during(bucket.name()))?;
+            if results.iter().any(Checked::is_damaged) {
                 damaged.push(bucket.name());
+            } else if !results.is_empty() {
+                unread.push(bucket.name());
             }
         }
         let is_accounted_for = self.review(&buckets)?;
@@ -295,6 +297,10 @@ impl Verify {
             self.replay(&buckets, scratch)?;
         }
         let problem = match &damaged[..] {
+            [] if !unread.is_empty() => format!(
+                "some objects in {} cannot be read; check this key's rights, and then the store",
+                unread.join(" and ")
+            ),
             [] if is_accounted_for => return Ok(()),
             [] => "the archive holds entries that the ledger lacks, and that nobody gave up".into(),
             stores => format!("there is damage in {}", stores.join(" and ")),
@@ -346,8 +352,8 @@ impl Verify {
         })
     }
 
-    /// Verifies one store and prints the results. Returns whether it is intact.
-    fn check_store(&self, bucket: &Arc<dyn Bucket>) -> Result<bool> {
+    /// Verifies one store and prints the results. Returns those that are not intact.
+    fn check_store(&self, bucket: &Arc<dyn Bucket>) -> Result<Vec<Checked>> {
         let check =
             ArchiveCheck::open(std::slice::from_ref(bucket), self.incarnation).map_err(explain)?;
         let store = bucket.name();
@@ -361,12 +367,12 @@ impl Verify {
         })?;
 
         let progress = Progress::default();
-        let mut is_intact = true;
+        let mut faulty = Vec::new();
         for epoch in &check.epochs()[self.first_epoch(&check)..] {
             let checked = check.check_epoch(epoch, &progress).map_err(explain)?;
             progress.clear();
-            is_intact &= checked.is_intact();
             self.print_checked(store, Some(epoch.number), epoch.start, epoch.end, &checked)?;
+            faulty.extend(Some(checked).filter(|it| !it.is_intact()));
         }
         let (checked, end) = check.check_newest(&progress).map_err(explain)?;
         progress.clear();
@@ -375,7 +381,8 @@ impl Verify {
             .last()
             .map_or(Head::GENESIS, |epoch| epoch.end);
         self.print_checked(store, None, start, end, &checked)?;
-        Ok(is_intact && checked.is_intact())
+        faulty.extend(Some(checked).filter(|it| !it.is_intact()));
+        Ok(faulty)
     }
 
     fn first_epoch(&self, check: &ArchiveCheck) -> usize {
@@ -418,8 +425,10 @@ impl Verify {
             });
             let verdict = if checked.is_intact() {
                 "intact"
-            } else {
+            } else if checked.is_damaged() {
                 "DAMAGED"
+            } else {
+                "NOT READ"
             };
             let mut text = format!(
                 "  {what}, through position {} at {time}: {verdict}",

@@ -248,7 +248,7 @@ async fn serve(
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", member.data.display()));
             // The service manager does not restart a process that exits with this code.
-            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine | StopReason::Sealed(_)) { Exit::Usage } else { error.code() };
+            let exit = if matches!(reason, StopReason::Removed | StopReason::OtherMachine { .. } | StopReason::NoMachine | StopReason::Unbound | StopReason::Sealed(_)) { Exit::Usage } else { error.code() };
             return Err(error.help(reason.advice()).exit(exit));
         }
     }

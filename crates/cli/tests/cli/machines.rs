@@ -221,6 +221,28 @@ async fn one_command_replaces_a_dead_machine_of_three() {
     pay(cluster.kill([1, 3]).start([0, 1, 3])).await;
 }
 
+/// Bug S123.
+#[tokio::test]
+async fn a_successor_takes_the_address_of_a_dead_member_and_of_no_other() {
+    let mut cluster = bound(3).await;
+    cluster.make_room_for(4);
+    cluster.rebuilt_in_place = Some((2, 3));
+    let pair = format!("2=3@{}", cluster.peer_address(2));
+    let line = format!("member replace {pair} --force");
+    cluster.run(&line).assert_fails(3, "member 2 is already at");
+    cluster.kill([2]);
+    for member in 0..2 {
+        await_status(&cluster, member, |it| !it.members[2].in_touch).await;
+    }
+    let mut command = cluster.command();
+    command.args(line.split(' '));
+
+    replace(&mut cluster, 3, move || Ran::of(&mut command)).await;
+
+    pay(cluster.kill([0])).await;
+    pay(cluster.kill([1, 3]).start([0, 1, 3])).await;
+}
+
 #[tokio::test]
 async fn one_command_replaces_a_lost_site_whose_new_machines_were_started_first() {
     let mut cluster = founded(9).await;

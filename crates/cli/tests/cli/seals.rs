@@ -179,6 +179,43 @@ async fn a_plan_knows_of_a_recovery_from_a_copy_of_its_sources_by_the_third_anch
     first.run(PAY).assert_ok();
 }
 
+/// Bug S124.
+#[tokio::test]
+async fn directories_that_were_restored_with_no_archive_run_only_where_a_recovery_binds_them() {
+    let mut old = Cluster::of(1).await;
+    open_accounts(&old.client()).await;
+    let salvage = old.stop([0]).data(0).display().to_string();
+    let [mut new, mut copy] = [(); 2].map(|()| Cluster::unformatted(1, &[]));
+    let restore = format!("restore --salvage {salvage} --data 0 --gone 0");
+    new.run(&confirmed(&new, &restore)).assert_ok();
+    copy_directory(&new.data(0), &copy.data(0));
+    for cluster in [&mut new, &mut copy] {
+        let flag = format!("--founding-file={}/founding", cluster.root().display());
+        let ran = cluster.add_flags([flag]).start_and_exit(0).await;
+        ran.assert_fails(2, "nothing would stop a copy of it");
+    }
+
+    let recover = "recover --data 0 --founding-file founding --gone 0";
+    new.run(&confirmed(&new, recover)).assert_ok();
+
+    new.start([0]).run("account show 1").assert_ok();
+    copy.start_and_exit(0).await.assert_fails(2, "a copy of it");
+}
+
+/// Bug S124.
+#[tokio::test]
+async fn all_history_of_a_ledger_from_below_level_6_starts_only_on_the_machine_that_restored_it() {
+    let mut cluster = crate::migration::unpack("level-5", 1);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    let restore = "restore --archive file:///proc/self/cwd/store --history all --replicas 1 --data 0 --gone 0,1,2";
+    cluster.run(&confirmed(&cluster, restore)).assert_ok();
+
+    let flag = format!("--founding-file={}/founding", cluster.root().display());
+    let ran = cluster.add_flags([flag]).start_and_exit(0).await;
+
+    ran.assert_fails(2, "nothing would stop a copy of it");
+}
+
 #[tokio::test]
 async fn a_restore_that_needs_no_store_fills_only_a_directory_that_it_can_bind_to_a_machine() {
     let stores = tempfile::tempdir().unwrap();

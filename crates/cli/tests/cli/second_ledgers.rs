@@ -67,8 +67,8 @@ async fn no_command_lets_a_replaced_cluster_start_without_its_only_store() {
 }
 
 /// Stopped replicas, of which three acknowledged a payment. Replicas 0 and 1 now have older disks.
-async fn five_with_two_old_disks() -> Cluster {
-    let mut cluster = stopped(Cluster::formatted(5)).await;
+async fn five_with_two_old_disks(cluster: Cluster) -> Cluster {
+    let mut cluster = stopped(cluster).await;
     cluster.start(0..5).settle().await;
     cluster.assert_converges().await;
     let old = |cluster: &Cluster, it| cluster.data(it).with_extension("old");
@@ -80,20 +80,25 @@ async fn five_with_two_old_disks() -> Cluster {
         cluster.start([replica]).settle().await;
     }
     cluster.kill(3..5).run(PAY).assert_ok();
+    // A backup's watermark has a payment only once the primary has said that a majority has recorded it.
+    cluster.assert_converges().await;
     cluster.stop(0..3);
     (0..2).for_each(|it| copy_directory(&old(&cluster, it), &cluster.data(it)));
     cluster
 }
 
+/// The limit K110. These four disks are what a power cut before the payment would have left.
 #[tokio::test]
-#[should_panic(expected = "the payment is lost")]
-async fn known_bug_k110_without_tls_too_many_old_disks_lose_no_payment() {
-    let mut cluster = five_with_two_old_disks().await;
+async fn too_many_old_disks_lose_a_payment_only_if_nothing_else_remembers_it() {
+    for has_founding_files in [false, true] {
+        let mut cluster = Cluster::formatted(5);
+        let file = format!("--founding-file={}/founding", cluster.root().display());
+        cluster.add_flags(has_founding_files.then_some(file));
+        let mut cluster = five_with_two_old_disks(cluster).await;
 
-    let read = cluster.start([0, 1, 3, 4]).run("statement 1");
+        let read = cluster.start([0, 1, 3, 4]).run("statement 1");
 
-    assert!(
-        read.code != Some(0) || read.stdout.contains("PAID"),
-        "the payment is lost"
-    );
+        assert_eq!(read.code == Some(0), !has_founding_files, "{read:?}");
+        assert!(!read.stdout.contains("PAID"));
+    }
 }

@@ -32,7 +32,8 @@ impl Plan {
         self.expect_stores_declared(sources)?;
         self.expect_current_or_begun(sources)?;
         let sealed = self.sealed_replicas(sources)?;
-        self.expect_stopped(|it| sealed.contains(&it) || is_gone(it))?;
+        let stopped = self.sealed_incarnations(sources)?;
+        self.expect_stopped(|it| sealed.contains(&it) || stopped.contains(&it.0) || is_gone(it))?;
         self.adopt_incarnation(sources)?;
         self.register_to_fence(sources)?;
         self.draw_incarnation(sources, fresh)?;
@@ -57,6 +58,7 @@ impl Plan {
             incarnation: self.founding.incarnation,
             token: Some(self.report().token.0),
             unsettled: clusters.map(|it| it.incarnation).collect(),
+            sealed: self.sealed_incarnations(sources)?,
             anchors: match self.is_latest_in(&register) && !register.anchors().is_empty() {
                 true => register.anchors(),
                 false => self.enrol_anchors(&mut register, sources, fresh)?,

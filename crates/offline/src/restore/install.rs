@@ -318,15 +318,16 @@ impl Plan {
         machine.is_some_and(|it| it.has_had_a_disk) && self.can_start_unseen()
     }
 
-    /// The table that binds a member's disk to the machine on which the plan writes it.
+    /// The table that binds a member's disk to the machine on which the plan writes it. An empty one keeps
+    /// every machine off the disk, since its cluster could otherwise start twice, from copies.
     pub(super) fn binding(
         &self,
         member: ReplicaId,
         machine: Option<Installer>,
     ) -> Option<Machines> {
         let mut table = Machines::none(self.founding.incarnation);
-        table.insert(member, machine?.id);
-        Some(table)
+        table.extend(machine.map(|it| (member, it.id)));
+        (machine.is_some() || self.can_start_unseen()).then_some(table)
     }
 
     /// Whether this restore has finished filling a disk.

@@ -4,16 +4,19 @@
 //! and only afterwards puts a mark in the data directory. The mark is what a plan reads. It stays true
 //! in any copy or survey of the directory, since the member can acknowledge nothing more anywhere.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use mendlog_base::{MachineId, MemberId};
+use mendlog_checker::NamedCluster;
 use mendlog_datadir::Founding;
 use mendlog_datadir::superblock::write_mark;
 use mendlog_store::{Disk, FileName};
 use mendlog_vsr::Quorums;
 
 use super::pool::Pool;
+use super::register;
 use super::{OldReplica, Plan, RestoreError, Sources, Survey, SurveyError};
 
 /// Why a machine cannot seal a disk.
@@ -96,6 +99,21 @@ impl Plan {
             }
         }
         Ok(found)
+    }
+
+    /// The incarnations that can never run again, because a majority of their seats are sealed, as these
+    /// sources or an earlier plan's have shown.
+    pub(super) fn sealed_incarnations(&self, sources: &Sources) -> Result<Vec<u64>, RestoreError> {
+        let seats = self.sealed_replicas(sources)?;
+        let is_sealed = |it: &&NamedCluster| {
+            let sealed = seats.iter().filter(|seat| seat.0 == it.incarnation);
+            BTreeSet::from_iter(sealed).len() >= Quorums::of(it.replicas).majority()
+        };
+        let clusters = self.report().census.clusters.iter().filter(is_sealed);
+        let register = register::read(sources, self.founding.ledger)?;
+        let earlier = register.records().flat_map(|it| it.sealed.iter().copied());
+        let all = BTreeSet::from_iter(clusters.map(|it| it.incarnation).chain(earlier));
+        Ok(Vec::from_iter(all))
     }
 
     /// The seats that the sources show to be sealed. A standby's or a retired member's seal counts for none.

@@ -56,7 +56,13 @@ pub struct MissingBlocks {
 impl Checked {
     /// Whether nothing wrong was found.
     pub fn is_intact(&self) -> bool {
-        self.missing.is_empty() && self.unreadable_markers.is_empty() && self.read_errors.is_empty()
+        !self.is_damaged() && self.read_errors.is_empty()
+    }
+
+    /// Whether anything was found absent or wrong. An object that the store will not give, as when it
+    /// denies access, may well be intact.
+    pub fn is_damaged(&self) -> bool {
+        !self.missing.is_empty() || !self.unreadable_markers.is_empty()
     }
 
     fn add_missing(&mut self, missing: MissingBlocks) {

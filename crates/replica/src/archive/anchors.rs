@@ -70,7 +70,7 @@ pub(super) struct Answer(Reading, u32);
 
 /// The result of one of the anchors' jobs.
 pub(super) enum Outcome {
-    Read(usize, Result<Answer, Outage>),
+    Read(usize, Box<Result<Answer, Outage>>),
     /// A write has ended. It has the start that it recorded, if it was for one.
     Written(Option<u64>, Result<(), Option<Failure>>),
 }
@@ -172,7 +172,7 @@ impl Anchors {
                     let moves = if counts_moves { it.level_5_moves()? } else { 0 };
                     Ok(Answer(it, moves))
                 });
-                Outcome::Read(nth, answer)
+                Outcome::Read(nth, Box::new(answer))
             });
         }
     }
@@ -183,7 +183,7 @@ impl Anchors {
         match outcome {
             Outcome::Read(nth, answer) => {
                 let slot = &mut self.slots[nth];
-                slot.answer = slot.asked_at.take().map(|at| (answer, at));
+                slot.answer = slot.asked_at.take().map(|at| (*answer, at));
                 self.review_readings(cx);
             }
             Outcome::Written(start, result) => {

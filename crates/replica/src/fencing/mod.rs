@@ -21,7 +21,7 @@ mod start;
 mod stores;
 mod unknown_log;
 
-use mendlog_base::{Head, ReplicaId, View};
+use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_datadir::superblock::UsedBlocks;
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
@@ -52,6 +52,8 @@ pub(crate) struct Fencing {
     environments: Environments,
     lineages: Lineages,
     unknown_log: UnknownLogNote,
+    /// When this process stops, if it has told its peers that its disk is a copy's.
+    withdraws_at: Option<Instant>,
 }
 
 impl Fencing {
@@ -73,6 +75,7 @@ impl Fencing {
             environments,
             lineages: Lineages::open(cx, ledger, superblock.durable().reported().0),
             unknown_log: UnknownLogNote::open(cx, ledger, state, used),
+            withdraws_at: None,
         }
     }
 
@@ -98,8 +101,20 @@ impl Fencing {
 
     /// Why a running replica must stop, if the cluster has turned out to be another.
     pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
+        if let Some(at) = self.withdraws_at {
+            return cx.due(at).then_some(StopReason::PrunedElsewhere);
+        }
         let foreign = self.founder.reason_to_stop(cx);
-        foreign.or_else(|| self.divergence.reason_to_stop(cx))
+        let reason = foreign.or_else(|| self.divergence.reason_to_stop(cx));
+        if reason != Some(StopReason::PrunedElsewhere) {
+            return reason;
+        }
+        // Only this replica has that evidence. Its peers would go on waiting for its log, unless they
+        // hear of it before the process exits.
+        cx.broadcast(cx.peers(), Body::Withdrawn);
+        self.withdraws_at = Some(cx.now + cx.tuning.gossip_period());
+        cx.wake_by(self.withdraws_at);
+        None
     }
 
     /// Records what an accepted message says about clearance, environments and lineages.

@@ -109,9 +109,10 @@ impl Members {
             staying = staying.without(seat);
         }
         // Until a successor has caught up, a cold start would need this many of the others. If the
-        // leavers are gone for good, it lacks them already, and the change is the cure.
+        // leavers are gone for good, it lacks them already, and the change is the cure. With three seats
+        // it always does.
         if staying.len() < cx.quorums.cold_start() {
-            if staying != serving || staying.len() < cx.quorums.majority() {
+            if staying.len() < cx.quorums.majority() {
                 return Err(MemberRefusal::NoMajority(staying));
             }
             if !is_forced {

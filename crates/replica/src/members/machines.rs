@@ -36,6 +36,8 @@ pub(crate) struct MachineClaims {
     renamed_since: Option<Founding>,
     /// See [`Machine::sealed`](crate::Machine::sealed).
     sealed: Option<Founding>,
+    /// Whether a plan has left the disk bound to no machine, although it must be before any runs on it.
+    is_unbound: bool,
     /// See [`MachineClaim::addresses`].
     addresses: u64,
     has_archive: bool,
@@ -99,6 +101,22 @@ impl MachineClaims {
             has_archive: !archive.buckets.is_empty(),
             ..Self::default()
         }
+    }
+
+    /// Takes note of the table that the superblock has for this incarnation, if it has one.
+    pub fn with_stored(mut self, table: Option<&Machines>) -> Self {
+        self.is_unbound = table.is_some_and(Machines::is_empty);
+        self
+    }
+
+    /// The table for the superblock. Until there is one, a member that serves binds its own disk, in the
+    /// write that first needs level 6. So no copy that is made after a raise or a founding is unbound.
+    pub fn to_store(cx: &Context, has_served: bool) -> Option<Machines> {
+        let mut table = cx.machines;
+        if table.is_empty() && has_served && cx.levels.recorded().required >= Level::V6 {
+            table.extend(cx.machine.map(|id| (cx.member, id)));
+        }
+        (!table.is_empty()).then_some(table)
     }
 
     /// Keeps a process's claim, learns from its table, and answers it if it is new.
@@ -298,6 +316,9 @@ impl MachineClaims {
             && sealed.generation() >= own.generation()
         {
             return Some(StopReason::Sealed(own));
+        }
+        if self.is_unbound && cx.machine.is_some() {
+            return Some(StopReason::Unbound);
         }
         if !self.is_in_use(cx) && cx.machines.is_empty() {
             return None;

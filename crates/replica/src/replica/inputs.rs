@@ -203,6 +203,7 @@ impl Replica {
             // `Self::receive` has already handled these.
             Body::Announce(_)
             | Body::Opening
+            | Body::Withdrawn
             | Body::Roster(_)
             | Body::Machine(_)
             | Body::Watermark(_)

@@ -157,6 +157,7 @@ impl Replica {
         let own = founding.filter(|&own| expected_founding.is_none_or(|it| it.admits(own)));
         let is_own = |it: &Machines| own.is_some_and(|own| own.incarnation == it.incarnation());
         let machines = state.critical.machines.filter(is_own);
+        let machine_claims = machine_claims.with_stored(machines.as_ref());
         let mut cx = Context {
             me,
             member,

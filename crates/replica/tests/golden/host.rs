@@ -218,6 +218,7 @@ pub fn found_anchor(disk: &Arc<MemoryDisk>, bucket: &Arc<MemoryBucket>) {
         start: Some(1),
         token: None,
         unsettled: Vec::new(),
+        sealed: Vec::new(),
         machines: Vec::new(),
         addresses: Vec::new(),
         anchors: vec![register.enrol(bucket.name(), true, 2).unwrap()],

@@ -109,7 +109,9 @@ impl Cluster {
             self.identify_stores();
         }
         let all = world.buckets.iter().chain(&world.anchor);
-        let faulty = Vec::from_iter(all.filter(|it| it.service().is_faulty()));
+        let is_faulty =
+            |it: &&Arc<SimulatedBucket>| it.has_garbled_record() || it.service().is_faulty();
+        let faulty = Vec::from_iter(all.filter(is_faulty));
         let mut levels = self.running().iter().map(|it| self.status(it.0).level);
         let has_spare = world.anchors().len() == 3 && levels.all(|it| it >= Level::V6);
         if faulty.len() <= usize::from(has_spare) {
@@ -157,6 +159,12 @@ impl Cluster {
 }
 
 impl SimulatedBucket {
+    /// Whether the anchor's last object was garbled as it was put. It stays so once the bucket behaves.
+    pub(super) fn has_garbled_record(&self) -> bool {
+        let last = self.keys(ANCHOR_KEYS).pop();
+        last.is_some_and(|it| self.service().garbled.contains(&it))
+    }
+
     /// Removes the last objects of the anchor if they were garbled as they were put, and so are no fence.
     fn remove_garbled_records(&self) {
         let garbled = std::mem::take(&mut self.service().garbled);

@@ -59,7 +59,7 @@ impl Cluster {
     }
 
     /// Fences the anchors for a plan. The operator declares lost each one that the plan does without,
-    /// and each whose objects have been harmed.
+    /// and each whose objects have been harmed or whose last record is damaged.
     pub fn fence(&mut self, plan: &Plan, sources: &Sources) -> Result<(), RestoreError> {
         if self.operator.skips_fence {
             return Ok(());
@@ -74,7 +74,9 @@ impl Cluster {
                 let mut given = sources.buckets.iter().chain(&sources.anchor);
                 let mut real = self.world.buckets.iter().chain(&self.world.anchor);
                 given.all(|it| it.name() != *url)
-                    || real.any(|it| it.name == **url && it.service().is_harmed)
+                    || real.any(|it| {
+                        it.name == **url && (it.has_garbled_record() || it.service().is_harmed)
+                    })
             };
             match urls.iter().filter(is_lost).find(|it| !sources.is_gone(it)) {
                 Some(url) => sources.gone.push(url.clone()),

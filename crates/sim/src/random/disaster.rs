@@ -254,7 +254,7 @@ impl Nemesis {
                 let bytes = survey.encode(0).expect("it has just been read");
                 *survey = Survey::decode(&bytes).expect("it has just been written");
             }
-            let mut plan = plan(cluster, &sources)?;
+            let mut plan = plan(cluster, &sources, crate::replicas(members.clone()))?;
             if let Err(error) = cluster.confirm(&mut plan, &sources) {
                 Guarantee::Live.broken(format_args!("the plan was not confirmed: {error}"));
             }
@@ -372,7 +372,7 @@ impl Nemesis {
 
 /// Makes a plan that keeps all that the archive has. Returns `None` if there is no ledger, or if the
 /// operator must restore from the archive instead.
-fn plan(cluster: &mut Cluster, sources: &Sources) -> Option<Plan> {
+fn plan(cluster: &mut Cluster, sources: &Sources, read: ReplicaSet) -> Option<Plan> {
     let world = &mut cluster.world;
     let archived = (0..world.buckets.len()).map(|nth| world.archived_blocks(nth));
     let archived = archived.max().unwrap_or(0) as u64;
@@ -383,9 +383,8 @@ fn plan(cluster: &mut Cluster, sources: &Sources) -> Option<Plan> {
         planned = Cluster::plan_in_place(sources, Some(branches[0].hash));
         let mut losses = planned.iter().flat_map(|it| &it.report().losses);
         let has_reason = losses.any(|it| it.kind == LossKind::Uncompared)
-            || !world
-                .those(|it| it.condition.old || it.has_old_lineage)
-                .is_empty();
+            || !world.those(|it| it.condition.old).is_empty()
+            || (world.those(|it| it.has_old_lineage).iter()).any(|it| read.contains(it));
         ensure!(
             has_reason || planned.is_err(),
             Guarantee::Live,

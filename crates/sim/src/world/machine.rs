@@ -374,6 +374,12 @@ impl World {
         }
     }
 
+    /// Whether some replica has started within this time, or is up and has yet to catch up.
+    pub(crate) fn has_read_a_disk_within(&self, time: Duration) -> bool {
+        let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
+        processes.any(|it| !it.caught_up || self.now.saturating_sub(it.started) < time)
+    }
+
     /// Starts a replica, unless it is up already.
     pub fn start(&mut self, me: ReplicaId) {
         if self.machine(me).is_up() {

@@ -454,6 +454,51 @@ fn a_cluster_that_was_recovered_without_the_anchors_fences_them_at_its_first_sta
     assert_eq!(record(&cluster).incarnation, plan.founding.incarnation);
 }
 
+/// Bug S122.
+#[test]
+fn a_cluster_that_has_lost_both_stores_and_kept_its_third_anchor_starts_after_a_recovery() {
+    let mut cluster = three();
+    let paid = cluster.commit(transfer(1, 2, 9));
+    (0..2).for_each(|nth| FAULTS[3](&cluster.crash(ALL).bucket(nth)));
+    let plan = recover_without_the_archive(&mut cluster);
+
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+    assert!(cluster.try_drop_anchor("sim://0"));
+    assert!(cluster.run_for(seconds(5)).try_drop_anchor("sim://1"));
+
+    cluster.open(&plan).assert_serves().assert_holds(paid);
+    cluster.run_for(seconds(10)).reboot(ALL).assert_serves();
+}
+
+#[test]
+fn a_sole_anchor_whose_last_record_is_damaged_takes_a_recovery_that_declares_it_gone() {
+    let mut cluster = with_anchors(1, Level::NEWEST);
+    let paid = cluster.commit(transfer(1, 2, 9));
+    FAULTS[4](&cluster.crash(ALL).bucket(0));
+    let trouble = cluster
+        .start(ALL)
+        .assert_waits(WaitKind::Store)
+        .status(A)
+        .trouble;
+    assert!(trouble.contains("has a damaged last record"), "{trouble}");
+    let mut sources = cluster.crash(ALL).recovery_sources(ALL).unwrap();
+    let mut plan = Cluster::plan_in_place(&sources, None).unwrap();
+    assert!(
+        cluster
+            .confirm_checked(&mut plan, &sources, |_| true)
+            .is_err()
+    );
+
+    sources.gone.push("sim://0".into());
+    let plan = cluster.recover_from(&sources, None);
+
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .assert_holds(paid);
+}
+
 /// Moves every member's files to another machine, with no trace in them of where they were.
 fn take_other_machines(cluster: &mut Cluster, by: i8) -> &mut Cluster {
     for member in ALL {

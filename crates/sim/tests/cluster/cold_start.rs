@@ -891,6 +891,52 @@ fn assert_halts_for_old_disks(cluster: &mut Cluster) {
     cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
 }
 
+/// Disks whose store has the log of a recovered cluster, which ends with its plan, as it did below
+/// level 4 if nothing was paid. That plan kept `payments` that the disks lack.
+fn beside_an_idle_recovered_cluster(payments: u64) -> Cluster {
+    let [mut cluster, mut later] = [(); 2].map(|()| stopped());
+    later.start(ALL).assert_serves().assert_archived();
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_archived()
+        .crash(ALL);
+    later.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    for _ in 0..payments {
+        later.assert_serves();
+    }
+    let plan = crate::recovery::recover_without_the_archive(later.crash(ALL));
+    later.start(ALL).run_for(seconds(2));
+    let log = &later.world.truth.committed()[..plan.head().blocks as usize];
+    let blocks = Vec::from_iter(log.iter().map(|it| it.block().clone()));
+    let (founding, geometry) = (plan.founding, cluster.world.setup.geometry);
+    let objects = cluster.bucket(0).objects.clone();
+    let archive =
+        mendlog_archive::Archive::new(objects, founding.ledger, founding.incarnation, geometry);
+    let identity = mendlog_archive::Identity::read(archive.bucket()).unwrap();
+    archive
+        .put_origin(mendlog_archive::Origin {
+            parent: None,
+            identity,
+        })
+        .unwrap();
+    archive.put_blocks(&blocks).unwrap();
+    cluster.bucket(0).service().is_harmed = true;
+    cluster
+}
+
+#[test]
+fn a_log_that_ends_with_its_plan_halts_only_disks_that_lack_what_it_kept() {
+    for (payments, wait) in [(0, None), (3, Some(WaitKind::OldDisks))] {
+        let mut cluster = beside_an_idle_recovered_cluster(payments);
+
+        let served = time_to_serve(&mut cluster, seconds(4));
+
+        assert_eq!(cluster.status(A).wait.map(|it| it.decision.kind), wait);
+        assert_eq!(served.is_some(), wait.is_none());
+    }
+}
+
 #[test]
 fn old_disks_halt_for_a_recovered_cluster_whose_origin_is_lost() {
     let mut later = stopped();

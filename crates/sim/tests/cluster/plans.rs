@@ -57,6 +57,26 @@ fn a_majority_of_seals_stands_for_the_operators_word() {
     (cluster.confirm_checked(&mut plan, &sources, |_| false)).unwrap();
 }
 
+/// Bug S142.
+#[test]
+fn a_later_plan_needs_no_word_for_a_cluster_that_an_earlier_one_found_sealed() {
+    for is_sealed in [true, false] {
+        let mut cluster = stopped(6, 1, false);
+        let sources = surveyed(cluster.seal(0..if is_sealed { 4 } else { 3 }));
+        let mut abandoned = restore_plan(&sources);
+        (cluster.confirm_checked(&mut abandoned, &sources, |_| !is_sealed)).unwrap();
+
+        let sources = cluster.restore_sources([]);
+        let mut plan = restore_plan(&sources);
+        let confirmed = cluster.confirm_checked(&mut plan, &sources, |it| it.0 != 0);
+
+        match is_sealed {
+            true => confirmed.unwrap(),
+            false => assert!(matches!(confirmed, Err(RestoreError::NotStopped(0, _)))),
+        }
+    }
+}
+
 #[test]
 fn only_as_many_sealed_disks_as_a_cold_start_needs_show_where_the_log_ended() {
     for (replicas, needed) in [(6, 4), (5, 4), (3, 3)] {

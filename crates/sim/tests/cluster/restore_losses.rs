@@ -2120,8 +2120,7 @@ fn a_restore_keeps_a_refusal_from_epochs_after_its_target() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged payment is in no store")]
-fn known_bug_k19_a_restore_from_the_archive_alone_has_every_acknowledged_payment() {
+fn a_restore_from_the_archive_alone_lacks_what_the_stores_lagged_and_says_that_it_may() {
     let mut cluster = with_bucket();
     cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
     let paid = cluster.commit(transfer(1, 2, 1));
@@ -2130,7 +2129,6 @@ fn known_bug_k19_a_restore_from_the_archive_alone_has_every_acknowledged_payment
 
     let (plan, _) = assess(&cluster, Target::End, &[]);
 
-    assert!(plan.report().may_lose_entries());
-    let is_kept = plan.kept.position >= paid.position;
-    assert!(is_kept, "an acknowledged payment is in no store");
+    assert!(plan.report().may_lose_entries() && plan.report().leaves_closed);
+    assert_eq!(plan.kept.position + 1, paid.position);
 }

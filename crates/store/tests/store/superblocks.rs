@@ -394,3 +394,26 @@ fn a_torn_write_never_mixes_two_long_versions_even_under_one_number() {
         }
     }
 }
+
+/// Bug S143.
+#[test]
+fn a_long_version_that_is_torn_between_sectors_is_told_from_damage() {
+    let disk = disk_after(&[]);
+    let write = |version: u8| {
+        let contents = long_contents(superblock::CONTENTS_SIZE + 1, version);
+        superblock::write(&disk, version.into(), &contents, Change::AppendOnly).unwrap();
+        disk.copy_of(EVEN[0])
+    };
+    let old = write(4);
+    write(6);
+
+    disk.tamper(EVEN[0], |it| it[..SECTOR].copy_from_slice(&old[..SECTOR]));
+    let reading = superblock::read(&disk);
+    assert_eq!(
+        (reading.damaged, reading.torn),
+        (vec![EVEN[0]], vec![EVEN[0]])
+    );
+
+    disk.tamper(EVEN[0], |it| it[100] ^= 1);
+    assert_eq!(superblock::read(&disk).torn, []);
+}

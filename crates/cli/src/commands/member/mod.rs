@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result {
 async fn add(args: Add) -> Result {
     let (member, address) = (u32::from(args.member.0), args.address);
     let session = Session::open(&args.cluster).await?;
-    add_standby(&session, member, &address).await?;
+    add_standby(&session, member, &address, None).await?;
     eprintln!(
         "Start member {member} on an empty directory, with --replica {member} --peer-address {address} and the --peers below."
     );
@@ -85,11 +85,13 @@ async fn add(args: Add) -> Result {
 }
 
 /// Adds a standby, or corrects the address of one that is not in touch.
-async fn add_standby(session: &Session, member: u32, address: &str) -> Result {
+async fn add_standby(session: &Session, member: u32, address: &str, leaver: Option<u32>) -> Result {
     let (_, status) = session.primary().await?;
     if let Some(other) = status
         .members
         .iter()
+        // A machine that is rebuilt in place has the address of the dead member that it replaces.
+        .filter(|it| it.in_touch || Some(it.member) != leaver)
         .find(|it| it.peer_address == address && it.member != member)
     {
         return Err(refused(format!(

@@ -178,13 +178,16 @@ async fn remove_if_silent(session: &Session, member: u32) -> Result {
 
 /// Adds the successors that are given with addresses, in order of their numbers.
 async fn add_successors(session: &Session, pairs: &[Pair]) -> Result {
-    let new = pairs
-        .iter()
-        .filter_map(|it| Some((it.members.successor, it.address.as_ref()?)));
-    for (member, address) in new.collect::<BTreeMap<_, _>>() {
+    let new = pairs.iter().filter_map(|it| {
+        Some((
+            it.members.successor,
+            (it.address.as_ref()?, it.members.leaver),
+        ))
+    });
+    for (member, (address, leaver)) in new.collect::<BTreeMap<_, _>>() {
         let (_, status) = session.primary().await?;
         if find(&status, member).is_none_or(|it| !it.in_touch) && !is_seated(&status, member) {
-            add_standby(session, member, address).await?;
+            add_standby(session, member, address, Some(leaver)).await?;
             eprintln!(
                 "Start member {member} on an empty directory, with --replica {member} --peer-address {address}."
             );

@@ -52,6 +52,8 @@ struct Process {
     boot: BootId,
     first_heard_at: Instant,
     last_heard_at: Instant,
+    /// Whether it has found its own disk to be a copy's, so that no wait need protect its log.
+    has_withdrawn: bool,
 }
 
 impl Candidacy {
@@ -88,7 +90,15 @@ impl Candidacy {
             boot,
             first_heard_at: known.map_or(cx.now, |it| it.first_heard_at),
             last_heard_at: cx.now,
+            has_withdrawn: known.is_some_and(|it| it.has_withdrawn),
         });
+    }
+
+    /// Notes that a peer's process is stopping because its disk is a copy's.
+    pub fn on_withdrawn(&mut self, from: ReplicaId, boot: BootId) {
+        if let Some(process) = &mut self.gossiping[from.index()] {
+            process.has_withdrawn |= process.boot == boot;
+        }
     }
 
     /// Keeps what a peer says of its log. Call it for forked peers too.
@@ -304,7 +314,9 @@ impl Candidacy {
         });
         let departed = |peer: ReplicaId| {
             let witness = wait?.witnesses.iter().find(|it| it.replica == peer)?;
-            Some(Witness {
+            let has_withdrawn = self.gossiping[peer.index()]
+                .is_some_and(|it| it.has_withdrawn && it.boot == witness.report.boot);
+            (!has_withdrawn).then(|| Witness {
                 part: Part::Departed,
                 ..witness.clone()
             })

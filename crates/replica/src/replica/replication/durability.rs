@@ -5,6 +5,7 @@ use mendlog_datadir::superblock::{Critical, State};
 use super::Replication;
 use crate::cluster::slow_disks::PendingWrites;
 use crate::context::Context;
+use crate::members::MachineClaims;
 use crate::replica::support::Support;
 
 impl Replication {
@@ -67,7 +68,7 @@ impl Replication {
                 .map(|(loss, _)| loss),
             membership: support.fencing.founder().membership(),
             roster: support.members.to_store(),
-            machines: Some(cx.machines).filter(|it| !it.is_empty()),
+            machines: MachineClaims::to_store(cx, support.fencing.has_served()),
             id_window: support.apply.formatted_id_window(),
         };
         State {

@@ -316,6 +316,7 @@ impl Replication {
     pub fn hear_witness(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
         match &message.body {
             Body::Gossip(_) => self.candidacy.on_gossip(cx, from, message.boot),
+            Body::Withdrawn => self.candidacy.on_withdrawn(from, message.boot),
             Body::Testimony(testimony) => self.candidacy.on_testimony(cx, from, testimony),
             _ => {}
         }

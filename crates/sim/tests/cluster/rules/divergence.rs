@@ -484,8 +484,7 @@ fn rule_17_a_forked_disk_that_has_pruned_stops_beside_running_replicas() {
 }
 
 #[test]
-#[should_panic(expected = "now down); start any replica that is down")]
-fn known_bug_s21_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned() {
+fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned() {
     let (mut cluster, x, staging) = pruned_fork();
 
     set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
@@ -516,6 +515,7 @@ fn rule_17_a_pruned_copy_never_leads_and_accepting_the_real_log_ends_the_wait() 
     forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL)
         .start(ALL)
         .run_for(seconds(10));
+    cluster.lose(Messages::of("withdrawn"));
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
     cluster.run_for(seconds(3)).accept_log();
 
@@ -709,7 +709,8 @@ fn rule_17_a_forked_disk_is_refused_whatever_either_side_has_done() {
 }
 
 #[test]
-fn rule_17_a_pruned_copy_that_a_candidate_has_doubted_is_left_out_only_by_the_operator() {
+fn rule_17_a_pruned_copy_that_a_candidate_has_doubted_is_left_out_only_at_its_own_word_or_the_operators()
+ {
     let (mut cluster, x, staging) = pruned_fork();
     set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
     forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL);
@@ -718,7 +719,8 @@ fn rule_17_a_pruned_copy_that_a_candidate_has_doubted_is_left_out_only_by_the_op
         .lose(Messages::of("pre-vote-ok").from([E]));
     assert_eq!(cluster.start(ALL).run_for(seconds(20)).leader(), None);
 
-    set_outage(cluster.heal(), None).run_until("E stops", |it| it.status(E).stopped.is_some());
+    cluster.heal().lose(Messages::of("withdrawn"));
+    set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
     cluster.accept_log().assert_served_by([A, B, C, D, F]);
     assert_not_overwritten(&cluster, E, &staging);
     cluster.stop([E]).assert_holds(x);

@@ -3,7 +3,7 @@
 use mendlog_base::{Level, ReplicaId};
 use mendlog_replica::MemberRefusal::{NoColdStart, NoMajority};
 use mendlog_replica::{Event, Lane, StopReason};
-use mendlog_sim::{Cluster, Messages, Setup, replacement, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, micros, replacement, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -179,6 +179,44 @@ fn the_raise_to_level_6_binds_every_member() {
     });
 }
 
+/// A cluster that has taken a payment at level 5, and whose replicas all offer level 6.
+fn ready_to_raise(replicas: u8) -> Cluster {
+    let mut cluster = Cluster::formatted(setup(replicas));
+    let all = cluster.all();
+    cluster
+        .install(all.clone(), Level::EVIDENCE)
+        .open_accounts();
+    for member in all {
+        cluster.install([member], Level::V6);
+        cluster.reboot([member]).assert_converges();
+    }
+    cluster.run_for(seconds(1));
+    cluster
+}
+
+/// Bug S141.
+#[test]
+fn a_copy_stops_however_soon_after_the_raise_it_was_made() {
+    for replicas in [1, 3, 6] {
+        for delay in [0, 100, 300, 1000, 3000] {
+            let mut cluster = ready_to_raise(replicas);
+            let raise = mendlog_ledger::Control::RaiseLevel(Level::V6);
+            let request = cluster.request_all([mendlog_ledger::Operation::Control(raise)]);
+            let primary = cluster.primary();
+            cluster.call(primary, mendlog_replica::Call::Write(request));
+            let deadline = cluster.world.now() + seconds(5);
+            while cluster.status(primary).level < Level::V6 {
+                assert!(cluster.run_for(micros(20)).world.now() < deadline);
+            }
+
+            copy(cluster.run_for(micros(delay)), [primary]).start([primary]);
+
+            assert!(has_stopped(&cluster, primary), "{replicas}, {delay}");
+            bring_back(&mut cluster, [primary]).assert_serves();
+        }
+    }
+}
+
 #[test]
 fn a_standby_is_bound_to_its_first_machine_and_stays_so_in_its_seat() {
     let mut cluster = bound(Setup {
@@ -220,11 +258,9 @@ fn a_dead_member_of_three_is_replaced_if_that_is_forced() {
         ..setup(3)
     });
     let paid = cluster.commit(transfer(1, 2, 100));
-    let serving = cluster
-        .add_standbys([3])
-        .propose(replacement([(C, 3)], true));
+    cluster.add_standbys([3]).crash([C]).run_for(seconds(1));
+    let serving = cluster.propose(replacement([(B, 3)], true));
     assert!(matches!(serving, Err(NoMajority(_))), "{serving:?}");
-    cluster.crash([C]).run_for(seconds(1));
     let unforced = cluster.propose(replacement([(C, 3)], false));
     assert!(matches!(unforced, Err(NoColdStart(_))), "{unforced:?}");
 
@@ -232,6 +268,25 @@ fn a_dead_member_of_three_is_replaced_if_that_is_forced() {
 
     cluster.run_until("the successor counts", |it| it.votes(3));
     cluster.crash([A]).assert_served_by([B, 3]);
+    cluster.crash([B, 3]).start([A, B, 3]).assert_holds(paid);
+}
+
+/// Bug S109.
+#[test]
+fn a_serving_member_of_three_is_replaced_if_that_is_forced() {
+    let mut cluster = bound(Setup {
+        spares: 1,
+        ..setup(3)
+    });
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.add_standbys([3]);
+    let unforced = cluster.propose(replacement([(C, 3)], false));
+    assert!(matches!(unforced, Err(NoColdStart(_))), "{unforced:?}");
+
+    cluster.change_members(replacement([(C, 3)], true));
+
+    cluster.run_until("the successor counts", |it| it.votes(3));
+    cluster.crash([A, C]).assert_served_by([B, 3]);
     cluster.crash([B, 3]).start([A, B, 3]).assert_holds(paid);
 }
 

@@ -1,0 +1,54 @@
+# The fault model: two histories for each assumption
+
+**The problem.** [The guarantees](../docs/guarantees.md#what-no-design-can-survive) list what no design can survive. That list is a tempting place to put a bug, and [one regression](bugs/S140.md) was put there.
+So a row may stay only with two histories that give the replicas or the plan the same bytes, settings and answers, where the promises require the first to go on. Each row below has one status: it is a limit, and no open bug.
+
+[One machine for each member](one-machine.md#what-nothing-can-tell-apart) has images and clusters with no founding files. [K14](bugs/K14.md) has a false `--gone`, and [K15](bugs/K15.md) two plans with no store in common.
+
+## Old disks that nothing remembers (K110)
+
+Five replicas have no founding files. Replicas 3 and 4 are killed, and the disks of 0 and 1 are snapshotted.
+
+| | Must serve | Loses a payment |
+|---|---|---|
+| Then | The power fails | Replicas 0, 1 and 2 acknowledge a payment, and stop before any upload. The snapshots are put back |
+| The start | Replicas 0, 1, 3 and 4, with 2 down | The same |
+
+The four disks, and the stores if there are any, have the same bytes. The first history is a power cut with one replica down, which must need no operator.
+
+| Could this tell them apart? | |
+|---|---|
+| A file off the data disk | Yes, and that is the watermark, which TLS always has and `--founding-file` gives. It lags a payment by up to a heartbeat and a write: a first version of the test stopped the backups within 40 ms of the answer, and lost the payment with founding files too. A snapshot of the whole machine takes it back. [It cannot be the default](known-by-addresses.md) without TLS |
+| A store | Yes, once the payment has reached it |
+| The files' birth times or inode numbers | Only for a rollback by `cp`. A volume's snapshot keeps both, and a lawful move of a data directory changes both |
+| A client that remembers the position | It could notice afterwards, but the replicas cannot ask it before they serve another |
+
+## A payment that reached no store (K19)
+
+| | Nothing is lost | A payment is lost |
+|---|---|---|
+| After the last upload | The ledger is idle | Four disks acknowledge a payment |
+| Then | Every disk is destroyed | The same |
+
+The stores have the same objects, and nothing else survives. The payment's bytes exist nowhere, so no restore can keep it. Only a store in the path of every answer would prevent that, and the guarantees promise that a running cluster never waits for one.
+The plan says in both histories that payments may be lost, and leaves the ledger closed until the banks have reconciled.
+
+## An anchor that is put back
+
+A stopped cluster has one anchor, of which a backup is taken. Its machines cannot be reached, so they are not sealed.
+
+| | Must serve | Makes a second ledger |
+|---|---|---|
+| Then | Nothing happens | The ledger is restored elsewhere with `--gone`, pays, and is stopped or cut off. The bucket is put back from the backup, at the same URL |
+| The start | The old machines start | The same |
+
+The old machines have the same disks, and read the same objects. With three anchors the same holds if one that has the fence is put back, another is silent, and the third missed the fence.
+
+Two things narrow it. Sealed machines stop whatever the anchors say. And a serving primary now gives its record to any anchor that has an older one, within seconds, where it used to wait for the daily record.
+So the second history needs the new cluster to be stopped or cut off from that anchor too.
+
+| Could this tell them apart? | |
+|---|---|
+| The objects' times of creation in the store | A restored backup may have new ones, but a volume's snapshot or a store's own rollback keeps them |
+| Each replica remembers the last record's number | The backup has that very record, since the old cluster wrote none after it |
+| A start needs all three anchors | It would close the case of three, but a start with a site and its store down must need no operator |
