@@ -26,6 +26,7 @@ use crate::config::{
     STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
+use crate::log::DiskLoad;
 
 /// The settings for look-ups of entries, in jobs. Each job has one read on the device at a time. They
 /// give way sooner than other work, so that a storm of status checks does not slow payments. The steps
@@ -229,9 +230,24 @@ impl Budget {
         self.strained_until.is_some()
     }
 
+    /// How much the log needs the disk. If commits have stopped, they may be waiting for a peer that
+    /// needs blocks from here.
+    pub fn disk_load(&self) -> DiskLoad {
+        match self.share {
+            None => DiskLoad::Idle,
+            Some(_) if self.is_strained() => DiskLoad::Strained,
+            Some(_) => DiskLoad::InUse,
+        }
+    }
+
     /// Whether entries come so fast that maintenance has no time to spare, even if it is ahead.
     pub fn is_load_heavy(&self) -> bool {
         self.applied.entries > HEAVY_LOAD_RATE
+    }
+
+    /// By how many blocks the log now grows in `time`.
+    pub fn log_blocks_in(&self, time: Duration) -> usize {
+        (self.committed.blocks * time.as_secs_f64()) as usize
     }
 
     /// The blocks a second for a task that must move `ratio` blocks for each that is added to the log.

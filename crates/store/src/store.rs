@@ -99,6 +99,8 @@ struct Shared {
     /// within seconds, and table leaves even faster under a load of statements. In a shared cache,
     /// either would evict the few directory blocks that every reader needs.
     log: Cache,
+    /// Its usual size, in blocks.
+    log_cache_blocks: usize,
     leaves: Cache,
     /// The cache for blocks that point to other blocks: tables' Merkle trees, and segments' block
     /// lists.
@@ -192,6 +194,7 @@ impl Store {
             ledger,
             geometry,
             log: Cache::new(cache_blocks - 2 * part),
+            log_cache_blocks: cache_blocks - 2 * part,
             leaves: Cache::new(part),
             directories: Cache::new(part),
             fresh_runs: Cache::new(0),
@@ -223,6 +226,14 @@ impl Store {
     /// Sets how many bytes of the newest index runs are kept in memory.
     pub fn keep_fresh_runs(&self, bytes: usize) {
         self.0.fresh_runs.resize(bytes / BLOCK_SIZE);
+    }
+
+    /// Enlarges the cache, if it must, so that a log block stays there until this many more have been
+    /// added. A store that has no cache gets none.
+    pub fn keep_recent_log(&self, blocks: usize) {
+        let usual = self.0.log_cache_blocks;
+        // A cache drops half of its blocks at once.
+        self.0.log.resize((2 * blocks).clamp(usual, 4 * usual));
     }
 
     /// Evicts the cached blocks of tables whose files have been removed. Otherwise those blocks

@@ -127,6 +127,12 @@ pub const MAX_BACKLOG_SAMPLES: usize = 256;
 /// starts within 1.3 s of the commit. That leaves time to keep the archive within 2 s of the log.
 pub const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
 
+/// With an archive, the cache keeps this much of the log's latest growth, so that uploads read nothing
+/// back from the disk. Up to about 250,000 entries a second, its usual size is enough for that.
+pub const UPLOAD_CACHE_TIME: Duration = Duration::from_secs(1);
+/// The most blocks that it keeps for that reason (48 MiB). They take up to twice as much memory.
+pub const MAX_UPLOAD_CACHE_BLOCKS: usize = 12_288;
+
 /// If the replica whose turn it is does not upload the log, the next one takes over. It waits at
 /// least this long, plus one gossip period, before doing so.
 pub const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);

@@ -308,10 +308,10 @@ impl Tuning {
     }
 
     /// The shortest time between two messages that forward writes to the primary, which limits how
-    /// many messages the primary receives. The interval adds little delay, because under load calls
-    /// already arrive in groups that are further apart than this.
-    pub fn forward_interval(&self) -> Duration {
-        self.linger / 6
+    /// many messages the primary receives. Where a write takes `latency` anyway, as between distant
+    /// sites, the interval is a twentieth of that, up to a millisecond by default.
+    pub fn forward_interval(&self, latency: Duration) -> Duration {
+        (latency / 20).clamp(self.linger / 6, self.linger * 2 / 3)
     }
 
     /// A forwarded write is sent again after this long without an answer, by which time the

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mendlog_base::{MemberId, ReplicaId};
+use mendlog_base::{Instant, MemberId, ReplicaId};
 use mendlog_ledger::{Caller, Credentials, Denials};
 use mendlog_store::NoteKind;
 
@@ -41,13 +41,30 @@ impl Replica {
 
     /// Like [`Self::call`], for a connection that was authenticated with these credentials.
     pub fn call_as(&mut self, now: Now, token: CallToken, call: Call, credentials: Credentials) {
+        self.call_all(now, [(token, credentials, call)]);
+    }
+
+    /// Like [`Self::call_as`], for calls that have come together.
+    pub fn call_all(
+        &mut self,
+        now: Now,
+        calls: impl IntoIterator<Item = (CallToken, Credentials, Call)>,
+    ) {
         self.tick(now);
-        if self.denials().covers(credentials) {
-            let denied = Rejection::Unavailable(Unavailability::Denied);
-            self.cx.effects.push(Effect::Reply(token, Err(denied)));
-        } else if let Some(call) = self.defer(token, call) {
-            self.dispatch(token, call, credentials);
+        for (token, credentials, call) in calls {
+            if self.denials().covers(credentials) {
+                let denied = Rejection::Unavailable(Unavailability::Denied);
+                self.cx.effects.push(Effect::Reply(token, Err(denied)));
+            } else if let Some(call) = self.defer(token, call) {
+                self.dispatch(token, call, credentials);
+            }
         }
+    }
+
+    /// A time until which the host may keep new calls, and so be woken less often. Calls are then
+    /// frequent, and writes would not be forwarded any sooner.
+    pub fn takes_calls_at(&self) -> Option<Instant> {
+        self.requests.next_forward().filter(|&at| at > self.cx.now)
     }
 
     /// The banks and certificates that the log denies, as far as this replica has applied it.

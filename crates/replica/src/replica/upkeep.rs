@@ -19,7 +19,7 @@ use crate::archive::{Archiver, Conditions, Discovery, Pruner, ReplicaContext};
 use crate::budget::{Budget, SweepMode};
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
-use crate::config::MAX_BLOCK_INDEX;
+use crate::config::{MAX_BLOCK_INDEX, MAX_UPLOAD_CACHE_BLOCKS, UPLOAD_CACHE_TIME};
 use crate::context::Context;
 use crate::fencing::Fencing;
 use crate::job::Finished;
@@ -147,6 +147,11 @@ impl Upkeep {
         let write_time = log.usual_write_time();
         self.budget
             .observe(cx, latency, write_time, applied, log.heard_commit(), mode);
+        if self.archiver.is_configured() {
+            let blocks = self.budget.log_blocks_in(UPLOAD_CACHE_TIME);
+            cx.store
+                .keep_recent_log(blocks.min(MAX_UPLOAD_CACHE_BLOCKS));
+        }
     }
 
     /// Tells the budget how many scans are running.
@@ -335,7 +340,7 @@ impl Upkeep {
         let epochs = apply.checkpoints().epochs();
         self.repairer.poll(cx, peers, primary, epochs, buckets);
         apply.poll_check(cx, &self.repairer);
-        self.block_server.poll(cx);
+        self.block_server.poll(cx, self.budget.disk_load());
     }
 
     /// Lets state transfer, maintenance, file deletion and the statement index use the budget.

@@ -171,6 +171,11 @@ impl Admission {
         }
     }
 
+    /// How long a small write takes when it meets no queue.
+    pub fn unloaded_latency(&self) -> Duration {
+        self.small.window.unloaded_latency()
+    }
+
     /// The sum of the two pools' limits on transfers in flight. Light banks may go somewhat beyond
     /// it.
     pub fn limit(&self, tuning: &Tuning) -> usize {

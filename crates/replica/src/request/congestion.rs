@@ -59,6 +59,11 @@ impl CongestionWindow {
             .unwrap_or(self.inherited.max(tuning.initial_window()))
     }
 
+    /// The path's latency without a queue.
+    pub fn unloaded_latency(&self) -> Duration {
+        self.unloaded
+    }
+
     /// Notes that transfers are being sent behind `in_flight` others.
     pub fn depart(&self, now: Instant, tuning: &Tuning, in_flight: usize) -> Departure {
         Departure {

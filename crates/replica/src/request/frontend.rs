@@ -18,6 +18,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_ledger::{Caller, Credentials, Denials, Request};
@@ -52,6 +53,8 @@ pub(crate) struct Frontend {
     /// The view whose primary the writes in flight were sent to.
     sent_in: Option<View>,
     forward_at: Instant,
+    /// Whether more calls will probably have come by then.
+    expects_calls: bool,
     resend_at: Instant,
     /// Refused writes that must be looked up, and have yet to ask for a read index.
     refused: Vec<(CallId, Request, Rejection)>,
@@ -112,6 +115,11 @@ impl Frontend {
     /// Whether no call is open.
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
+    }
+
+    /// When the next writes will be forwarded, if calls are so frequent that some will be waiting.
+    pub fn next_forward(&self) -> Option<Instant> {
+        self.expects_calls.then_some(self.forward_at)
     }
 
     /// The depth and recent delay of the admission queues, for metrics.
@@ -483,7 +491,10 @@ impl Frontend {
             cx.wake_by(self.admission.shed_at(&cx.tuning));
         }
         if !outgoing.is_empty() {
-            self.forward_at = cx.now + cx.tuning.forward_interval();
+            let interval = (cx.tuning).forward_interval(self.admission.unloaded_latency());
+            self.forward_at = cx.now + interval;
+            self.expects_calls =
+                outgoing.len() > 1 && interval >= 2 * cx.tuning.forward_interval(Duration::ZERO);
             let is_wanted = cx.members.primary_of(view) != cx.me;
             let upper_bound = is_wanted.then(|| read_clocks(cx)).flatten();
             send(cx, view, self.denials.revision(), upper_bound, outgoing);

@@ -28,6 +28,19 @@ use crate::message::{Blocks, Body, RequestBlocks};
 pub struct BlockServer {
     waiting: VecDeque<(ReplicaId, Request)>,
     running: usize,
+    /// How many of those jobs serve requests that are not urgent.
+    running_large: usize,
+}
+
+/// How much the log needs this replica's disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DiskLoad {
+    /// Nothing is being committed.
+    Idle,
+    /// Large requests take turns with other background work.
+    InUse,
+    /// Appends are slow, so large requests are also served one at a time.
+    Strained,
 }
 
 enum Request {
@@ -47,6 +60,7 @@ enum Request {
 pub struct Served {
     to: ReplicaId,
     reply: Body,
+    was_large: bool,
     /// Damage that was found while reading this replica's committed log.
     damage: Option<Damage>,
 }
@@ -112,18 +126,24 @@ impl BlockServer {
         );
     }
 
-    /// Starts a job for each waiting request, until [`MAX_SERVE_JOBS`] are running.
-    pub fn poll(&mut self, cx: &mut Context) {
+    /// Starts a job for each waiting request, until [`MAX_SERVE_JOBS`] are running. Large requests give
+    /// way to the disk's other work, so that a peer that is catching up does not slow the quorum.
+    pub fn poll(&mut self, cx: &mut Context, disk: DiskLoad) {
         while self.running < MAX_SERVE_JOBS
-            && let Some((to, request)) = self.waiting.pop_front()
+            && let Some((to, request)) = self.waiting.pop_front_if(|(_, request)| {
+                request.is_urgent() || disk != DiskLoad::Strained || self.running_large == 0
+            })
         {
             self.running += 1;
+            let is_large = !request.is_urgent();
+            self.running_large += usize::from(is_large);
             let lane = if request.is_urgent() {
                 Lane::Read
             } else {
                 Lane::Background
             };
-            cx.run(lane, "serve", move |store| {
+            let yields = is_large && disk != DiskLoad::Idle;
+            cx.run_yielding(lane, "serve", yields, move |store| {
                 Finished::Served(Payload::new(request.serve(store, to)))
             });
         }
@@ -132,6 +152,7 @@ impl BlockServer {
     /// Sends a response. Returns any damage that was found, for the caller to have repaired.
     pub fn on_served(&mut self, cx: &mut Context, served: Served) -> Option<Damage> {
         self.running -= 1;
+        self.running_large -= usize::from(served.was_large);
         cx.send(served.to, served.reply);
         served.damage
     }
@@ -156,10 +177,12 @@ impl Request {
     }
 
     fn serve(self, store: &Store, to: ReplicaId) -> Served {
+        let was_large = !self.is_urgent();
         match self {
             Self::Blocks(request) => Served {
                 to,
                 reply: Body::Blocks(response(store, &request)),
+                was_large,
                 damage: None,
             },
             Self::Log {
@@ -181,6 +204,7 @@ impl Request {
                         from: range.start,
                         batches,
                     },
+                    was_large,
                     damage: damage.filter(is_ours),
                 }
             }

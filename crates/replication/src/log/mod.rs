@@ -34,7 +34,7 @@ use mendlog_datadir::walk::{Walked, last_block, walk_durably};
 use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
-pub use block_server::BlockServer;
+pub use block_server::{BlockServer, DiskLoad};
 pub use commit_record::CommitRecorder;
 pub use fetch::{Fetch, FetchResult};
 pub use overflow::Overflow;

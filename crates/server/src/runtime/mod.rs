@@ -98,12 +98,12 @@ impl Driver {
         loop {
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
-            for (token, credentials, call) in calls.drain(..) {
-                self.replica.call_as(now, token, call, credentials);
+            if !calls.is_empty() {
+                self.replica.call_all(now, calls.drain(..));
+                calls.shrink_to(BUFFERED_CALLS);
             }
-            calls.shrink_to(BUFFERED_CALLS);
 
-            let deadline = self.replica.poll(now, &mut effects);
+            let mut deadline = self.replica.poll(now, &mut effects);
             self.links.follow(
                 self.replica.contacts(),
                 self.replica.roster(),
@@ -129,8 +129,10 @@ impl Driver {
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
             }
+            let takes_calls_at = self.replica.takes_calls_at();
+            deadline = deadline.min(takes_calls_at.unwrap_or(deadline));
             let wait = deadline.max(now.instant) - now.instant;
-            let defers_calls = wait <= MAX_CALL_DELAY;
+            let defers_calls = takes_calls_at.is_some() || wait <= MAX_CALL_DELAY;
             if wait.is_zero() || !self.inline_jobs.is_empty() || self.inbox.is_ready(defers_calls) {
                 // Yield even when input is waiting, so that the peer links on this thread can send
                 // and receive.

@@ -7,7 +7,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{ReplicaId, View};
+use mendlog_base::{Instant, ReplicaId, View};
 use mendlog_ledger::{Denials, Request};
 use mendlog_store::NoteKind;
 use mendlog_vsr::Node;
@@ -79,6 +79,11 @@ impl Requests {
     /// Whether no call is waiting here.
     pub fn is_empty(&self) -> bool {
         self.frontend.is_empty()
+    }
+
+    /// See [`Frontend::next_forward`].
+    pub fn next_forward(&self) -> Option<Instant> {
+        self.frontend.next_forward()
     }
 
     /// Whether this replica is a primary with more requests than it can sequence.
