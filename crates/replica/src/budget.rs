@@ -22,8 +22,8 @@ use crate::Event;
 use crate::aimd::{Aimd, AimdConfig};
 use crate::config::{
     ARCHIVE_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS, MIN_ARCHIVE_RATE,
-    MIN_MAINTENANCE_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE, STRAIN_MEMORY, STRAINED_SWEEP_RATE,
-    STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
+    MIN_MAINTENANCE_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE, MIN_YIELDING_RATE, STRAIN_MEMORY,
+    STRAINED_SWEEP_RATE, STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
 use crate::log::DiskLoad;
@@ -262,7 +262,11 @@ impl Budget {
         };
         let load = log.entries / HEAVY_LOAD_RATE;
         let rate = ratio * log.blocks * (1.0 + load * load * load);
-        Some(rate.max(MIN_MAINTENANCE_RATE / BLOCK_SIZE as f64))
+        let least = match kind {
+            MaintenanceKind::Compaction if self.is_strained() => MIN_YIELDING_RATE,
+            _ => MIN_MAINTENANCE_RATE,
+        };
+        Some(rate.max(least / BLOCK_SIZE as f64))
     }
 
     /// The fraction of their full speed that scans are allowed.

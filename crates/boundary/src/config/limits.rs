@@ -460,6 +460,8 @@ pub const MAX_SCAN_JOBS: usize = 8;
 pub const DEFAULT_MAINTENANCE_RATIO: f64 = 1.0;
 /// The lowest rate of each maintenance task, in bytes a second.
 pub const MIN_MAINTENANCE_RATE: f64 = 6.0 * MB;
+/// The same for a compaction on a strained disk.
+pub const MIN_YIELDING_RATE: f64 = 1.0 * MB;
 /// A disk is strained if appends to the log usually take longer than this. A commit waits for about
 /// three such writes on the slowest disk of its quorum.
 pub const STRAINED_WRITE_TIME: Duration = Duration::from_millis(3);
