@@ -94,6 +94,12 @@ impl Limit {
         Self::ALL.into_iter().find(|&limit| limit as u8 == number)
     }
 
+    /// A bit for the limit. Two limits that shared one would only be slower to look up.
+    #[inline(always)]
+    fn bit(self) -> u32 {
+        1 << (self as u8 % 16 + self as u8 / 128 * 16)
+    }
+
     /// Whether the limit has no effect at `level`, and can no longer be set.
     pub fn is_retired_at(self, level: Level) -> bool {
         self == Self::IdWithDate && level >= Level::V6
@@ -104,6 +110,7 @@ impl Limit {
     /// Every limit except the rate limits affects the outcomes of log entries. Changing such a
     /// limit's built-in value would make an existing log replay differently, so it needs a new
     /// level.
+    #[inline]
     pub const fn built_in(self) -> u64 {
         match self {
             // With this limit, a bank that opens 48,000 holds a second can keep each open for 40 s.
@@ -142,12 +149,23 @@ impl Limit {
 
 /// The limits that the operator has set.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Limits(BTreeMap<(Option<BankId>, Limit), u64>);
+pub struct Limits {
+    settings: BTreeMap<(Option<BankId>, Limit), u64>,
+    /// The [bit](Limit::bit) of each limit that has a setting. Every hold asks for several that seldom do.
+    kinds: u32,
+}
 
 impl Limits {
     /// Returns the limit that applies to `bank`, or the cluster-wide default if `bank` is `None`.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, bank: Option<BankId>, limit: Limit) -> u64 {
+        match self.kinds & limit.bit() {
+            0 => limit.built_in(),
+            _ => self.search(bank, limit),
+        }
+    }
+
+    fn search(&self, bank: Option<BankId>, limit: Limit) -> u64 {
         self.setting(bank, limit)
             .or_else(|| {
                 self.setting(None, limit)
@@ -175,7 +193,10 @@ impl Limits {
     /// Unlike [`Self::get`], this does not fall back to another value.
     #[inline]
     pub fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
-        self.0.get(&(bank, limit)).copied()
+        if self.kinds & limit.bit() == 0 {
+            return None;
+        }
+        self.settings.get(&(bank, limit)).copied()
     }
 
     /// How long after a payment it can be returned.
@@ -187,23 +208,33 @@ impl Limits {
     /// Iterates over the settings, each as the [`SetLimit`] that would recreate it. The defaults
     /// come first, and then each bank's settings in order of bank.
     pub fn settings(&self) -> impl ExactSizeIterator<Item = SetLimit> {
-        self.0.iter().map(|(&(bank, limit), &value)| SetLimit {
-            bank,
-            limit,
-            value: Some(value),
-        })
+        self.settings
+            .iter()
+            .map(|(&(bank, limit), &value)| SetLimit {
+                bank,
+                limit,
+                value: Some(value),
+            })
     }
 
     /// Removes the settings of the limits that `level` has retired.
     pub(crate) fn retire(&mut self, level: Level) {
-        self.0.retain(|&(_, limit), _| !limit.is_retired_at(level));
+        self.settings
+            .retain(|&(_, limit), _| !limit.is_retired_at(level));
+        self.list_kinds();
     }
 
     /// Applies one change.
     pub fn set(&mut self, SetLimit { bank, limit, value }: SetLimit) {
-        match value {
-            Some(value) => self.0.insert((bank, limit), value),
-            None => self.0.remove(&(bank, limit)),
-        };
+        if let Some(value) = value {
+            self.settings.insert((bank, limit), value);
+            self.kinds |= limit.bit();
+        } else if self.settings.remove(&(bank, limit)).is_some() {
+            self.list_kinds();
+        }
+    }
+
+    fn list_kinds(&mut self) {
+        self.kinds = (self.settings.keys()).fold(0, |kinds, key| kinds | key.1.bit());
     }
 }

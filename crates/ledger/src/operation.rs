@@ -47,6 +47,7 @@ pub struct AccountStatus {
 }
 
 impl AccountStatus {
+    #[inline(always)]
     pub(crate) fn to_bits(self) -> u8 {
         u8::from(self.debits_frozen)
             | u8::from(self.credits_frozen) << 1

@@ -191,6 +191,7 @@ impl Decoded {
     }
 
     /// How many of the batch's entries come before `position`.
+    #[inline]
     pub fn offset(&self, position: Position) -> usize {
         (position - self.batch.stamp().first) as usize
     }

@@ -57,11 +57,13 @@ impl Batch {
     }
 
     /// Returns the batch's first position, view and time.
+    #[inline]
     pub fn stamp(&self) -> Stamp {
         self.0[0].stamp()
     }
 
     /// Returns the head of a log that ends with this batch.
+    #[inline]
     pub fn head(&self) -> Head {
         self.last_block().head()
     }

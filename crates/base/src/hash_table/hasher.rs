@@ -32,7 +32,7 @@ impl<const N: usize> Hasher<N> {
     }
 
     /// Hashes a key.
-    #[inline]
+    #[inline(always)]
     pub fn tag(&self, key: [u64; N]) -> Tag {
         let products = self
             .factors

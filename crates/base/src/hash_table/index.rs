@@ -111,7 +111,7 @@ impl Index {
     }
 
     /// Adds a slot under `tag`, splitting its page first if the page has reached its capacity.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         loop {
             let page = self.page_of(tag);
@@ -128,7 +128,7 @@ impl Index {
     }
 
     /// Removes a slot, which must have been inserted under `tag`.
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
         if !self.overflow.is_empty() && self.overflow.remove(&(tag, slot)) {
             return;
@@ -254,7 +254,7 @@ impl Page {
         None
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, tag: Tag, slot: Slot) {
         for at in probe(tag) {
             let bucket = &mut self.0[at];
@@ -269,7 +269,7 @@ impl Page {
         unreachable!("a page splits before it is full");
     }
 
-    #[inline]
+    #[inline(always)]
     fn remove(&mut self, tag: Tag, slot: Slot) {
         let (found, lane) = self
             .find(tag, |other| other == slot)

@@ -3,6 +3,7 @@
 mod firm;
 mod lists;
 mod lookahead;
+mod request;
 mod review;
 mod rules;
 mod scheme;
@@ -30,13 +31,12 @@ use crate::banks::Banks;
 use crate::expiry::{ExpiryCursor, QueueId};
 use crate::holds::{Hold, Holds};
 use crate::id_use::IdUse;
-use crate::id_use::NewIds;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
-    AccountHead, AccountId, AccountIndex, Approvals, BankId, Caller, Control, Denials, Limits,
-    Members, Operation, Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference,
-    Restores, Transfer, TransferId, TransferKind, WindowState,
+    AccountHead, AccountId, AccountIndex, Approvals, BankId, Caller, Denials, Limits, Members,
+    Operation, Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference, Restores,
+    Transfer, TransferId, TransferKind, WindowState,
 };
 
 /// How many overdue holds are read together, so that their cache misses overlap.
@@ -135,9 +135,9 @@ impl Ledger {
     ///
     /// `taken` has one flag for each operation. For a transfer, true means that an earlier entry
     /// from the same caller, in this request or another, already uses the transfer's ID. For
-    /// [`Control::MoveHorizon`], true means that the older history is still needed, so the control
+    /// [`Control::MoveHorizon`](crate::Control::MoveHorizon), true means that the older history is still needed, so the control
     /// is refused. For a control of the stores, it means that the [`StoreSet`](crate::StoreSet) has
-    /// refused it, and for one that [needs approval](Control::needs_approval), that it has none. Other
+    /// refused it, and for one that [needs approval](crate::Control::needs_approval), that it has none. Other
     /// operations ignore the flag.
     pub fn apply(
         &mut self,
@@ -159,121 +159,6 @@ impl Ledger {
             position: first,
         };
         self.apply_from(batch, 0, first, taken, |it| out.push(it.posting));
-    }
-
-    /// Like [`Self::apply`], for a request whose operations begin at index `start` of a larger
-    /// batch. Each operation's result is passed to `emit`, in order.
-    #[inline]
-    pub fn apply_from(
-        &mut self,
-        batch: &mut Lookahead,
-        start: usize,
-        first: EntryContext,
-        taken: &[bool],
-        mut emit: impl FnMut(Applied),
-    ) {
-        assert!(
-            first.position > self.applied,
-            "position {} was applied after position {}",
-            first.position,
-            self.applied
-        );
-        let operations = &batch.prepared.operations[start..][..taken.len()];
-        let originals = &batch.prepared.originals;
-        self.returns.forget_old(first.time, &self.limits);
-        while let Some(limit) = self.holds.begin_request(first.position, operations.len()) {
-            self.queue_holds_before(limit);
-        }
-        self.copy_changes_if_due();
-        let mut ids = NewIds::default();
-        let unused = self.unused_ids(first.caller, operations, first.time);
-        let is_duplicate = taken;
-        let with_unused = unused.added_to(taken);
-        let taken = with_unused.as_deref().unwrap_or(taken);
-        // The postings of a chain that has run, and whose results have yet to be emitted.
-        let mut chain = Vec::new().into_iter();
-        for (nth, operation) in operations.iter().enumerate() {
-            let position = first.position + nth as u64;
-            let context = EntryContext { position, ..first };
-            batch.reach(self, start + nth + 1);
-            let mut posting = match operation {
-                Prepared::Transfer(transfer) if !transfer.linked && chain.len() == 0 => {
-                    let hold_hint = batch.hold_hint(start + nth);
-                    self.run_unlinked(context, transfer, originals, taken[nth], hold_hint)
-                }
-                Prepared::Transfer(_) => {
-                    if chain.len() == 0 {
-                        let links = operations[nth..]
-                            .chunk_by(are_linked)
-                            .next()
-                            .unwrap_or_default();
-                        batch.reach(self, start + nth + links.len());
-                        chain = self
-                            .run_chain(context, links, originals, &taken[nth..])
-                            .into_iter();
-                    }
-                    chain.next().expect("each link has a posting")
-                }
-                Prepared::Account(account) => {
-                    outcome_of(self.open_account(first.caller, *account)).into()
-                }
-                Prepared::Proposed => Outcome::Proposed.into(),
-                &Prepared::Control(index) => match batch.prepared.controls[index] {
-                    Control::MoveHorizon(_)
-                    | Control::RecordStore(_)
-                    | Control::DropStore { .. }
-                        if taken[nth] =>
-                    {
-                        Outcome::NotPermitted.into()
-                    }
-                    control if taken[nth] && control.needs_approval() => {
-                        Outcome::NeedsApproval.into()
-                    }
-                    control => self.run_control(context, control).into(),
-                },
-            };
-            if let Prepared::Transfer(transfer) = operation {
-                if taken[nth] && !is_duplicate[nth] {
-                    posting.outcome = unused.refusal(nth).expect("that is why it was stopped");
-                }
-                posting.keeps_id = self.note_id(
-                    transfer,
-                    first,
-                    posting.outcome,
-                    unused.is_at_limit,
-                    &mut ids,
-                );
-            }
-            let owners = self.owners(operation, &posting);
-            emit(Applied {
-                position,
-                operation,
-                posting,
-                owners,
-            });
-        }
-        self.note_request_ids(first, operations, ids);
-        self.applied = Position(first.position.0 - 1) + operations.len() as u64;
-    }
-
-    /// See [`Applied::owners`].
-    #[inline(always)]
-    fn owners(&self, operation: &Prepared, posting: &Posting) -> [Option<BankId>; 2] {
-        if let Some((debit, credit)) = posting.debit.zip(posting.credit) {
-            return [Some(debit.bank), Some(credit.bank)];
-        }
-        let owner = |id, hint| {
-            let slot = self.accounts.find_at(id, hint)?;
-            Some(self.accounts.records[slot].account.bank)
-        };
-        match operation {
-            Prepared::Transfer(it) => [owner(it.debit, it.hints[0]), owner(it.credit, it.hints[1])],
-            Prepared::Account(it) => [
-                owner(it.id, self.accounts.records.len().wrapping_sub(1)),
-                None,
-            ],
-            Prepared::Control(_) | Prepared::Proposed => [None; 2],
-        }
     }
 
     /// Returns a handle with which other threads can find accounts' slots.

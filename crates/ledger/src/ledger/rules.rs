@@ -369,10 +369,12 @@ impl Ledger {
         )?;
 
         let moves = kind.moves_money();
-        let closed = kind
-            .closes_hold()
-            .then(|| self.hold_to_close(context, kind, transfer.hold, debit, credit, hold_hint))
-            .transpose()?;
+        let closed = match kind.closes_hold() {
+            true => {
+                Some(self.hold_to_close(context, kind, transfer.hold, debit, credit, hold_hint)?)
+            }
+            false => None,
+        };
         if let Some(hold) = closed.map(|slot| self.holds.in_slot(slot)) {
             if hold.is_firm {
                 hold.check_answer(context.caller, transfer)?;

@@ -256,6 +256,21 @@ impl Ledger {
         payer: &Record,
         payee: &Record,
     ) -> Result<(), Outcome> {
+        let statuses = payer.status.to_bits() | payee.status.to_bits();
+        let is_suspended = |record: &Record| self.banks.row(record.row).is_suspended;
+        if statuses == 0 && !is_suspended(payer) && !is_suspended(payee) {
+            return Ok(());
+        }
+        self.check_standings(caller, payer, payee)
+    }
+
+    #[cold]
+    fn check_standings(
+        &self,
+        caller: Caller,
+        payer: &Record,
+        payee: &Record,
+    ) -> Result<(), Outcome> {
         let block = |record: &Record, is_frozen: bool| {
             let refusal = if record.status.closed {
                 Outcome::AccountClosed

@@ -25,7 +25,6 @@ use mendlog_state::{
 };
 use mendlog_store::{BLOCK_SIZE, Batch, FileName, Geometry, LedgerId, MemoryDisk, Store};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 
 use self::traffic::{EXPIRY_DELAY, Settings, Traffic};
 
@@ -200,10 +199,9 @@ impl Bench {
     }
 
     fn timed<T>(&self, stage: &str, act: impl FnOnce() -> T) -> T {
-        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-        let start = used();
+        let start = thread_time();
         let result = act();
-        let time = used() - start;
+        let time = thread_time() - start;
         *self.times.lock().entry(stage.to_owned()).or_default() += time;
         result
     }
@@ -243,6 +241,17 @@ impl Answers {
         bytes.extend(holds.flat_map(|it| it.0.to_le_bytes()));
         self.digest.update(&bytes);
     }
+}
+
+/// The processor time that this thread has used. Valgrind cannot run rustix's way of reading it.
+fn thread_time() -> Duration {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: The call writes only to `time`.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Starts a thread that a profile names by its job and the phase.

@@ -395,9 +395,14 @@ impl Writer {
                     continue;
                 }
             }
-            ledger.apply_from(batch, group.operations.start, first, taken, |applied| {
-                results.add(applied)
-            });
+            ledger.apply_from(
+                batch,
+                group.operations.start,
+                first,
+                taken,
+                #[inline(always)]
+                |applied| results.add(applied),
+            );
             spend_names(ledger, &mut results);
             let records = &mut results.records[offset..];
             search_result
