@@ -30,24 +30,25 @@ impl AccountIndex {
     /// Notes in each transfer where its accounts are. This never blocks: while an account is being
     /// added, it leaves some transfers' accounts for the ledger to find.
     pub fn find_slots(&self, batch: &mut PreparedBatch) {
+        let mut tags = [[0; 2]; PREFETCH_COUNT];
+        let mut slots = [Slot::MAX; 2 * PREFETCH_COUNT];
         for operations in batch.operations.chunks_mut(PREFETCH_COUNT) {
+            if operations.iter().all(|it| it.as_transfer().is_none()) {
+                continue;
+            }
             let Ok(index) = self.0.index.try_read() else {
                 continue;
             };
-            let mut tags = [[0; 2]; PREFETCH_COUNT];
-            Burst::of(|burst| {
-                for (operation, tags) in operations.iter().zip(&mut tags) {
-                    if let Prepared::Transfer(transfer) = operation {
-                        *tags = [self.tag(transfer.debit), self.tag(transfer.credit)];
-                        index.prefetch(tags[0], burst);
-                        index.prefetch(tags[1], burst);
-                    }
-                }
-            });
-            for (operation, &[debit, credit]) in operations.iter_mut().zip(&tags) {
+            let tags = &mut tags[..operations.len()];
+            for (operation, tags) in operations.iter().zip(&mut *tags) {
                 if let Prepared::Transfer(transfer) = operation {
-                    transfer.hints[0] = index.find(debit, |_| true).unwrap_or(Slot::MAX);
-                    transfer.hints[1] = index.find(credit, |_| true).unwrap_or(Slot::MAX);
+                    *tags = [self.tag(transfer.debit), self.tag(transfer.credit)];
+                }
+            }
+            index.find_each(tags.as_flattened(), &mut slots);
+            for (operation, &hints) in operations.iter_mut().zip(slots.as_chunks().0) {
+                if let Prepared::Transfer(transfer) = operation {
+                    transfer.hints = hints;
                 }
             }
         }

@@ -93,7 +93,7 @@ impl Balances {
     /// in the statement, which links to the account's previous transfer.
     #[inline]
     pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> StatementLink {
-        let previous = self.newest.unpack();
+        let previous = self.newest;
         self.newest = PackedLink::of(Some(Link { position, side }));
         self.count += 1;
         StatementLink {

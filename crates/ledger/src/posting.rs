@@ -29,7 +29,7 @@ pub struct Link {
 }
 
 /// An `Option<Link>` in one word: twice the position, plus 1 on the credit side. `None` is 0.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PackedLink(pub u64);
 
 impl PackedLink {
@@ -65,8 +65,8 @@ impl PackedLink {
 /// A transfer's place in one account's statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StatementLink {
-    /// The account's previous transfer, or `None` if this is its first.
-    pub previous: Option<Link>,
+    /// The account's previous transfer, unless this is its first.
+    pub previous: PackedLink,
     /// How many accepted transfers have named the account, this one included.
     pub ordinal: u64,
     /// The bank that owns the account. The transfer appears in this bank's feed.

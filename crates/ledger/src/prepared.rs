@@ -63,7 +63,7 @@ pub struct PreparedTransfer {
     pub credit: AccountId,
     /// See [`Transfer::amount`].
     pub amount: u64,
-    pub(crate) created_at: Option<NonZeroU64>,
+    created_at: Option<NonZeroU64>,
     /// Where the debit and credit accounts probably are. The ledger searches again if a slot has
     /// another account, so a hint affects only speed, however old or wrong it is.
     pub(crate) hints: [Slot; 2],

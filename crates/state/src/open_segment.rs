@@ -528,10 +528,10 @@ mod tests {
             );
             (0..ENTRIES).for_each(|_| _ = batch.push(&[&[2]]));
             let link = |position, side| StatementLink {
-                previous: Some(Link {
+                previous: mendlog_ledger::PackedLink::of(Some(Link {
                     position: Position(position),
                     side,
-                }),
+                })),
                 ordinal: 1,
                 bank: BankId(1),
                 balance: 0,

@@ -38,7 +38,7 @@ impl OutcomeRecord {
     /// Packs the result of applying an entry.
     #[inline(always)]
     pub fn of(posting: &Posting) -> Self {
-        let link = |link: Option<StatementLink>| PackedLink::of(link.and_then(|it| it.previous));
+        let link = |link: Option<StatementLink>| link.map_or(PackedLink(0), |it| it.previous);
         let links = [posting.debit, posting.credit].map(link);
         let accepted = Self::accepted(links);
         match posting.outcome {
@@ -136,7 +136,7 @@ mod tests {
         });
         let link = |previous| {
             Some(StatementLink {
-                previous,
+                previous: PackedLink::of(previous),
                 ordinal: 1,
                 bank: BankId(1),
                 balance: 0,

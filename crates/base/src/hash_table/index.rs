@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 pub use self::builder::IndexBuilder;
 use super::{Pages, Slab, Slot, Tag};
-use crate::memory::{Burst, Line};
+use crate::memory::{Burst, Line, prefetch};
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -99,10 +99,32 @@ impl Index {
     /// Returns the first slot with this tag in that bucket, or else `Slot::MAX`. It takes no branch.
     #[inline(always)]
     pub fn find_at_home(&self, tag: Tag) -> Slot {
-        let bucket = self.home_bucket(tag);
-        let lanes = bucket.lanes_with(tag);
-        let lane = (lanes | 1 << (BUCKET_SIZE - 1)).trailing_zeros() as usize;
-        std::hint::select_unpredictable(lanes != 0, bucket.slots[lane], Slot::MAX)
+        self.home_bucket(tag).first_with(tag)
+    }
+
+    /// Finds the first slot with each tag, or else `Slot::MAX`. The cache misses of all the searches overlap.
+    #[inline]
+    pub fn find_each<const N: usize>(&self, tags: &[Tag], slots: &mut [Slot; N]) {
+        let mut buckets = [self.home_bucket(0); N];
+        let buckets = &mut buckets[..tags.len()];
+        for (bucket, &tag) in buckets.iter_mut().zip(tags) {
+            *bucket = self.home_bucket(tag);
+        }
+        buckets.iter().for_each(|&bucket| prefetch(bucket));
+        // A few tags have overflowed. They are listed without a branch, and looked for again.
+        let mut missed = [0; N];
+        let mut count = 0;
+        for (nth, (bucket, &tag)) in buckets.iter().zip(tags).enumerate() {
+            slots[nth] = bucket.first_with(tag);
+            missed[count % N] = nth;
+            count += usize::from(slots[nth] == Slot::MAX);
+        }
+        for &nth in &missed[..count] {
+            Line::of(std::ptr::from_ref(buckets[nth]).wrapping_add(1)).fetch();
+        }
+        for &nth in &missed[..count] {
+            slots[nth] = self.find(tags[nth], |_| true).unwrap_or(Slot::MAX);
+        }
     }
 
     #[inline(always)]
@@ -204,6 +226,14 @@ struct Bucket {
 const _: () = assert!(size_of::<Bucket>() == 64);
 
 impl Bucket {
+    /// The first slot with this tag, or else `Slot::MAX`.
+    #[inline(always)]
+    fn first_with(&self, tag: Tag) -> Slot {
+        let lanes = self.lanes_with(tag);
+        let lane = (lanes | 1 << (BUCKET_SIZE - 1)).trailing_zeros() as usize;
+        std::hint::select_unpredictable(lanes != 0, self.slots[lane], Slot::MAX)
+    }
+
     /// A bit for each lane that holds `tag`.
     #[inline(always)]
     fn lanes_with(&self, tag: Tag) -> u32 {

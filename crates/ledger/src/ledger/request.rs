@@ -5,6 +5,8 @@
 
 use mendlog_base::Position;
 
+use super::rules::Attempt;
+use super::transfer_ids::Dating;
 use super::{Applied, EntryContext, Lookahead, UnusedIds, are_linked, outcome_of};
 use crate::id_use::NewIds;
 use crate::prepared::Kind;
@@ -73,8 +75,7 @@ impl Ledger {
         let mut nth = 0;
         while let Some(operation) = operations.get(nth) {
             let Prepared::Transfer(transfer) = operation else {
-                self.run_other(run, nth, operation);
-                nth += 1;
+                nth = self.run_other(run, nth, operation);
                 continue;
             };
             nth = match transfer.kind {
@@ -83,6 +84,7 @@ impl Ledger {
                 Kind::Hold => self.run_alike(run, nth, operations, |_| Kind::Hold),
                 Kind::FirmHold => self.run_alike(run, nth, operations, |_| Kind::FirmHold),
                 Kind::Post => self.run_alike(run, nth, operations, |_| Kind::Post),
+                Kind::Note => self.run_other(run, nth, operation),
                 _ => self.run_alike(run, nth, &operations[..=nth], |its_own| its_own),
             };
         }
@@ -105,18 +107,24 @@ impl Ledger {
             && !transfer.linked
         {
             run.batch.reach(self, run.start + nth + 1);
-            // In this copy the compiler sees that the kind is a constant.
-            let transfer = &PreparedTransfer {
+            let context = run.context(nth);
+            let attempt = Attempt {
+                transfer,
                 kind: expected(transfer.kind),
-                ..*transfer
+                taken: run.taken[nth],
+                dating: self.dating_of(context.caller, transfer, context.time),
+                chain_total: 0,
+                hold_hint: run.batch.hold_hint(run.start + nth),
             };
-            let originals = &run.batch.prepared.originals;
-            let hint = run.batch.hold_hint(run.start + nth);
-            let taken = run.taken[nth];
-            let posting = self.run_unlinked(run.context(nth), transfer, originals, taken, hint);
-            match posting.debit {
-                Some(_) => self.finish(run, nth, operation, posting),
-                None => self.finish_unposted(run, nth, operation, posting.outcome),
+            match self.check_transfer(context, attempt, &run.batch.prepared.originals) {
+                Ok(change) => {
+                    let mut posting = self.accept(&change, context.position);
+                    // An accepted transfer is not too old, so its dating lasts.
+                    posting.keeps_id =
+                        self.note_id_in(run, transfer, posting.outcome, attempt.dating);
+                    self.emit(run, nth, operation, posting);
+                }
+                Err(refusal) => self.finish(run, nth, operation, refusal.into()),
             }
             nth += 1;
         }
@@ -143,14 +151,22 @@ impl Ledger {
         first + links.len()
     }
 
-    /// Runs an operation that is not a transfer.
+    /// Runs an operation that moves and holds nothing, and returns the index of the next.
     #[inline(never)]
-    fn run_other(&mut self, run: &mut Run<impl FnMut(Applied)>, nth: usize, operation: &Prepared) {
+    fn run_other(
+        &mut self,
+        run: &mut Run<impl FnMut(Applied)>,
+        nth: usize,
+        operation: &Prepared,
+    ) -> usize {
         run.batch.reach(self, run.start + nth + 1);
         let is_taken = run.taken[nth];
         let outcome = match (operation, run.batch.prepared.control(operation)) {
             (Prepared::Account(account), _) => {
                 outcome_of(self.open_account(run.first.caller, *account))
+            }
+            (Prepared::Transfer(note), _) => {
+                outcome_of(self.check_note(run.context(nth), note, is_taken))
             }
             (_, None) => Outcome::Proposed,
             (
@@ -160,11 +176,12 @@ impl Ledger {
             (_, Some(control)) if is_taken && control.needs_approval() => Outcome::NeedsApproval,
             (_, Some(&control)) => self.run_control(run.context(nth), control),
         };
-        self.finish_unposted(run, nth, operation, outcome);
+        self.finish(run, nth, operation, outcome.into());
+        nth + 1
     }
 
     /// Notes the ID of an operation that has run, and emits its result.
-    #[inline(always)]
+    #[inline(never)]
     fn finish(
         &mut self,
         run: &mut Run<impl FnMut(Applied)>,
@@ -176,15 +193,39 @@ impl Ledger {
             if run.taken[nth] && !run.is_duplicate[nth] {
                 posting.outcome = run.unused.refusal(nth).expect("that is why it was stopped");
             }
-            let is_at_limit = run.unused.is_at_limit;
-            posting.keeps_id = self.note_id(
-                transfer,
-                run.first,
-                posting.outcome,
-                is_at_limit,
-                &mut run.ids,
-            );
+            let lasting = self.lasting_dating(run.first.caller, transfer, run.first.time);
+            posting.keeps_id = self.note_id_in(run, transfer, posting.outcome, lasting);
         }
+        self.emit(run, nth, operation, posting);
+    }
+
+    #[inline(always)]
+    fn note_id_in<E>(
+        &mut self,
+        run: &mut Run<E>,
+        transfer: &PreparedTransfer,
+        outcome: Outcome,
+        lasting: Dating,
+    ) -> bool {
+        let is_at_limit = run.unused.is_at_limit;
+        self.note_id(
+            transfer,
+            run.first,
+            outcome,
+            lasting,
+            is_at_limit,
+            &mut run.ids,
+        )
+    }
+
+    #[inline(always)]
+    fn emit(
+        &self,
+        run: &mut Run<impl FnMut(Applied)>,
+        nth: usize,
+        operation: &Prepared,
+        posting: Posting,
+    ) {
         let applied = Applied {
             position: run.context(nth).position,
             operation,
@@ -192,18 +233,6 @@ impl Ledger {
             owners: self.owners(operation, &posting),
         };
         (run.emit)(applied);
-    }
-
-    /// Like [`Self::finish`], for an operation that is on no statement.
-    #[inline(never)]
-    fn finish_unposted(
-        &mut self,
-        run: &mut Run<impl FnMut(Applied)>,
-        nth: usize,
-        operation: &Prepared,
-        outcome: Outcome,
-    ) {
-        self.finish(run, nth, operation, outcome.into());
     }
 
     /// See [`Applied::owners`].

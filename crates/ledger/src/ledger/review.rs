@@ -168,6 +168,7 @@ impl Ledger {
                     transfer,
                     first,
                     posting.outcome,
+                    self.lasting_dating(first.caller, transfer, first.time),
                     unused.is_at_limit,
                     &mut ids,
                 );

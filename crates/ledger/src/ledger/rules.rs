@@ -10,6 +10,7 @@ use mendlog_base::hash_table::Slot;
 use mendlog_base::{Level, Position, Timestamp};
 
 use super::outcome_of;
+use super::transfer_ids::Dating;
 use crate::accounts::{Balances, Record};
 use crate::banks::Flow;
 use crate::expiry::{ExpiryKey, QueueId};
@@ -17,8 +18,8 @@ use crate::holds::Hold;
 use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{
-    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, PackedLink,
-    Posting, Prepared, PreparedTransfer, Side, Transfer, TransferId,
+    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, Posting, Prepared,
+    PreparedTransfer, Side, StatementLink, Transfer, TransferId,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -32,8 +33,23 @@ pub struct EntryContext {
     pub position: Position,
 }
 
+/// A transfer that is about to be checked, with what is already known of it.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt<'a> {
+    pub transfer: &'a PreparedTransfer,
+    /// The transfer's kind, which the compiler may know to be a constant.
+    pub kind: Kind,
+    /// Whether its ID is in use.
+    pub taken: bool,
+    pub dating: Dating,
+    /// The amount that earlier transfers in its chain have moved or held.
+    pub chain_total: u64,
+    /// Where any hold that it closes probably is.
+    pub hold_hint: Slot,
+}
+
 /// The effect of an accepted transfer.
-struct Change {
+pub(super) struct Change {
     debit: Slot,
     credit: Slot,
     moved: u64,
@@ -184,31 +200,16 @@ impl Ledger {
         Outcome::Accepted
     }
 
-    /// Runs a transfer that is not part of a chain.
+    /// Carries out the change of a transfer that is not part of a chain.
     #[inline(always)]
-    pub(crate) fn run_unlinked(
-        &mut self,
-        context: EntryContext,
-        transfer: &PreparedTransfer,
-        originals: &[Original],
-        taken: bool,
-        hold_hint: Slot,
-    ) -> Posting {
-        if transfer.kind == Kind::Note {
-            return outcome_of(self.check_note(context, transfer, taken)).into();
+    pub(super) fn accept(&mut self, change: &Change, position: Position) -> Posting {
+        if self.scans.are_any_open() {
+            let before = self.before(change);
+            self.scans.preserve(before.balances, before.closed);
         }
-        match self.check_transfer(context, transfer, originals, taken, 0, hold_hint) {
-            Ok(change) => {
-                if self.scans.are_any_open() {
-                    let before = self.before(&change);
-                    self.scans.preserve(before.balances, before.closed);
-                }
-                let posting = self.apply_change(&change, context.position);
-                self.record(&change, &posting);
-                posting
-            }
-            Err(refusal) => refusal.into(),
-        }
+        let posting = self.apply_change(change, position);
+        self.record(change, &posting);
+        posting
     }
 
     /// Runs a chain of linked transfers in order. If one is refused, those before it are undone,
@@ -233,16 +234,17 @@ impl Ledger {
             let context = EntryContext { position, ..first };
             let checked = match transfer.kind {
                 Kind::Note => self.check_note(context, transfer, is_taken).map(|()| None),
-                _ => self
-                    .check_transfer(
-                        context,
+                kind => {
+                    let attempt = Attempt {
                         transfer,
-                        originals,
-                        is_taken,
+                        kind,
+                        taken: is_taken,
+                        dating: self.dating_of(first.caller, transfer, first.time),
                         chain_total,
-                        Slot::MAX,
-                    )
-                    .map(Some),
+                        hold_hint: Slot::MAX,
+                    };
+                    self.check_transfer(context, attempt, originals).map(Some)
+                }
             };
             match checked {
                 Ok(None) => out.push(Outcome::Accepted.into()),
@@ -290,13 +292,14 @@ impl Ledger {
         let Some(changes) = &mut self.changes else {
             return;
         };
-        for (slot, link) in [
-            (change.debit, posting.debit),
-            (change.credit, posting.credit),
-        ] {
-            let previous = PackedLink::of(link.and_then(|it| it.previous)).position();
-            changes.add_account(slot, &self.accounts.records[slot], previous);
-        }
+        let changed = |slot, link: Option<StatementLink>| {
+            let previous = link.map_or(Position(0), |it| it.previous.position());
+            (slot, &self.accounts.records[slot], previous)
+        };
+        changes.add_accounts([
+            changed(change.debit, posting.debit),
+            changed(change.credit, posting.credit),
+        ]);
         if let Some(opened_at) = posting.closed_hold {
             changes.add_closed(opened_at, self.holds.is_recent(opened_at));
         }
@@ -305,7 +308,7 @@ impl Ledger {
     /// Decides whether a note is accepted. It changes nothing, and is on no statement. A recall is
     /// often about an account that is frozen or closed, so neither stops it, nor does a suspension.
     #[cold]
-    fn check_note(
+    pub(super) fn check_note(
         &self,
         context: EntryContext,
         note: &PreparedTransfer,
@@ -325,23 +328,23 @@ impl Ledger {
         refuse_if(from.currency != to.currency, Outcome::CurrencyMismatch)
     }
 
-    /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
-    /// amount that earlier transfers in its chain have moved or held. `hold_hint` is where any hold that it closes
-    /// probably is.
+    /// Decides whether a transfer other than a note is accepted, without changing anything.
     #[inline(always)]
-    fn check_transfer(
+    pub(super) fn check_transfer(
         &self,
         context: EntryContext,
-        transfer: &PreparedTransfer,
+        attempt: Attempt,
         originals: &[Original],
-        taken: bool,
-        chain_total: u64,
-        hold_hint: Slot,
     ) -> Result<Change, Outcome> {
-        let &PreparedTransfer {
-            id, kind, amount, ..
-        } = transfer;
-        self.check_is_new(context, transfer, taken)?;
+        let Attempt {
+            transfer,
+            kind,
+            chain_total,
+            hold_hint,
+            ..
+        } = attempt;
+        let &PreparedTransfer { id, amount, .. } = transfer;
+        self.check_is_new_with(context, transfer, attempt.taken, attempt.dating)?;
 
         let debit = self
             .accounts

@@ -58,15 +58,25 @@ impl Ledger {
         transfer: &PreparedTransfer,
         taken: bool,
     ) -> Result<(), Outcome> {
+        let dating = self.dating_of(context.caller, transfer, context.time);
+        self.check_is_new_with(context, transfer, taken, dating)
+    }
+
+    /// [`Self::check_is_new`], given the transfer's [dating](Self::dating_of).
+    #[inline(always)]
+    pub(super) fn check_is_new_with(
+        &self,
+        context: EntryContext,
+        transfer: &PreparedTransfer,
+        taken: bool,
+        dating: Dating,
+    ) -> Result<(), Outcome> {
         refuse_if(
             taken && transfer.id != TransferId::NIL,
             Outcome::DuplicateId,
         )?;
         let created_at = transfer.created_at();
-        refuse_if(
-            self.is_before_window(context.caller, transfer, context.time),
-            Outcome::TooOld,
-        )?;
+        refuse_if(dating == Dating::TooOld, Outcome::TooOld)?;
         // A kept refusal has the time of the restore's target, which can be long before its date.
         refuse_if(
             self.is_far_ahead(created_at, context.time) && !self.is_keeping_refusals(),
@@ -225,16 +235,18 @@ impl Ledger {
 
     /// Records the dates of a transfer that has just run, and counts its ID in `ids`. Returns
     /// whether the ID must be kept for good. `is_at_limit` says that its sender has no room for that.
+    /// `lasting` is its [lasting dating](Self::lasting_dating).
     #[inline(always)]
     pub(super) fn note_id(
         &mut self,
         transfer: &PreparedTransfer,
         context: EntryContext,
         outcome: Outcome,
+        lasting: Dating,
         is_at_limit: bool,
         ids: &mut NewIds,
     ) -> bool {
-        let EntryContext { caller, time, .. } = context;
+        let time = context.time;
         if let Some(date) = transfer.created_at() {
             self.window.note_date(date, time);
         }
@@ -247,7 +259,7 @@ impl Ledger {
         {
             self.id_use.debited_early.insert(debit);
         }
-        let mut dating = self.lasting_dating(caller, transfer, time);
+        let mut dating = lasting;
         if dating == Dating::Undated && is_at_limit {
             // Only a transfer that is too old comes here. Its ID cannot be kept, so look-ups must
             // at least be told to search the archive for it.

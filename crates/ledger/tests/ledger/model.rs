@@ -361,7 +361,7 @@ impl Model {
                 let link = |id, change: i64| {
                     let account_head = self.account_head(id).filter(|_| outcome == Accepted)?;
                     Some(StatementLink {
-                        previous: account_head.newest,
+                        previous: mendlog_ledger::PackedLink::of(account_head.newest),
                         ordinal: account_head.count + 1,
                         bank: account_head.state.account.bank,
                         balance: account_head.state.balance + change,

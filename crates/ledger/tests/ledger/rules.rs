@@ -237,7 +237,7 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
 
     let first = |bank, balance| {
         Some(StatementLink {
-            previous: None,
+            previous: mendlog_ledger::PackedLink::of(None),
             ordinal: 1,
             bank: BankId(bank),
             balance,
@@ -245,10 +245,10 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
     };
     let second = |side, bank, balance| {
         Some(StatementLink {
-            previous: Some(Link {
+            previous: mendlog_ledger::PackedLink::of(Some(Link {
                 position: Position(4),
                 side,
-            }),
+            })),
             ordinal: 2,
             bank: BankId(bank),
             balance,

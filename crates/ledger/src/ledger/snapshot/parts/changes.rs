@@ -156,18 +156,24 @@ impl Ledger {
 }
 
 impl Changes {
-    /// Records that an accepted transfer has changed an account, whose transfer before it was at `previous`.
+    /// Records that an accepted transfer has changed two accounts. Each comes with the position of
+    /// its transfer before this one.
     #[inline(always)]
-    pub(crate) fn add_account(&mut self, slot: Slot, record: &Record, previous: Position) {
-        let account = &record.account;
-        let [a, b, c] = account.currency.0;
-        let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
-        let attributes = account.id.0 ^ owner ^ account.overdraft_limit;
-        let mixed = (self.digest ^ attributes).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.digest = mixed.rotate_left(32);
-        self.uncopied.push(slot);
-        let is_listed = previous > self.copied_through;
-        (self.uncopied).truncate(self.uncopied.len() - usize::from(is_listed));
+    pub(crate) fn add_accounts(&mut self, [debit, credit]: [(Slot, &Record, Position); 2]) {
+        for account in [&debit.1.account, &credit.1.account] {
+            let [a, b, c] = account.currency.0;
+            let currency = u32::from_le_bytes([a, b, c, 0]);
+            let owner = u64::from(account.bank.0) << 32 | u64::from(currency);
+            let attributes = account.id.0 ^ owner ^ account.overdraft_limit;
+            let mixed = (self.digest ^ attributes).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            self.digest = mixed.rotate_left(32);
+        }
+        // Whether an account is listed already is unpredictable, so this takes no branch on it.
+        let is_new = |previous| previous <= self.copied_through;
+        let added = usize::from(is_new(debit.2)) + usize::from(is_new(credit.2));
+        let first = std::hint::select_unpredictable(is_new(debit.2), debit.0, credit.0);
+        self.uncopied.extend_from_slice(&[first, credit.0]);
+        self.uncopied.truncate(self.uncopied.len() - 2 + added);
     }
 
     /// Copies the listed accounts' balances, in a ledger that has applied the log through `applied`.
