@@ -44,7 +44,11 @@ impl<T: Clone, const N: usize> From<Vec<T>> for Few<T, N> {
 
 impl<T, const N: usize> FromIterator<T> for Few<T, N> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        let mut items = items.into_iter().fuse();
+        let items = items.into_iter();
+        if items.size_hint().0 > N {
+            return Self(Storage::Shared(Arc::new(items.collect())));
+        }
+        let mut items = items.fuse();
         let first: ArrayVec<T, N> = items.by_ref().take(N).collect();
         Self(match items.next() {
             None => Storage::InPlace(first),

@@ -19,7 +19,7 @@ pub(super) fn put_patch(
     let mut next = 0;
     let mut newest = PackedLink::default();
     for (place, balances) in accounts {
-        varint::put(out, (place - next).into());
+        varint::put_branchless(out, (place - next).into());
         put_balances(out, &balances, &mut newest);
         next = place + 1;
     }
@@ -37,7 +37,9 @@ pub(super) fn read_patches(
         let mut next: Slot = 0;
         let mut newest = PackedLink::default();
         for _ in 0..take_u32(bytes)? {
-            let place = next.checked_add(take_u32(bytes)?).filter(|&it| it < size)?;
+            let place = next
+                .checked_add(varint::take_branchless(bytes)?.try_into().ok()?)
+                .filter(|&it| it < size)?;
             visit(place, take_balances(bytes, &mut newest)?);
             next = place + 1;
         }
@@ -49,39 +51,67 @@ pub(super) fn read_patches(
     Ok(())
 }
 
-/// Merges parts of balances. It keeps its memory from one part to the next.
+/// Keeps the last of the balances that each account of one part is given. It keeps its memory from one
+/// part to the next.
 #[derive(Default)]
 pub struct BalanceMerger {
-    latest: Vec<Balances>,
-    /// A bit for each place that a patch has named.
+    /// Every balance, as it came. An array by place would be too large for the processor's cache.
+    given: Vec<Balances>,
+    /// For each place that has been named, the index of its last balances in `given`.
+    latest: Vec<u32>,
+    /// A bit for each such place.
     named: Vec<u64>,
 }
 
 impl BalanceMerger {
     /// Merges the patches of a part of up to `size` accounts into one.
     pub fn merge(&mut self, patches: &[u8], size: u32) -> Result<Vec<u8>, BadSnapshot> {
-        let Self { latest, named } = self;
-        named.fill(0);
-        read_patches(patches, size, |place, balances| {
-            let place = place as usize;
-            if place >= latest.len() {
-                latest.resize((place + 1).next_power_of_two(), Balances::default());
-                named.resize(latest.len().div_ceil(64), 0);
+        self.clear();
+        read_patches(
+            patches,
+            size,
+            #[inline(always)]
+            |place, balances| self.add(place, balances),
+        )?;
+        Ok(self.patch(patches.len()))
+    }
+
+    /// Begins another part.
+    pub(super) fn clear(&mut self) {
+        self.given.clear();
+        self.named.fill(0);
+    }
+
+    /// Gives the account at `place` new balances.
+    #[inline(always)]
+    pub(super) fn add(&mut self, place: Slot, balances: Balances) {
+        let place = place as usize;
+        if place >= self.latest.len() {
+            self.grow((place + 1).next_power_of_two());
+        }
+        self.latest[place] = self.given.len() as u32;
+        self.named[place / 64] |= 1 << (place % 64);
+        self.given.push(balances);
+    }
+
+    #[cold]
+    fn grow(&mut self, places: usize) {
+        self.latest.resize(places, 0);
+        self.named.resize(places.div_ceil(64), 0);
+    }
+
+    /// Encodes the part's last balances as one patch, in room for about `bytes`.
+    pub(super) fn patch(&self, bytes: usize) -> Vec<u8> {
+        let mut places = Vec::with_capacity(self.given.len());
+        for (mut word, nth) in self.named.iter().copied().zip(0..) {
+            while word != 0 {
+                places.push(nth * 64 + word.trailing_zeros());
+                word &= word - 1;
             }
-            latest[place] = balances;
-            named[place / 64] |= 1 << (place % 64);
-        })?;
-        let count = named.iter().map(|it| it.count_ones() as usize).sum();
-        let places = named.iter().zip(0..).flat_map(|(&word, nth): (_, Slot)| {
-            let words = std::iter::successors(Some(word), |it| Some(it & it.wrapping_sub(1)));
-            (words.take_while(|&it| it != 0)).map(move |it| nth * 64 + it.trailing_zeros())
-        });
-        let mut merged = Vec::with_capacity(patches.len());
-        put_patch(
-            &mut merged,
-            count,
-            places.map(|it| (it, latest[it as usize])),
-        );
-        Ok(merged)
+        }
+        let last = |&place: &Slot| (place, self.given[self.latest[place as usize] as usize]);
+        let mut patch = Vec::with_capacity(bytes);
+        put_patch(&mut patch, places.len(), places.iter().map(last));
+        patch
     }
 }

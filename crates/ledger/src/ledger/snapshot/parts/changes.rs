@@ -13,7 +13,7 @@ use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Position, radix};
 
 use super::super::stored_hold::StoredHold;
-use super::balances::put_patch;
+use super::balances::BalanceMerger;
 use super::holds::{HoldPart, cancel, distribute};
 use crate::Ledger;
 use crate::accounts::{Balances, Record};
@@ -24,6 +24,8 @@ const CHUNK: usize = 1 << 14;
 /// How many changed accounts have their balances copied together, which takes under a millisecond.
 /// With more, a busy account is copied less often. A small ledger copies a quarter of its accounts.
 const COPIED_TOGETHER: usize = 1 << 16;
+/// About how many bytes an account takes in a patch.
+const USUAL_BALANCE_SIZE: usize = 12;
 /// How many accounts ahead a copy prefetches.
 const COPY_LEAD: usize = 24;
 
@@ -79,9 +81,8 @@ impl<T: Copy> Journal<T> {
         self.full.len() * CHUNK + self.last.len()
     }
 
-    #[inline]
-    fn get(&self, index: usize) -> T {
-        self.full.get(index / CHUNK).unwrap_or(&self.last)[index % CHUNK]
+    fn chunks_mut(&mut self) -> impl Iterator<Item = &mut Vec<T>> {
+        self.full.iter_mut().chain([&mut self.last])
     }
 
     fn iter(&self) -> impl DoubleEndedIterator<Item = T> {
@@ -246,33 +247,31 @@ impl Changes {
         );
     }
 
-    fn pack_balances(&self, size: u32) -> BTreeMap<u32, Vec<u8>> {
-        // Each key is a slot, and then an index into the journal.
-        let mut keys = Vec::with_capacity(self.balances.len());
-        (self.balances.iter()).for_each(|(slot, _)| keys.push(slot << 32 | keys.len() as u64));
-        radix::sort_by_key(&mut keys, |key| (key >> 32) as u32);
-
+    /// Sorts each chunk of the journal by part, within the processor's cache, and then merges each
+    /// part's pieces in order. So memory is only read in sequence.
+    fn pack_balances(&mut self, size: u32) -> BTreeMap<u32, Vec<u8>> {
+        let part_of = |item: &(u64, Balances)| item.0 as Slot / size;
+        let mut chunks = Vec::new();
+        for chunk in self.balances.chunks_mut() {
+            radix::sort_by_key(chunk, part_of);
+            chunks.push(&chunk[..]);
+        }
         let mut patches = BTreeMap::new();
-        let mut accounts = Vec::new();
-        let mut keys = &keys[..];
-        while let Some(&key) = keys.first() {
-            let part = (key >> 32) as Slot / size;
-            let count = keys.partition_point(|it| (it >> 32) as Slot / size == part);
-            let in_part = keys.split_off(..count).expect("within the slice");
-            // Gather in a loop of its own, so that the cache misses overlap.
-            let by_account = in_part.chunk_by(|a, b| a >> 32 == b >> 32);
-            let latest = by_account.map(|it| it[it.len() - 1] as u32 as usize);
-            accounts.extend(latest.map(|index| self.balances.get(index)));
-            let mut patch = Vec::with_capacity(accounts.len() * 12);
-            let count = accounts.len();
-            put_patch(
-                &mut patch,
-                count,
-                accounts
-                    .drain(..)
-                    .map(|it| (it.0 as Slot - part * size, it.1)),
-            );
-            patches.insert(part, patch);
+        let mut merger = BalanceMerger::default();
+        while let Some(part) = chunks.iter().filter_map(|it| it.first()).map(part_of).min() {
+            merger.clear();
+            let first = u64::from(part) * u64::from(size);
+            let mut count = 0;
+            for chunk in &mut chunks {
+                while let [(slot, balances), rest @ ..] = chunk
+                    && slot - first < u64::from(size)
+                {
+                    merger.add((slot - first) as Slot, *balances);
+                    count += 1;
+                    *chunk = rest;
+                }
+            }
+            patches.insert(part, merger.patch(count * USUAL_BALANCE_SIZE));
         }
         patches
     }
