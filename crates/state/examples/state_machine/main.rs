@@ -4,7 +4,7 @@
 //!
 //! [`Settings`] lists the names. The defaults are a national scheme's mix of two-step payments.
 //! Sealing, resolving, applying and the background tasks each have their own threads, as in a replica.
-//! The last lines are digests of all answers and of the state, which no change to speed may alter.
+//! The last lines are digests of all answers, the state and the last checkpoint, which no change to speed may alter.
 #![expect(
     clippy::disallowed_methods,
     reason = "a benchmark needs a clock and threads"
@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use mendlog_base::{Head, Level, Timestamp, View};
 use mendlog_ledger::{Outcome, Request, Transfer};
 use mendlog_state::{
-    Handles, MaintenanceTask, Manifest, RequestResult, Resolved, StateMachine, seal,
+    Handles, MaintenanceTask, Manifest, RequestResult, Resolved, Sealing, StateMachine, seal_with,
 };
 use mendlog_store::{BLOCK_SIZE, Batch, FileName, Geometry, LedgerId, MemoryDisk, Store};
 use parking_lot::Mutex;
@@ -37,6 +37,7 @@ const BACKGROUND_THREADS: usize = 2;
 
 struct Bench {
     store: Store,
+    level: Level,
     handles: Handles,
     checkpoint: Mutex<Option<Manifest>>,
     /// Each stage's processor time since the last report.
@@ -62,6 +63,7 @@ fn main() {
     let bench = Bench {
         handles: StateMachine::open(&store, None, 1).finish().unwrap(),
         store,
+        level: Level(settings.level),
         checkpoint: Mutex::default(),
         times: Mutex::default(),
         answers: Mutex::default(),
@@ -110,7 +112,11 @@ impl Bench {
                 let time = Traffic::time_at(head.position);
                 let ledger = self.store.ledger();
                 let batch = self.timed("Sealing", || {
-                    seal(ledger, *head, View(1), time, &requests, &expiries)
+                    let sealing = Sealing {
+                        level: self.level,
+                        key_seed: None,
+                    };
+                    seal_with(ledger, *head, View(1), time, &requests, &expiries, sealing)
                 });
                 let blocks = Vec::from_iter(batch.blocks().iter().map(|it| it.block().clone()));
                 self.store.write(&blocks).unwrap();
@@ -223,7 +229,12 @@ impl Bench {
     fn report_digests(&self) {
         let answers = self.answers.lock().digest.finalize();
         let (_, state) = self.handles.reader.state_hash().finish().unwrap();
-        println!("answers {:.16}, state {state:?}", answers.to_hex());
+        print!("answers {:.16}, state {state:?}", answers.to_hex());
+        if let Some(Manifest { checkpoint, .. }) = &*self.checkpoint.lock() {
+            let digest = blake3::hash(&borsh::to_vec(checkpoint).unwrap()).to_hex();
+            print!(", checkpoint at {}: {digest:.16}", checkpoint.head.position);
+        }
+        println!();
     }
 }
 
