@@ -168,10 +168,12 @@ impl Holds {
         self.recent.covers(position)
     }
 
-    /// Iterates over those holds, in order of position.
-    pub fn recent(&self) -> impl Iterator<Item = &Hold> {
-        let slots = Vec::from_iter(self.recent.slots());
-        slots.into_iter().map(|slot| self.in_slot(slot))
+    /// Shows those holds to `visit`, in order of position.
+    pub fn visit_recent(&self, mut visit: impl FnMut(&Hold)) {
+        for slots in Vec::from_iter(self.recent.slots()).chunks(QUEUED_TOGETHER) {
+            slots.iter().for_each(|&it| self.records.line(it).fetch());
+            slots.iter().for_each(|&it| visit(self.in_slot(it)));
+        }
     }
 
     /// Prepares for a request of `count` entries from `first`. Returns a position if the holds before it
@@ -188,7 +190,7 @@ impl Holds {
 
     /// Adds the recent holds before `limit` to their queues, and shows them to `visit` in order.
     pub fn queue_before(&mut self, limit: Position, mut visit: impl FnMut(&Hold)) {
-        let mut slots = Vec::new();
+        let mut slots = Vec::with_capacity(QUEUED_TOGETHER);
         self.recent.take_before(limit, &mut slots);
         for slots in slots.chunks(QUEUED_TOGETHER) {
             for &slot in slots {
@@ -297,6 +299,17 @@ impl Holds {
     #[inline]
     pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
         self.index.prefetch(self.tag(sender, id), burst);
+    }
+
+    /// Returns a bit for each of up to 64 senders and IDs, which is clear only if no open hold has them.
+    #[inline]
+    pub fn may_have_each(&self, ids: impl ExactSizeIterator<Item = (Caller, TransferId)>) -> u64 {
+        let mut tags = [0; u64::BITS as usize];
+        let tags = &mut tags[..ids.len()];
+        for (tag, (sender, id)) in tags.iter_mut().zip(ids) {
+            *tag = self.tag(sender, id);
+        }
+        self.index.may_have_each(tags)
     }
 
     /// The slot that the hold with this tag is likely to be in, or `Slot::MAX`. It reads the

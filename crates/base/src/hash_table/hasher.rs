@@ -34,12 +34,11 @@ impl<const N: usize> Hasher<N> {
     /// Hashes a key.
     #[inline(always)]
     pub fn tag(&self, key: [u64; N]) -> Tag {
-        let products = self
-            .factors
-            .iter()
-            .zip(key)
-            .map(|(factor, word)| factor.wrapping_mul(word.into()));
-        let hash = (products.fold(self.offset, u128::wrapping_add) >> 64) as u64;
+        let mut sum = self.offset;
+        for (nth, factor) in self.factors.iter().enumerate() {
+            sum = sum.wrapping_add(factor.wrapping_mul(key[nth].into()));
+        }
+        let hash = (sum >> 64) as u64;
         // Mix the bits. Without this step, evenly spaced keys would have evenly spaced hashes, and
         // with an unlucky seed those would crowd into a few buckets.
         ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as Tag

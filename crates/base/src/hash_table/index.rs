@@ -106,11 +106,7 @@ impl Index {
     #[inline]
     pub fn find_each<const N: usize>(&self, tags: &[Tag], slots: &mut [Slot; N]) {
         let mut buckets = [self.home_bucket(0); N];
-        let buckets = &mut buckets[..tags.len()];
-        for (bucket, &tag) in buckets.iter_mut().zip(tags) {
-            *bucket = self.home_bucket(tag);
-        }
-        buckets.iter().for_each(|&bucket| prefetch(bucket));
+        let buckets = self.fetch_buckets(tags, &mut buckets);
         // A few tags have overflowed. They are listed without a branch, and looked for again.
         let mut missed = [0; N];
         let mut count = 0;
@@ -125,6 +121,33 @@ impl Index {
         for &nth in &missed[..count] {
             slots[nth] = self.find(tags[nth], |_| true).unwrap_or(Slot::MAX);
         }
+    }
+
+    /// Returns a bit for each of up to 64 tags, which is clear only if no slot has that tag.
+    #[inline]
+    pub fn may_have_each(&self, tags: &[Tag]) -> u64 {
+        let mut buckets = [self.home_bucket(0); u64::BITS as usize];
+        let buckets = self.fetch_buckets(tags, &mut buckets);
+        let has_overflow = !self.overflow.is_empty();
+        (buckets.iter().zip(tags)).rfold(0, |bits, (bucket, &tag)| {
+            let may_have = (bucket.lanes_with(tag) != 0) | (bucket.passed != 0) | has_overflow;
+            bits << 1 | u64::from(may_have)
+        })
+    }
+
+    /// Lists the tags' first buckets in `room`, and prefetches them back to back.
+    #[inline(always)]
+    fn fetch_buckets<'a, 'b>(
+        &'a self,
+        tags: &[Tag],
+        room: &'b mut [&'a Bucket],
+    ) -> &'b [&'a Bucket] {
+        let buckets = &mut room[..tags.len()];
+        for (bucket, &tag) in buckets.iter_mut().zip(tags) {
+            *bucket = self.home_bucket(tag);
+        }
+        buckets.iter().for_each(|&bucket| prefetch(bucket));
+        buckets
     }
 
     #[inline(always)]

@@ -259,6 +259,8 @@ impl ExpiryQueues {
     ) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
         overdue.retain(|&(_, number)| wanted(self.ids[number]));
+        (overdue.iter()).for_each(|&(_, number)| self.queues.prefetch_queue(number));
+        (overdue.iter()).for_each(|&(_, number)| self.queues.prefetch_first_chunk(number));
         // With more queues than `limit`, those that the cursor has not passed yet must get a turn.
         overdue.sort_by_cached_key(|&(deadline, number)| {
             let id = self.ids[number];
@@ -267,8 +269,12 @@ impl ExpiryQueues {
         let mut unvisited = overdue.into_iter().map(|(_, number)| {
             let id = self.ids[number];
             let progress = cursor.of(id);
-            let is_due = move |&((deadline, _), _): &(Key, Slot)| self.due_at(id, deadline) <= now;
-            let holds = self.queues.after(number, progress.last).take_while(is_due);
+            let until = if self.is_released(id) {
+                Timestamp(u64::MAX)
+            } else {
+                now
+            };
+            let holds = self.queues.between(number, progress.last, until);
             (id, progress, Box::new(holds))
         });
         let mut waiting = VecDeque::new();

@@ -112,10 +112,28 @@ impl Queues {
 
     /// The holds of a queue that are above `key`, in order.
     pub fn after(&self, queue: usize, key: Key) -> impl Iterator<Item = (Key, Slot)> {
-        let next = |&chunk: &ChunkId| Some(self.headers[chunk].next).filter(|&it| it != NO_CHUNK);
-        std::iter::successors(Some(self.queues[queue].chunk_for(key)), next)
-            .flat_map(|chunk| self.sorted_holds_in(chunk))
-            .skip_while(move |&(other, _)| other <= key)
+        self.between(queue, key, Timestamp(u64::MAX))
+    }
+
+    /// Like [`Self::after`], for the holds whose deadlines are at or before `until`.
+    pub fn between(
+        &self,
+        queue: usize,
+        key: Key,
+        until: Timestamp,
+    ) -> impl Iterator<Item = (Key, Slot)> {
+        let first = match key == Key::default() {
+            true => self.queues[queue].first,
+            false => self.queues[queue].chunk_for(key),
+        };
+        let is_wanted = move |&it: &ChunkId| it != NO_CHUNK && self.headers[it].lowest.0 <= until;
+        let next = move |&chunk: &ChunkId| Some(self.headers[chunk].next).filter(is_wanted);
+        std::iter::successors(Some(first), next).flat_map(move |chunk| {
+            let mut holds = Vec::from_iter(self.holds_in(chunk));
+            holds.retain(|&(other, _)| key < other && other.0 <= until);
+            holds.sort_unstable_by_key(|&(key, _)| key);
+            holds
+        })
     }
 
     /// Adds a hold. Its key must not be in the queue.
@@ -155,7 +173,17 @@ impl Queues {
     /// Prefetches the chunk that a new hold usually joins. Call [`Self::prefetch_queue`] well before it.
     #[inline]
     pub fn prefetch_last_chunk(&self, queue: usize) {
-        let chunk = self.queues[queue].last;
+        self.prefetch_chunk(self.queues[queue].last);
+    }
+
+    /// Likewise prefetches the chunk with the earliest deadline.
+    #[inline]
+    pub fn prefetch_first_chunk(&self, queue: usize) {
+        self.prefetch_chunk(self.queues[queue].first);
+    }
+
+    #[inline]
+    fn prefetch_chunk(&self, chunk: ChunkId) {
         prefetch(&self.headers[chunk]);
         prefetch_all(&self.bodies[chunk]);
     }

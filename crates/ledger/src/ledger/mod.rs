@@ -21,6 +21,7 @@ use mendlog_base::{Level, Position, Timestamp};
 pub use self::lists::PlacedHold;
 pub use self::lookahead::Lookahead;
 pub use self::review::JointRequest;
+use self::rules::ChainRoom;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
@@ -76,6 +77,7 @@ pub struct Ledger {
     /// See [`Self::doubt_ids`]. Snapshots do not include it.
     doubted_ids: BTreeSet<TransferId>,
     pub(crate) scans: Scans,
+    chain_room: ChainRoom,
     /// What has changed since [`Self::swap_changes`] was last called.
     pub(crate) changes: Option<parts::Changes>,
     /// The position of the last entry that may have changed the ledger. After loading a snapshot,
@@ -105,6 +107,7 @@ impl Ledger {
             id_use: IdUse::default(),
             doubted_ids: BTreeSet::new(),
             scans: Scans::default(),
+            chain_room: ChainRoom::default(),
             changes: None,
             applied: Position(0),
             level: Level::FIRST,
@@ -241,15 +244,6 @@ impl Ledger {
         self.holds
             .get(sender, id)
             .map(|hold| hold.expiry_key.position)
-    }
-
-    /// Prefetches the index buckets that [`Self::open_hold`] will read for these IDs. Pass a few
-    /// dozen IDs at a time.
-    pub fn prefetch_open_holds(&self, ids: impl Iterator<Item = (Caller, TransferId)>) {
-        let ids = ids.filter(|&(sender, _)| self.holds.may_have_any_from(sender));
-        Burst::of(|burst| {
-            ids.for_each(|(sender, id)| self.holds.prefetch_index(sender, id, burst))
-        });
     }
 
     /// The limits that are in force.

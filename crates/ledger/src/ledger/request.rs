@@ -143,11 +143,19 @@ impl Ledger {
         let links = links.unwrap_or_default();
         run.batch.reach(self, run.start + first + links.len());
         let originals = &run.batch.prepared.originals;
-        let postings = self.run_chain(run.context(first), links, originals, &run.taken[first..]);
-        assert_eq!(postings.len(), links.len(), "each link has a posting");
-        for (nth, (link, posting)) in links.iter().zip(postings).enumerate() {
+        let mut room = std::mem::take(&mut self.chain_room);
+        self.run_chain(
+            run.context(first),
+            links,
+            originals,
+            &run.taken[first..],
+            &mut room,
+        );
+        assert_eq!(room.postings.len(), links.len(), "each link has a posting");
+        for (nth, (link, &posting)) in links.iter().zip(&room.postings).enumerate() {
             self.finish(run, first + nth, link, posting);
         }
+        self.chain_room = room;
         first + links.len()
     }
 

@@ -65,6 +65,14 @@ struct Before {
     closed: Option<Hold>,
 }
 
+/// The lists that running a chain needs. They are kept from one chain to the next, to save allocating them.
+#[derive(Default)]
+pub(super) struct ChainRoom {
+    made: Vec<(Change, Before)>,
+    /// The posting of each link of the last chain.
+    pub postings: Vec<Posting>,
+}
+
 impl Ledger {
     /// Applies a control. One that its caller may not send, or of a higher level, is refused as
     /// `NotPermitted`.
@@ -215,19 +223,24 @@ impl Ledger {
     /// Runs a chain of linked transfers in order. If one is refused, those before it are undone,
     /// and the chain's other transfers get `ChainFailed`, unless their own IDs or dates refuse
     /// them.
-    pub(crate) fn run_chain(
+    pub(super) fn run_chain(
         &mut self,
         first: EntryContext,
         chain: &[Prepared],
         originals: &[Original],
         taken: &[bool],
-    ) -> Vec<Posting> {
-        let mut out = Vec::with_capacity(chain.len());
+        room: &mut ChainRoom,
+    ) {
+        let ChainRoom {
+            made,
+            postings: out,
+        } = room;
+        made.clear();
+        out.clear();
         let transfers = chain
             .iter()
             .filter_map(Prepared::as_transfer)
             .zip(taken.iter().copied());
-        let mut made = Vec::with_capacity(chain.len());
         let mut chain_total = 0u64;
         for (index, (transfer, is_taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
@@ -264,7 +277,7 @@ impl Ledger {
                         Posting::from(doubt.unwrap_or(Outcome::ChainFailed))
                     }));
                     out[index] = refusal.into();
-                    return out;
+                    return;
                 }
             }
         }
@@ -273,7 +286,6 @@ impl Ledger {
             self.scans.preserve(before.balances, before.closed);
             self.record(change, posting);
         }
-        out
     }
 
     /// Reads what a change is about to overwrite.

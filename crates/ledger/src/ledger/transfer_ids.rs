@@ -199,6 +199,16 @@ impl Ledger {
             .or_else(|| self.carried_hold(sender, id))
     }
 
+    /// Returns a bit for each of up to 64 senders and IDs, which is clear only if neither
+    /// [`Self::hold_owning`] nor the operator's [`Self::carried_hold`] would find a hold.
+    #[inline]
+    pub fn may_be_held(&self, ids: impl ExactSizeIterator<Item = (Caller, TransferId)>) -> u64 {
+        match self.id_use.carried_holds.is_empty() {
+            true => self.holds.may_have_each(ids),
+            false => u64::MAX,
+        }
+    }
+
     /// From level 5, the bank that shares the IDs of the operator's transfers from `debit`.
     pub fn sharing_bank(&self, debit: AccountId) -> Option<crate::BankId> {
         self.bank_of(debit).filter(|_| self.shares_ids())

@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{Caller, Ledger, Prepared};
+use mendlog_ledger::{Caller, Ledger, Prepared, TransferId};
 
 use super::resolve::IdSearchResult;
 use super::unshared_ids::UnsharedIds;
@@ -19,9 +19,8 @@ use crate::decode::{Decoded, Group};
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 
-/// How many transfer IDs at a time have their look-ups in the table of open holds prefetched into
-/// the processor's cache.
-const PREFETCH_HOLDS: usize = 32;
+/// How many transfer IDs are looked up together in the table of open holds: one for each bit of a word.
+const IDS_TOGETHER: usize = u64::BITS as usize;
 
 /// One batch's claims that have been put off, in log order.
 #[derive(Default)]
@@ -108,18 +107,26 @@ fn reusing_open_holds(ledger: &Ledger, decoded: &Decoded) -> Vec<Position> {
     if ledger.window().horizon.epochs == 0 || !ledger.has_owning_holds() {
         return Vec::new();
     }
-    let ids: Vec<_> = decoded.transfer_ids().collect();
     let mut held = Vec::new();
-    for ids in ids.chunks(PREFETCH_HOLDS) {
-        ledger.prefetch_open_holds(ids.iter().map(|&(_, sender, id)| (sender, id)));
-        let with_holds = ids.iter().filter(|&&(_, sender, id)| {
-            ledger
-                .hold_owning(sender, id)
-                .or(ledger.carried_hold(Caller::Operator, id))
-                .is_some()
-        });
-        held.extend(with_holds.map(|&(position, ..)| position));
-    }
+    let mut look_up = |ids: &mut Vec<(Position, Caller, TransferId)>| {
+        let mut suspects = ledger.may_be_held(ids.iter().map(|&(_, sender, id)| (sender, id)));
+        while let Some(&(position, sender, id)) = ids.get(suspects.trailing_zeros() as usize) {
+            suspects &= suspects - 1;
+            let hold = ledger.hold_owning(sender, id);
+            if hold.or(ledger.carried_hold(Caller::Operator, id)).is_some() {
+                held.push(position);
+            }
+        }
+        ids.clear();
+    };
+    let mut ids = Vec::with_capacity(IDS_TOGETHER);
+    decoded.transfer_ids().for_each(|id| {
+        ids.push(id);
+        if ids.len() == IDS_TOGETHER {
+            look_up(&mut ids);
+        }
+    });
+    look_up(&mut ids);
     held
 }
 

@@ -26,8 +26,8 @@ const CHUNK: usize = 1 << 14;
 const COPIED_TOGETHER: usize = 1 << 16;
 /// About how many bytes an account takes in a patch.
 const USUAL_BALANCE_SIZE: usize = 12;
-/// How many accounts ahead a copy prefetches.
-const COPY_LEAD: usize = 24;
+/// How many accounts a copy prefetches at once.
+const FETCHED_TOGETHER: usize = 64;
 
 /// A list that never moves much memory to grow, and hands its memory on when it is cleared.
 struct Journal<T> {
@@ -105,6 +105,8 @@ pub struct Changes {
     balances: Journal<(u64, Balances)>,
     /// The changed accounts that have yet to be added to `balances`.
     uncopied: Vec<Slot>,
+    /// How many of those are in use.
+    uncopied_len: usize,
     /// An account is in `uncopied` if its newest transfer is after this position.
     copied_through: Position,
     /// The last position before the stretch. The holds that were open then have been recorded.
@@ -126,7 +128,7 @@ impl Ledger {
     pub fn swap_changes(&mut self) -> Option<Changes> {
         if let Some(changes) = &mut self.changes {
             changes.copy_balances(&self.accounts.records, self.applied);
-            self.holds.recent().for_each(|it| changes.add_opened(it));
+            self.holds.visit_recent(|it| changes.add_opened(it));
         }
         let next = self.changes.as_mut().map(|it| Changes {
             balances: it.balances.successor(),
@@ -146,11 +148,7 @@ impl Ledger {
     #[inline(always)]
     pub(crate) fn copy_changes_if_due(&mut self) {
         let enough = COPIED_TOGETHER.min(self.accounts.records.len() as usize / 4);
-        if let Some(changes) = self
-            .changes
-            .as_mut()
-            .filter(|it| it.uncopied.len() > enough)
-        {
+        if let Some(changes) = self.changes.as_mut().filter(|it| it.uncopied_len > enough) {
             changes.copy_balances(&self.accounts.records, self.applied);
         }
     }
@@ -169,23 +167,33 @@ impl Changes {
             let mixed = (self.digest ^ attributes).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             self.digest = mixed.rotate_left(32);
         }
+        if self.uncopied.len() < self.uncopied_len + 2 {
+            self.grow_uncopied();
+        }
         // Whether an account is listed already is unpredictable, so this takes no branch on it.
-        let is_new = |previous| previous <= self.copied_through;
-        let added = usize::from(is_new(debit.2)) + usize::from(is_new(credit.2));
-        let first = std::hint::select_unpredictable(is_new(debit.2), debit.0, credit.0);
-        self.uncopied.extend_from_slice(&[first, credit.0]);
-        self.uncopied.truncate(self.uncopied.len() - 2 + added);
+        for (slot, _, previous) in [debit, credit] {
+            self.uncopied[self.uncopied_len] = slot;
+            self.uncopied_len += usize::from(previous <= self.copied_through);
+        }
+    }
+
+    #[cold]
+    fn grow_uncopied(&mut self) {
+        self.uncopied.resize(2 * self.uncopied.len() + 2, 0);
     }
 
     /// Copies the listed accounts' balances, in a ledger that has applied the log through `applied`.
     #[inline(never)]
     fn copy_balances(&mut self, records: &Slab<Record>, applied: Position) {
-        for (nth, &slot) in self.uncopied.iter().enumerate() {
-            let later = self.uncopied.get(nth + COPY_LEAD);
-            records.line(later.copied().unwrap_or(slot)).fetch();
-            self.balances.push((slot.into(), records[slot].balances));
+        let uncopied = &self.uncopied[..std::mem::take(&mut self.uncopied_len)];
+        let mut later = uncopied.chunks(FETCHED_TOGETHER).skip(1);
+        for slots in uncopied.chunks(FETCHED_TOGETHER) {
+            let later = later.next().unwrap_or_default();
+            later.iter().for_each(|&slot| records.line(slot).fetch());
+            for &slot in slots {
+                self.balances.push((slot.into(), records[slot].balances));
+            }
         }
-        self.uncopied.clear();
         self.copied_through = applied;
     }
 
