@@ -23,6 +23,22 @@ const LINES_PER_UNDATED_ID: u64 = 100;
 /// memory. Anyone can make such IDs, so any further ones count in full.
 const MAX_DISCOUNTED_LINES: u64 = 1_000_000_000;
 
+/// What a transfer's dates mean for its ID.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Dating {
+    /// A date is before the ID window, so the ID may have been used and forgotten. Below level 5,
+    /// a `created_at` that is too far ahead is treated alike.
+    TooOld,
+    /// The ID has this date in it, which will refuse any repeat.
+    InId(Timestamp),
+    /// The ID is random, and `created_at` will refuse a repeat that has the same date.
+    CreatedAt,
+    /// No date will refuse a repeat in time. That includes an ID whose own date is far ahead.
+    Undated,
+    /// The entry is an expiry, which has no ID, or the ledger is below level 4.
+    Untracked,
+}
+
 /// The IDs that a request has used so far. Its sender's count changes only after the request, so
 /// all of a request's undated transfers fit under the limit, or none does.
 #[derive(Default)]

@@ -6,9 +6,8 @@
 use mendlog_base::Position;
 
 use super::rules::Attempt;
-use super::transfer_ids::Dating;
 use super::{Applied, EntryContext, Lookahead, UnusedIds, are_linked, outcome_of};
-use crate::id_use::NewIds;
+use crate::id_use::{Dating, NewIds};
 use crate::prepared::Kind;
 use crate::{BankId, Control, Ledger, Outcome, Posting, Prepared, PreparedTransfer};
 

@@ -10,11 +10,11 @@ use mendlog_base::hash_table::Slot;
 use mendlog_base::{Level, Position, Timestamp};
 
 use super::outcome_of;
-use super::transfer_ids::Dating;
 use crate::accounts::{Balances, Record};
 use crate::banks::Flow;
 use crate::expiry::{ExpiryKey, QueueId};
 use crate::holds::Hold;
+use crate::id_use::Dating;
 use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{

@@ -11,25 +11,9 @@ use std::sync::Arc;
 use mendlog_base::{Level, Position, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
-use crate::id_use::NewIds;
+use crate::id_use::{Dating, NewIds};
 use crate::prepared::Naming;
 use crate::{AccountId, Caller, Ledger, Limit, Outcome, PreparedTransfer, TransferId};
-
-/// What a transfer's dates mean for its ID.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Dating {
-    /// A date is before the ID window, so the ID may have been used and forgotten. Below level 5,
-    /// a `created_at` that is too far ahead is treated alike.
-    TooOld,
-    /// The ID has this date in it, which will refuse any repeat.
-    InId(Timestamp),
-    /// The ID is random, and `created_at` will refuse a repeat that has the same date.
-    CreatedAt,
-    /// No date will refuse a repeat in time. That includes an ID whose own date is far ahead.
-    Undated,
-    /// The entry is an expiry, which has no ID, or the ledger is below level 4.
-    Untracked,
-}
 
 /// How many undated IDs one sender owns, and how many it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

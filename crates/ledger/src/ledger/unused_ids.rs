@@ -11,8 +11,7 @@ use mendlog_base::{Level, Position, Timestamp};
 
 use super::are_linked;
 use super::rules::EntryContext;
-use super::transfer_ids::Dating;
-use crate::id_use::{IdMarks, NewIds, SenderIds};
+use crate::id_use::{Dating, IdMarks, NewIds, SenderIds};
 use crate::prepared::Naming;
 use crate::{Caller, IdBudget, Ledger, Limit, Outcome, Prepared, PreparedTransfer, TransferId};
 
