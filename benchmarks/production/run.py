@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--data", type=Path, default=REPOSITORY / "target", help="where the replicas' data goes without --disk")
     add("--geometry", default="standard", help="as for `mendlog format`")
     add("--start-flag", action="append", default=[], metavar="FLAG", help="give this to every replica")
+    add("--patience", type=int, default=600, metavar="SECONDS", help="for the feeds and the checks, after the load")
     add("--threads", type=int, default=8, help="threads that make the load")
     add("--binary", type=Path, help="the replicas' program, if not this checkout's")
     add("--load-binary", type=Path, default=RELEASE / "mendlog", help="the program that makes the load")
@@ -108,13 +109,18 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
         if second == arguments.site_returns_at:
             for replica in (2 * lost, 2 * lost + 1):
                 scheme.start(replica)
-    primary = scheme.primary() or 0
+    report.print_replicas(samples[SETTLING_SECONDS:], scheme.primary() or 0)
 
-    status = load.wait()
+    try:
+        status = load.wait(arguments.patience)
+    except subprocess.TimeoutExpired:
+        rate = report.entries_between(samples[0], samples[-1]) / (samples[-1].time - samples[0].time)
+        print(f"{rate:.0f} a second, NOT CHECKED: the answers, feeds and checks took over {arguments.patience} s more")
+        return False
+    print((scheme.root / "load.log").read_text(), end="", file=sys.stderr)
     results = json.loads((scheme.root / "load.out").read_text())
     if arguments.timeline:
         report.print_timeline(samples, results)
-    report.print_replicas(samples[SETTLING_SECONDS:], primary)
     report.print_summary(samples[SETTLING_SECONDS:], links[1] - links[0], results)
     return status == 0
 
@@ -143,18 +149,16 @@ def main() -> int:
         directory = tempfile.TemporaryDirectory(prefix="production-", dir=arguments.data)
         root = Path(cleanup.enter_context(directory)).resolve()
         scheme = Scheme(cleanup, root, arguments.binary or RELEASE / "mendlog", arguments.banks, arguments.start_flag)
-        is_right = False
         try:
             for replica in REPLICAS if arguments.disk else ():
                 scheme.volumes[replica] = Volume(cleanup, root / str(replica))
                 scheme.volumes[replica].limit(*arguments.disk)
             scheme.surround(arguments.surroundings, arguments.round_trip_ms, arguments.get_ms, arguments.put_ms)
             scheme.found(arguments.geometry)
-            is_right = measure(scheme, arguments)
-        finally:
-            if not is_right:
-                print_logs(root)
-    return 0 if is_right else 1
+            return 0 if measure(scheme, arguments) else 1
+        except (OSError, ValueError):
+            print_logs(root)
+            raise
 
 
 if __name__ == "__main__":
