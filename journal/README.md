@@ -63,6 +63,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 
 | The ledger and the books | |
 |---|---|
+| [where-the-time-goes.md](where-the-time-goes.md) | The main job at full size after each big change, beside the limits |
 | [the-log-goes-first.md](the-log-goes-first.md) | Fewer bytes for each entry, and maintenance that is paced by deadlines and yields within a bound |
 | [pacing-the-chores.md](pacing-the-chores.md) | The tail at a million a second was bursts of flushes, compactions and checkpoints |
 | [short-of-cores.md](short-of-cores.md) | Why the rate collapsed on a busy host, and where an entry's processor time goes |
