@@ -610,7 +610,7 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             result.outcome
         ))
         .help(format!(
-            "nothing has ever run under the ID {id}, and nothing can"
+            "this transfer has never run under the ID {id}, and never can"
         ))
         .help("check this machine's clock, and pay under a new ID and date")
         .exit(Exit::IdConflict);

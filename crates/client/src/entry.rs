@@ -308,6 +308,7 @@ impl Receipt {
             api::RepeatKind::NeverRan if wire.first_position > 0 => (first_outcome()?, true),
             api::RepeatKind::NeverRan => (given, false),
             api::RepeatKind::Conflict => (Outcome::DuplicateId, false),
+            api::RepeatKind::Provisional => (Outcome::TooManyUndatedIds, false),
             api::RepeatKind::Unknown | api::RepeatKind::Unspecified => return None,
         };
         Some(Self {

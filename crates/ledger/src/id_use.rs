@@ -60,10 +60,10 @@ impl NewIds {
     }
 }
 
-/// What names a transfer, together with its random ID.
+/// What names a transfer, together with its ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferName {
-    /// Its `created_at`. The name is needed only until the horizon passes that date.
+    /// The date in its ID, or else its `created_at`. The name is needed only until the horizon passes that date.
     Date(Timestamp),
     /// Nothing, since it is not [named by its date](crate::Transfer::named_by_date). The name is kept for good.
     Undated,
@@ -72,8 +72,10 @@ pub enum TransferName {
 /// Bounds on the names that have been spent among one sender's IDs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SpentNames {
-    /// The latest [`TransferName::Date`].
+    /// The latest [`TransferName::Date`], apart from those in `far_dates`.
     pub(crate) latest_date: Option<Timestamp>,
+    /// The first and the last that were too far ahead. They are apart so that today's payments are not within the bounds.
+    pub(crate) far_dates: Option<(Timestamp, Timestamp)>,
     /// Whether there is any [`TransferName::Undated`].
     pub(crate) has_undated: bool,
 }
@@ -83,7 +85,12 @@ impl SpentNames {
     #[inline]
     pub fn may_include(&self, name: TransferName) -> bool {
         match name {
-            TransferName::Date(date) => Some(date) <= self.latest_date,
+            TransferName::Date(date) => {
+                Some(date) <= self.latest_date
+                    || self
+                        .far_dates
+                        .is_some_and(|it| (it.0..=it.1).contains(&date))
+            }
             TransferName::Undated => self.has_undated,
         }
     }

@@ -46,6 +46,9 @@ pub enum FirstUse {
     /// The transfer has never run, and neither has another with its ID. If an earlier attempt was
     /// too old, this is its position.
     NeverRan(Option<Position>),
+    /// The transfer has not been paid, and is a duplicate now, but nothing would refuse it once its ID's owner has
+    /// left the ID window. Logging it does that, if its sender has room for an undated ID.
+    Provisional,
     /// The entries that would tell cannot be read at present.
     Unknown,
 }

@@ -27,7 +27,7 @@ class Receipt(NamedTuple):
 
 def explains_every_repeat(answer: api.WriteResponse) -> bool:
     """Whether the answer to some transfers has each one's true outcome. Release 0.5 explains no repeat."""
-    known = (api.REPEAT_KIND_SAME, api.REPEAT_KIND_CONFLICT, api.REPEAT_KIND_NEVER_RAN)
+    known = (api.REPEAT_KIND_SAME, api.REPEAT_KIND_CONFLICT, api.REPEAT_KIND_NEVER_RAN, api.REPEAT_KIND_PROVISIONAL)
     explained = {repeat.index for repeat in answer.repeats if repeat.kind in known}
     hiding = (api.OUTCOME_DUPLICATE_ID, api.OUTCOME_TOO_OLD)
     return all(index in explained for index, outcome in enumerate(answer.outcomes) if outcome in hiding)
@@ -39,6 +39,8 @@ def receipts_of(answer: api.WriteResponse, *, first_outcomes: bool) -> list[Rece
     for repeat in answer.repeats if first_outcomes else ():
         if repeat.kind == api.REPEAT_KIND_CONFLICT:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_DUPLICATE_ID)
+        elif repeat.kind == api.REPEAT_KIND_PROVISIONAL:
+            receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_TOO_MANY_UNDATED_IDS)
         elif repeat.first_position:
             receipts[repeat.index] = Receipt(repeat.first_position, repeat.first_outcome, earlier=True)
     return receipts

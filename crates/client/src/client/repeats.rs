@@ -168,7 +168,9 @@ fn receipts_in(
     transfers: &[Transfer],
 ) -> Option<Vec<Option<Receipt>>> {
     let mut receipts = vec![None; transfers.len()];
-    for repeat in answer.repeats.iter() {
+    // Only logging such a transfer makes its refusal final.
+    let is_decided = |it: &&api::RepeatView| it.kind != api::RepeatKind::Provisional;
+    for repeat in answer.repeats.iter().filter(is_decided) {
         let mut receipt = Receipt::of_repeat(repeat, Outcome::TooOld)?;
         if receipt.position == 0 {
             receipt.position = answer.position;

@@ -14,27 +14,27 @@ use crate::prepared::Naming;
 use crate::{Caller, Ledger, PreparedTransfer, SpentNames, TransferName};
 
 impl PreparedTransfer {
-    /// Whether it has a random ID, whose owner the ID window may forget without refusing this transfer.
-    #[inline]
-    pub fn has_random_id(&self) -> bool {
-        self.id.date().is_none() && self.id != crate::TransferId::NIL
-    }
-
-    /// Its names if its ID is random, apart from a date that a horizon at `too_old` refuses.
+    /// Its names, apart from a date that a horizon at `too_old` refuses.
     #[inline]
     pub fn names(&self, too_old: Timestamp) -> impl Iterator<Item = TransferName> + use<> {
-        let date = self.created_at().filter(|&it| it > too_old);
-        let undated = (self.naming != Naming::ByDate).then_some(TransferName::Undated);
-        date.map(TransferName::Date).into_iter().chain(undated)
+        let in_id = self.id.date();
+        let date = in_id.or(self.created_at()).filter(|&it| it > too_old);
+        let is_undated = in_id.is_none() && self.naming != Naming::ByDate;
+        let undated = is_undated.then_some(TransferName::Undated);
+        undated.into_iter().chain(date.map(TransferName::Date))
     }
 }
 
 impl Ledger {
-    /// Records that a duplicate has spent `name` among the IDs of `owner`.
-    pub fn note_spent(&mut self, owner: Caller, name: TransferName) {
+    /// Records that a duplicate has spent `name` among the IDs of `owner`, at `time`.
+    pub fn note_spent(&mut self, owner: Caller, name: TransferName, time: Timestamp) {
         self.id_use.marks.get_or_insert_default();
         let spent = &mut self.id_use.senders.get_or_default(owner.number()).spent;
         match name {
+            TransferName::Date(date) if date > self.window.latest_date(time) => {
+                let (first, last) = spent.far_dates.unwrap_or((date, date));
+                spent.far_dates = Some((first.min(date), last.max(date)));
+            }
             TransferName::Date(date) => spent.latest_date = spent.latest_date.max(Some(date)),
             TransferName::Undated => spent.has_undated = true,
         }
@@ -54,10 +54,21 @@ impl Ledger {
         has_room
     }
 
+    /// Whether the ID window may forget IDs of `sender` that a level below 6 logged, although it did not ask for that.
+    pub fn has_forgettable_ids(&self, sender: Caller) -> bool {
+        [sender, Caller::Operator].iter().any(|it| {
+            let ids = self.id_use.senders.get(it.number());
+            ids.is_some_and(|it| it.forgettable_since.is_some())
+        })
+    }
+
     /// The senders that have spent any name which still matters.
     pub fn spent_names(&self) -> BTreeMap<Caller, SpentNames> {
-        let matters =
-            |it: &SpentNames| it.has_undated || it.latest_date > Some(self.window.horizon.time);
+        let matters = |it: &SpentNames| {
+            it.has_undated
+                || it.latest_date.max(it.far_dates.map(|far| far.1))
+                    > Some(self.window.horizon.time)
+        };
         let senders = self.id_use.senders.sorted();
         senders
             .filter(|(_, ids)| matters(&ids.spent))

@@ -245,6 +245,10 @@ impl Ledger {
             self.window.note_date(date, time);
         }
         if outcome == Outcome::DuplicateId || outcome.leaves_id_unused() {
+            // The ID's owner may have come when this date was too far ahead to be noted.
+            if let Some(date) = transfer.id.date().filter(|_| self.level >= Level::V6) {
+                self.window.note_date(date, time);
+            }
             return false;
         }
         if let Some(debit) = transfer.shared_with()

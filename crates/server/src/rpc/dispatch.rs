@@ -222,6 +222,10 @@ impl Dispatcher {
             }
             Call::Deny(request, presented) => Call::Deny(signed(request), presented),
             Call::FirstAnswer(request) => Call::FirstAnswer(signed(request)),
+            Call::Read(caller, mendlog_state::Query::FirstOutcomes(mut question)) => {
+                question.request = signed(question.request);
+                Call::Read(caller, mendlog_state::Query::FirstOutcomes(question))
+            }
             call => call,
         };
         Ok(Accepted {

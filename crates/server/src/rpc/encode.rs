@@ -79,6 +79,7 @@ pub fn repeats(repeats: Vec<Repeat>) -> Vec<api::Repeat> {
                 REPEAT_KIND_NEVER_RAN,
                 attempt.map(|position| (position, Outcome::TooOld)),
             ),
+            FirstUse::Provisional => (REPEAT_KIND_PROVISIONAL, None),
             FirstUse::Unknown => (REPEAT_KIND_UNKNOWN, None),
         };
         api::Repeat {

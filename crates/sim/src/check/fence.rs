@@ -66,6 +66,8 @@ impl FenceModel {
                 }
                 // The fence lets a transfer through that cannot be paid.
                 Some((_, Outcome::DuplicateId | Outcome::TooOld)) => {}
+                Some((Operation::Transfer(transfer), Outcome::IdUnverifiable))
+                    if model.window.is_before(transfer) => {}
                 // While the ledger is closed, only a plan logs transfers.
                 Some((Operation::Transfer(transfer), _)) if !model.is_closed() => {
                     let is_alone = entry

@@ -26,7 +26,7 @@ pub(super) fn check<'a>(
         let frees_sender = |it: &&Repeat| {
             !matches!(
                 it.1,
-                FirstUse::Unknown | FirstUse::Same(_, Outcome::Accepted)
+                FirstUse::Unknown | FirstUse::Provisional | FirstUse::Same(_, Outcome::Accepted)
             )
         };
         let indexes = repeats.iter().filter(frees_sender).map(|it| it.0);

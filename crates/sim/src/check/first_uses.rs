@@ -40,7 +40,7 @@ pub(super) fn check_complete(
             FirstUse::Same(..) => coverage.reach(Mark::RepeatGotFirstOutcome),
             FirstUse::Conflict(_) => coverage.reach(Mark::RepeatWasConflict),
             FirstUse::NeverRan(_) => coverage.reach(Mark::RepeatNeverRan),
-            FirstUse::Unknown => {}
+            FirstUse::Provisional | FirstUse::Unknown => {}
         }
     }
 }
@@ -96,7 +96,10 @@ pub(super) fn check_unsent(
         let told = repeats.iter().find(|it| it.0 == index).map(|it| it.1);
         let is_true = match told {
             Some(FirstUse::Unknown) => !question.may_wait,
-            Some(told) => asked.is_true(told),
+            Some(told @ (FirstUse::Provisional | FirstUse::Same(_, Outcome::Accepted))) => {
+                asked.is_true(told)
+            }
+            Some(told) => asked.is_true(told) && asked.is_final_or_forgotten(),
             None => asked.own_uses().all(|it| !is_decided(it)),
         };
         ensure!(
@@ -164,8 +167,26 @@ impl Asked<'_> {
                         .all(|it| !is_decided(it) || !self.is_same(it))
                     && attempt.is_none_or(|it| at(it).is_some_and(is_attempt))
             }
+            FirstUse::Provisional => {
+                !self
+                    .remembered_uses()
+                    .any(|it| self.is_same(it) && was_paid(it))
+                    || self.transfer.linked
+                    || self.follows_link
+            }
             FirstUse::Unknown => true,
         }
+    }
+
+    /// Whether the ledger refuses an unsent transfer for ever, if it refuses it at all. A chain is stopped by
+    /// any of its members.
+    fn is_final_or_forgotten(&self) -> bool {
+        let model = self.model;
+        model.level() < mendlog_base::Level::V6
+            || self.transfer.linked
+            || self.follows_link
+            || !model.is_taken(self.caller, self.transfer)
+            || model.refuses_for_ever(self.caller, self.transfer)
     }
 
     /// The earlier entries with this ID that the caller is entitled to hear of.

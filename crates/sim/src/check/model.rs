@@ -34,9 +34,9 @@ pub(crate) struct Model {
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The position and sender of every entry that owns its ID for good.
     pub(crate) kept: BTreeMap<Position, Caller>,
-    /// The names that duplicates have spent from level 6: a sender, a random ID, and its date or none.
+    /// The names that duplicates have spent from level 6: a sender, an ID, and its date or none.
     spent: BTreeSet<(Caller, TransferId, Option<Timestamp>)>,
-    /// The position and sender of every duplicate that has spent a name with no date.
+    /// The position and sender of every duplicate that has spent a name for good.
     spent_for_good: BTreeMap<Position, Caller>,
     /// The entries whose IDs a level below 6 lets the window forget, although they have no date in them.
     forgettable: BTreeSet<Position>,
@@ -590,7 +590,6 @@ impl Model {
             if let (&Operation::Transfer(transfer), Outcome::DuplicateId) =
                 (operation, outcomes[nth])
                 && self.level() >= Level::V6
-                && date_in(transfer.id).is_none()
             {
                 self.spend(caller, transfer, (first + nth as u64, time));
             }
@@ -706,7 +705,7 @@ impl Model {
     }
 
     /// Whether an earlier entry makes a transfer a duplicate.
-    fn is_taken(&self, caller: Caller, transfer: Transfer) -> bool {
+    pub(crate) fn is_taken(&self, caller: Caller, transfer: Transfer) -> bool {
         let raise = self.window.carried.end;
         let mut owners = self.owners_in_use(transfer.id);
         self.is_spent(caller, transfer)
@@ -719,12 +718,12 @@ impl Model {
             })
     }
 
-    /// What names a transfer beside its random ID: its date while that is in the window, and no date
+    /// What names a transfer beside its ID: its date while that is in the window, and no date
     /// unless it is named by one.
     fn names_of(&self, transfer: Transfer) -> Vec<Option<Timestamp>> {
-        let date = transfer.created_at;
+        let date = date_in(transfer.id).or(transfer.created_at);
         let date = date.filter(|&it| it > self.window.horizon.time).map(Some);
-        let undated = (!transfer.named_by_date).then_some(None);
+        let undated = (!transfer.named_by_date && date_in(transfer.id).is_none()).then_some(None);
         Vec::from_iter(undated.into_iter().chain(date))
     }
 
@@ -734,7 +733,7 @@ impl Model {
         names.any(|it| self.spent.contains(&(caller, transfer.id, it)))
     }
 
-    /// Has a duplicate with a random ID spend its names, once its request has run.
+    /// Has a duplicate spend its names, once its request has run.
     fn spend(
         &mut self,
         caller: Caller,
@@ -752,26 +751,29 @@ impl Model {
         if is_settled {
             return;
         }
-        for name in self.names_of(transfer) {
-            let may_spend = match name {
-                Some(date) => date <= self.window.latest_date(time),
-                None => self.is_closed() || !self.would_pass_limit(caller, 1, 0),
-            };
-            if !may_spend || self.spent.contains(&(caller, id, name)) {
+        let mut names = self.names_of(transfer);
+        let latest = self.window.latest_date(time);
+        let is_lasting = |name: Option<Timestamp>| name.is_none_or(|it| it > latest);
+        if names.iter().all(|&it| is_lasting(it)) {
+            names.truncate(1);
+        }
+        for name in names {
+            let has_no_room = !self.is_closed() && self.would_pass_limit(caller, 1, 0);
+            if is_lasting(name) && has_no_room || self.spent.contains(&(caller, id, name)) {
                 continue;
             }
-            if let Some(date) = name {
+            let for_good = is_lasting(name).then_some((position, caller));
+            if let Some(date) = name.filter(|_| for_good.is_none()) {
                 self.window.rely_on(position, date);
             }
             if owner.is_none() {
                 // The duplicate of an open hold from before the window takes the ID itself.
                 self.owners.entry(id).or_default().push((caller, position));
-                self.kept
-                    .extend(name.is_none().then_some((position, caller)));
+                self.kept.extend(for_good);
                 return;
             }
             self.spent.insert((caller, id, name));
-            (self.spent_for_good).extend(name.is_none().then_some((position, caller)));
+            self.spent_for_good.extend(for_good);
         }
     }
 

@@ -3,8 +3,8 @@
 use mendlog_base::Position;
 use mendlog_ledger::Outcome::{self, *};
 use mendlog_ledger::{
-    Author, Caller, CertificateSerial, Limit, Name, Operation, Request, RequestId, Step, Transfer,
-    TransferId, TransferKind,
+    Account, Author, BankId, Caller, CertificateSerial, Limit, Name, Operation, Request, RequestId,
+    Step, Transfer, TransferId, TransferKind,
 };
 use mendlog_sim::{Cluster, account, hold, millis, seconds, transfer};
 use mendlog_state::FirstUse;
@@ -215,7 +215,10 @@ fn a_duplicate_that_cannot_be_refused_for_ever_is_told_only_of_a_payment() {
 
     for vary in [undated, far_ahead] {
         let told = [refused, paid].map(|it| first_use(&mut cluster, Sender::Bank, vary(it)));
-        assert_eq!(told, [FirstUse::Unknown, FirstUse::Same(paid_at, Accepted)]);
+        assert_eq!(
+            told,
+            [FirstUse::Provisional, FirstUse::Same(paid_at, Accepted)]
+        );
     }
 
     // The name takes room once, however often it is sent.
@@ -248,4 +251,67 @@ fn the_repeat_of_an_id_that_is_kept_for_good_takes_no_more_room() {
     }
     set_default(&mut cluster, Limit::UndatedIds, 2);
     assert_eq!(send(&mut cluster, bank, &[transfer(1, 2, 1)]), [Accepted]);
+}
+
+#[test]
+fn a_duplicate_with_a_date_that_is_far_ahead_is_refused_for_good() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let too_old = with_new_id(&mut cluster, transfer(1, 2, 5)).created_at;
+    forget(&mut cluster);
+    let named = with_new_id(&mut cluster, transfer(1, 99, 5));
+    let ahead = named.created_at.unwrap() + seconds(7200);
+    // This ID's own date is far ahead, and its owner is not kept, since it is named by an old date.
+    let version_7 = Transfer {
+        id: TransferId(u128::from(ahead.0 / 1_000_000) << 80 | 7 << 76 | 2 << 62),
+        created_at: too_old,
+        ..with_new_id(&mut cluster, transfer(1, 2, 5))
+    };
+    let outcomes = send(&mut cluster, Sender::Bank, &[named, version_7]);
+    assert_eq!(outcomes, [AccountNotFound, TooOld]);
+    let redated = Transfer {
+        created_at: Some(ahead),
+        ..named
+    };
+
+    for _ in 0..3 {
+        let outcomes = send(&mut cluster, Sender::Bank, &[redated, undated(version_7)]);
+        assert_eq!(outcomes, [DuplicateId; 2]);
+        forget(&mut cluster);
+    }
+    cluster.assert_guarantees_hold();
+}
+
+/// Bug S201.
+#[test]
+fn a_leg_that_the_operators_own_use_of_its_id_refuses_is_not_paid_by_the_bank() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let other = Account {
+        bank: BankId(2),
+        ..account(9)
+    };
+    cluster.commit_all([Operation::Account(other)]);
+    let named = with_new_id(&mut cluster, transfer(9, 1, 5));
+    let bare = undated(with_new_id(&mut cluster, transfer(9, 1, 5)));
+    let firsts = [
+        named,
+        bare,
+        crate::repeats::dated(&mut cluster, transfer(9, 1, 5)),
+    ];
+    assert_eq!(send(&mut cluster, Sender::Operator, &firsts), [Accepted; 3]);
+    let legs = firsts.map(|it| Transfer {
+        debit: account(1).id,
+        credit: account(2).id,
+        ..it
+    });
+
+    for sender in [Sender::Operator, Sender::Bank] {
+        for leg in legs {
+            let told = first_use(&mut cluster, sender, leg);
+            assert!(matches!(told, FirstUse::Conflict(_)), "{told:?}");
+        }
+    }
+    forget(&mut cluster);
+    let late = send(&mut cluster, Sender::Bank, &legs);
+    assert_eq!(late, [TooOld, DuplicateId, TooOld]);
+    assert_eq!(cluster.balance(2), 0);
 }

@@ -119,7 +119,7 @@ fn a_transfer_that_the_restore_kept_passes_the_fence_and_gets_its_first_outcome(
         let mixed = cluster.request_all(request.operations().chain(queued[0].operations()));
         assert!(!is_paid(&mut cluster, Call::Write(mixed)));
     }
-    // Under another date it could be paid, once its first use had left the ID window.
+    // Under a later date it could be paid, once its first use had left the ID window.
     let named = *kept[1]
         .1
         .operations()
@@ -128,7 +128,7 @@ fn a_transfer_that_the_restore_kept_passes_the_fence_and_gets_its_first_outcome(
         .as_transfer()
         .unwrap();
     let redated = cluster.request(Transfer {
-        created_at: named.created_at.map(|it| it + mendlog_sim::millis(1)),
+        created_at: named.created_at.map(|it| it + mendlog_sim::millis(500)),
         ..named
     });
     assert!(!is_paid(&mut cluster, Call::Write(redated)));

@@ -29,6 +29,7 @@ mod limits;
 mod lookup;
 mod maintenance;
 mod open;
+mod protection;
 mod published;
 mod queries;
 mod receipts;
@@ -42,7 +43,6 @@ mod settlement;
 mod shared_ids;
 mod snapshot;
 mod spent_names;
-mod unpayable;
 mod unshared_ids;
 
 use std::collections::{BTreeMap, BTreeSet};

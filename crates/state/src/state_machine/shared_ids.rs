@@ -61,7 +61,7 @@ impl SharedIds {
         state_machine.with_ledger(|ledger| {
             let opening = opening(decoded);
             for group in authored(decoded) {
-                for (nth, transfer) in sharing(decoded, group).filter(|it| it.1.has_random_id()) {
+                for (nth, transfer) in sharing(decoded, group) {
                     for bank in possible_banks(ledger, &opening, transfer.debit) {
                         let among = Caller::Bank(bank);
                         sent_for.push((group.first + nth as u64, bank));
@@ -158,6 +158,16 @@ impl SharedIds {
                 };
                 if taken[nth] && must_last() {
                     open.claim_for_good(own_key, position);
+                }
+            } else if owner.is_none()
+                && sent_for.is_some()
+                && ledger.level() >= Level::V6
+                && !ledger.is_before_window(sender, transfer, time)
+            {
+                // Only the operator's own key refuses this. It may pay under a new ID, so the bank's copy must not run.
+                match ledger.has_undated_id(sender, transfer, time) {
+                    true => open.claim_for_good(shared_key, position),
+                    false => _ = open.claim(&[(shared_key, position)]),
                 }
             }
             let may_repeat_bank = match owner {

@@ -2,9 +2,8 @@
 //!
 //! Usually its ID's owner sees to that, by being kept for good or by leaving the ID window only after the
 //! duplicate's date has. Otherwise the duplicate *spends its name*: it takes a [key](Key::name) of its ID and
-//! its own date for the window, or one of its ID alone for good, which counts as an undated ID. A duplicate
-//! that can do neither is marked [provisional](OutcomeRecord::is_provisional), and its sender is not told
-//! anything that would let it pay under a new ID.
+//! its own date for the window. With no date, or one that is too far ahead, the key is kept for good, and counts as
+//! an undated ID. A duplicate that has no room for that is marked [provisional](crate::FirstUse::Provisional).
 //!
 //! A spent name matters only once the owner has gone. So the catalog takes its [bounds](Catalog::spent_names)
 //! from the ledger when the horizon moves, and a payment outside them looks no name up.
@@ -65,7 +64,9 @@ impl Use<'_> {
         let names = self.transfer.names(catalog.kept_keys.too_old);
         names.filter(move |&name| {
             spent.is_some_and(|it| it.may_include(name))
-                || self.owner.is_some_and(|it| outlasts(catalog, name, it))
+                || self.owner.is_some_and(|it| {
+                    may_be_lasting(name, catalog.open().end().time) || outlasts(catalog, name, it)
+                })
         })
     }
 
@@ -73,7 +74,7 @@ impl Use<'_> {
     pub fn wanted_keys(&self, catalog: &Catalog) -> impl Iterator<Item = Key> {
         let names = self.wanted_names(catalog);
         names
-            .filter(|_| catalog.level >= Level::V6 && self.transfer.has_random_id())
+            .filter(|_| catalog.level >= Level::V6)
             .map(|it| self.name_key(it))
     }
 
@@ -81,12 +82,8 @@ impl Use<'_> {
     pub fn may_need_kept_owner(&self, catalog: &Catalog, time: Timestamp) -> bool {
         let mut names = self.transfer.names(catalog.kept_keys.too_old);
         catalog.level >= Level::V6
-            && self.transfer.has_random_id()
             && self.owner.is_some()
-            && names.any(|name| match name {
-                TransferName::Date(date) => date > time + MAX_DATE_LEAD,
-                TransferName::Undated => true,
-            })
+            && names.any(|name| may_be_lasting(name, time))
     }
 }
 
@@ -150,7 +147,7 @@ impl Names {
                 let position = group.first + nth;
                 let owner = owned.next_if(|it| it.0 == position).map(|it| it.1);
                 if (has_spent || owner.is_some())
-                    && let Some(transfer) = operation.as_transfer().filter(|it| it.has_random_id())
+                    && let Some(transfer) = operation.as_transfer()
                     && let found = (Use {
                         among,
                         transfer,
@@ -180,7 +177,7 @@ impl Names {
     ) -> Option<Position> {
         let spent = catalog.spent_names.get(&among)?;
         let names = transfer.names(catalog.kept_keys.too_old);
-        let mut names = names.filter(|&it| transfer.has_random_id() && spent.may_include(it));
+        let mut names = names.filter(|&it| spent.may_include(it));
         names.find_map(|it| Some(self.0.get(&Key::name(among, transfer.id, it))?.position))
     }
 
@@ -202,7 +199,7 @@ impl Names {
             let position = group.first + nth;
             let offset = decoded.offset(position);
             if results.records[offset].outcome() == Some(Outcome::DuplicateId)
-                && let Some(transfer) = operation.as_transfer().filter(|it| it.has_random_id())
+                && let Some(transfer) = operation.as_transfer()
             {
                 let mut duplicate = Duplicate {
                     names: self,
@@ -222,7 +219,7 @@ impl Names {
     }
 }
 
-/// A transfer with a random ID that has just got `DuplicateId`.
+/// A transfer that has just got `DuplicateId`.
 struct Duplicate<'a> {
     names: &'a Names,
     catalog: &'a Catalog,
@@ -249,20 +246,23 @@ impl Duplicate<'_> {
     /// Does that among the IDs of one sender.
     fn spend_among(&mut self, among: Caller, ledger: &mut Ledger) -> bool {
         let id = self.transfer.id;
-        let names = Vec::from_iter(self.transfer.names(ledger.window().horizon.time));
-        let is_undated = names.contains(&TransferName::Undated);
-        let is_spent = |name| self.owner_of(Key::name(among, id, name)).is_some();
-        // A date that is too far ahead would outlast its key, since the horizon does not wait for it.
+        let mut names = Vec::from_iter(self.transfer.names(ledger.window().horizon.time));
+        // The horizon does not wait for a date that is too far ahead, so that name must be kept for good too.
         let latest = ledger.window().latest_date(self.time);
-        let (far_ahead, names): (Vec<_>, Vec<_>) = names
-            .into_iter()
-            .partition(|it| matches!(*it, TransferName::Date(date) if date > latest));
-        let mut is_final = is_undated || far_ahead.is_empty();
+        let is_lasting = |name| !matches!(name, TransferName::Date(date) if date <= latest);
+        if names.iter().all(|&it| is_lasting(it)) {
+            names.truncate(1);
+        }
 
         let id_key = Key::transfer(among, id);
         let Some(owner) = self.owner_of(id_key) else {
-            if names.iter().any(|&it| is_spent(it)) {
-                return !is_undated || is_spent(TransferName::Undated);
+            let is_spent = |name| self.owner_of(Key::name(among, id, name)).is_some();
+            if self
+                .transfer
+                .names(ledger.window().horizon.time)
+                .any(is_spent)
+            {
+                return is_spent(names[0]);
             }
             let is_held = among == self.sender || ledger.open_hold(among, id).is_some();
             if !is_held || ledger.carried_hold(among, id).is_some() {
@@ -270,22 +270,25 @@ impl Duplicate<'_> {
             }
             // The owner is an open hold from before the window. It can close at any time, with no move of the
             // horizon to make payments look for a name. It has no key, so the duplicate takes the ID's own.
-            for &name in names.iter().rev() {
-                if self.claim(id_key, name, ledger) {
-                    break;
-                }
-                is_final = false;
-            }
-            return is_final;
+            let taken = names
+                .iter()
+                .position(|&it| self.claim(id_key, is_lasting(it), ledger));
+            return names.is_empty() || taken == Some(0);
         };
-        if owner.is_kept && (is_undated || !far_ahead.is_empty()) {
+        if owner.is_kept && names.iter().any(|&it| is_lasting(it)) {
             return true;
         }
+        let mut is_final = true;
         for name in names {
-            if outlasts(self.catalog, name, owner.position) {
+            let need = if is_lasting(name) {
+                TransferName::Undated
+            } else {
+                name
+            };
+            if outlasts(self.catalog, need, owner.position) {
                 let key = Key::name(among, id, name);
-                if self.owner_of(key).is_some() || self.claim(key, name, ledger) {
-                    ledger.note_spent(among, name);
+                if self.owner_of(key).is_some() || self.claim(key, is_lasting(name), ledger) {
+                    ledger.note_spent(among, name, self.time);
                 } else {
                     is_final = false;
                 }
@@ -294,10 +297,10 @@ impl Duplicate<'_> {
         is_final
     }
 
-    /// Takes `key` for as long as `name` needs it. Returns false if the sender has no room for that.
-    fn claim(&mut self, key: Key, name: TransferName, ledger: &mut Ledger) -> bool {
+    /// Takes `key`, for the window or for good. Returns false if the sender has no room for that.
+    fn claim(&mut self, key: Key, is_for_good: bool, ledger: &mut Ledger) -> bool {
         let open = self.catalog.open();
-        if name != TransferName::Undated {
+        if !is_for_good {
             open.claim(&[(key, self.position)]);
             return true;
         }
@@ -321,6 +324,11 @@ impl Duplicate<'_> {
             || carried.is_some_and(|it| it.contains(&owner.position));
         Some(Owner { is_kept, ..owner })
     }
+}
+
+/// Whether an entry at `time` or later may have to keep `name` for good.
+fn may_be_lasting(name: TransferName, time: Timestamp) -> bool {
+    !matches!(name, TransferName::Date(date) if date <= time + MAX_DATE_LEAD)
 }
 
 /// Whether the entry at `owner` could leave the ID window without the horizon refusing `name`. An owner that

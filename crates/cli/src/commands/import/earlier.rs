@@ -238,6 +238,8 @@ impl Comparison<'_> {
     /// month's file is given this month's name, and would be reported as paid.
     fn redated(&self, uses: &Uses) -> Vec<(u64, Fault)> {
         let fault = |(index, transfer): (usize, &Transfer)| {
+            // Such an ID is free for another date after the window, so only the ledger can refuse the line for good.
+            uses.transfer(transfer.id).filter(|it| !it.named_by_date)?;
             let first = uses.of(transfer.id)?.date;
             let date = transfer.created_at?;
             let must_match = self.derived[index].is_some() && self.has_own_date[index];

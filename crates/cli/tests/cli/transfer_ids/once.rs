@@ -235,6 +235,59 @@ async fn a_search_from_its_date_finds_both_payments_under_a_reused_id() {
     }
 }
 
+/// Bugs S200, S201 and S202.
+#[tokio::test]
+async fn a_refusal_that_a_command_reports_has_been_made_final() {
+    let cluster = at_level(6).await;
+    let [payer, ..] = banks(&cluster);
+    let ids = [(); 5].map(|()| Uuid::new_v4());
+    let long_ago = SystemTime::now();
+    for id in &ids[..4] {
+        outcome(&payer, pay(1, 99, 5).named_by_date(*id, long_ago)).await;
+    }
+    let first_leg = pay(3, 4, 5).named_by_date(ids[4], long_ago);
+    cluster.client().pay(first_leg).await.unwrap();
+    let date = humantime::format_rfc3339_seconds(long_ago + Duration::from_secs(600));
+    let text = format!(
+        "id,from,to,amount,created_at,named_by_date\n{},1,2,5,{date},true\n",
+        ids[2]
+    );
+    fs::write(cluster.root().join("redated.csv"), text).unwrap();
+    let pay_line = "pay --from 1 --to 2 --amount 5 --id";
+    let lines = [
+        (
+            "bank-1",
+            format!("{pay_line} {} --original-date {date}", ids[0]),
+        ),
+        ("bank-1", format!("{pay_line} {}", ids[1])),
+        ("bank-1", "import redated.csv".to_owned()),
+        ("operator", format!("{pay_line} {}", ids[4])),
+    ];
+    for (holder, line) in &lines {
+        let end = cluster.replica(0).status().await.unwrap().commit_position;
+        assert_eq!(run_as(&cluster, holder, line).code, Some(6), "{line}");
+        let status = cluster.replica(0).status().await.unwrap();
+        assert!(status.commit_position > end, "{line} logged nothing");
+    }
+    let banks_copy = pay(1, 2, 5).with_id(ids[4]);
+    assert_eq!(outcome(&payer, banks_copy).await, Outcome::DuplicateId);
+
+    let unnamed = pay(1, 2, 5).with_id(ids[3]);
+    run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 0").assert_ok();
+    assert_eq!(
+        outcome(&payer, unnamed.clone()).await,
+        Outcome::TooManyUndatedIds
+    );
+    run_as(
+        &cluster,
+        "operator",
+        "limits set --bank 1 --undated-ids 100",
+    )
+    .assert_ok();
+    assert_eq!(outcome(&payer, unnamed).await, Outcome::DuplicateId);
+    assert_eq!(balance(&cluster, 2).await, 0);
+}
+
 pub fn dated_now(transfer: &Transfer) -> Transfer {
     transfer
         .clone()

@@ -68,6 +68,10 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
         if id_use.marks.is_some() {
             put_optional(out, ids.forgettable_since.map(|time| time.0));
             put_optional(out, ids.spent.latest_date.map(|time| time.0));
+            put_optional(out, ids.spent.far_dates.map(|(first, _)| first.0));
+            if let Some((_, last)) = ids.spent.far_dates {
+                varint::put(out, last.0);
+            }
             out.push(ids.spent.has_undated.into());
         }
     }
@@ -146,6 +150,9 @@ impl IdUseReader {
         if id_use.marks.is_some() {
             ids.forgettable_since = take_optional(bytes)?.map(Timestamp);
             ids.spent.latest_date = take_optional(bytes)?.map(Timestamp);
+            if let Some(first) = take_optional(bytes)? {
+                ids.spent.far_dates = Some((Timestamp(first), Timestamp(varint::take(bytes)?)));
+            }
             ids.spent.has_undated = BorshDeserialize::deserialize(bytes).ok()?;
         }
         id_use.total = id_use

@@ -3,9 +3,10 @@
 //!
 //! It finds the earlier uses of each ID through the caller's own [look-ups](super::lookup), so it can
 //! reveal nothing that the caller could not ask for. `search` says where to look, and `judge` says
-//! what the uses mean.
+//! what the uses mean. `promise` keeps back whatever the ledger would not hold to.
 
 mod judge;
+mod promise;
 mod search;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use mendlog_store::Damage;
 
 use self::judge::Asked;
 use self::search::{Doubt, Search};
-use crate::{FirstOutcomes, FirstUse, Found, Repeat, Stage, StateMachine, first_use};
+use crate::{FirstOutcomes, Found, Repeat, Stage, StateMachine, first_use};
 
 impl StateMachine {
     /// Answers `caller`'s question about the first uses of some transfers' IDs.
@@ -34,7 +35,7 @@ impl StateMachine {
             since: Timestamp(0),
             unsearched: 0,
         };
-        let repeats = match question.stage {
+        let mut repeats: Vec<Repeat> = match question.stage {
             Stage::Logged(_, ref outcomes) => {
                 let mut indexes = first_use::repeats(outcomes).peekable();
                 let wanted = asked.iter_mut().zip(0..);
@@ -50,20 +51,9 @@ impl StateMachine {
                     }
                 }
                 let uses = Vec::from_iter(chains(&asked).flat_map(judge::logged));
-                let mut repeats = Vec::new();
-                for nth in first_use::repeats(outcomes) {
-                    let told = match uses[nth] {
-                        paid @ FirstUse::Same(_, Outcome::Accepted) => paid,
-                        FirstUse::Unknown => FirstUse::Unknown,
-                        found => match self.is_final(&asked[nth], outcomes[nth], position) {
-                            Ok(true) => found,
-                            Err(damage) if question.may_wait => return Err(damage),
-                            Ok(false) | Err(_) => FirstUse::Unknown,
-                        },
-                    };
-                    repeats.push((nth, told));
-                }
-                repeats
+                first_use::repeats(outcomes)
+                    .map(|nth| (nth, uses[nth]))
+                    .collect()
             }
             Stage::Unsent {
                 trusts_dates,
@@ -73,30 +63,13 @@ impl StateMachine {
                 self.check_unsent(&mut search, &mut asked, trusts_dates)?
             }
         };
+        self.withhold_unless_final(position, question, &asked, &mut repeats)?;
         let unsearched = search.unsearched;
         let found = Found::FirstOutcomes {
             repeats,
             unsearched,
         };
         Ok((position, found))
-    }
-
-    /// Whether the ledger will refuse a logged transfer with this outcome for ever. Only then may its sender
-    /// be told anything that lets it pay under a new ID.
-    fn is_final(
-        &self,
-        asked: &Asked,
-        outcome: Outcome,
-        position: Position,
-    ) -> Result<bool, Damage> {
-        match outcome {
-            Outcome::DuplicateId if asked.transfer.id.date().is_none() => {
-                let record = self.read(position, |it| it.record(asked.last))?;
-                Ok(!record.is_provisional())
-            }
-            Outcome::IdUnverifiable => Ok(false),
-            _ => Ok(true),
-        }
     }
 
     /// The ledger refuses only the IDs that it remembers, so this also seeks those that it has

@@ -49,6 +49,8 @@ final class Answer {
           case REPEAT_KIND_SAME -> first;
           case REPEAT_KIND_NEVER_RAN -> first.position() == 0 ? given : first;
           case REPEAT_KIND_CONFLICT -> new Receipt(given.position(), Outcome.DUPLICATE_ID, false);
+          case REPEAT_KIND_PROVISIONAL ->
+              new Receipt(given.position(), Outcome.TOO_MANY_UNDATED_IDS, false);
           default -> null;
         };
     if (known != null) {
