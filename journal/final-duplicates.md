@@ -4,7 +4,7 @@
 A duplicate with a later date, or none, was told of a conflict or a refusal, and its sender paid under a new ID. A queued retry of it was then paid too. A fix for one case of this had already caused another bug.
 
 **The invariant.** An answer that lets a sender pay under a new ID is final: that same transfer is never paid later, however late it is sent again. Those answers are every refusal that uses the ID, and a
-repeat of any kind but `UNKNOWN` or an accepted `SAME`. **Only the chosen design was built, and nothing was timed.**
+repeat of any kind but `UNKNOWN`, `PROVISIONAL` or an accepted `SAME`. **Only the chosen design was built, and nothing was timed.**
 
 | Option | Against it |
 |---|---|
@@ -28,9 +28,10 @@ reads only the catalog. A new payment is dated after that, and makes one look-up
 | A later date | The date is spent |
 | No date | The bare ID is spent |
 | A date without `named_by_date` | Both, since a client may fill in a fresh date |
-| The operator, for a bank | It spends and looks for names among that bank's IDs too. Its use of a UETR for another bank's leg spends nothing there, so that bank can still send the leg |
+| The operator, for a bank | It spends and looks for names among that bank's IDs too. If only its own key refuses a leg, it takes that bank's key |
 | The owner is an open hold from before the window | The hold can close with no move of the horizon. It has no key, so the duplicate takes the ID's own key |
-| A date over an hour ahead, or no room in the budget | Nothing can be spent. The entry's record is marked, and its repeat is `UNKNOWN` unless the same transfer was paid |
+| A date over an hour ahead, in the ID or beside it | The date is spent for good, and counted |
+| No room in the budget | The entry's record is marked, and its repeat is `PROVISIONAL` unless the same transfer was paid |
 | `ID_UNVERIFIABLE` | It is not final, so its repeat too names only a payment. It had given a conflict for a paid transfer. `CheckTransfers` makes the full search |
 | A restore gives the duplicate up | It is behind [the fence](restore-fence.md), like any transfer from before the opening |
 | Level 5, with `id-with-date` | Unchanged, since that level's bytes are fixed |
@@ -42,6 +43,17 @@ The answer depends on that mark, which applying sets unless it has the keys. So 
 A spent name can be refused when its owner is only in the archive, and no date of the duplicate says where. The search goes back from the horizon in growing steps.
 Writing the tests showed a second wrong answer in S101's history: if the attempt that was too old repeated a *paid* transfer, the new date was told that it had never run. The search now starts from that attempt's date too.
 
+## What the first version got wrong
+
+An independent test by a model found three faults within half an hour, and the new check in the simulator a fourth.
+
+| Fault | Wrong guess | Now |
+|---|---|---|
+| [S200](bugs/S200.md): the commands reported a refusal from `CheckTransfers`, which spends nothing | That only a write's answer frees a sender | One function, `withhold_unless_final`, sees the answers of both. A check that is not final says so, and the command logs the transfer |
+| [S201](bugs/S201.md): the operator's second leg was a conflict, and the bank's copy was paid | That a bank should still be able to send that leg | The operator's duplicate takes the bank's key. Letting the leg run would pay twice a retry whose debit account had changed |
+| [S202](bugs/S202.md): a duplicate that was not final was `UNKNOWN`, so clients repeated the same request for ever | That no new kind of repeat was needed | `PROVISIONAL`. Far dates are now spent too, so it has one cause, and the clients report it as the limit of undated IDs |
+| A version 7 ID that was far ahead, and whose owner had been too old, was not kept | That a version 7 ID needs no name | The date in the ID is its name |
+
 ## The simulator's check
 
 `check/finality.rs` takes every refusal in the log, and every repeat that a client was told. It checks that no later entry paid the same transfer, and also asks the model whether the transfer would be refused however far the window moved.
@@ -52,3 +64,5 @@ The second part is what finds the bug, since a random run seldom repeats a trans
 The test of whether a request's undated IDs fit still counts its repeats. It is made before any ID is claimed, since a refused transfer must claim none, and the ledger and the index must agree on it. The refusal is not final, and the new transfers pass by themselves.
 
 A retry that changes its date, and that the ledger first sees after the window, is still a new payment. Nothing bounded can tell it from one.
+So is one that first came after the window with a date and no flag, was refused for its spent bare ID, and then adds `named_by_date` (S203). Refusing it would make every named payment of that bank look for the bare ID.
+A check that finds a use which has left the window reports it, and spends nothing, since logging that transfer would pay it.

@@ -834,3 +834,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S144](S144.md) | The simulated operator overlooks an anchor whose last record was garbled | fixed |
 | [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |
 | [S180](S180.md) | A backup on a slow link flooded it a second time with repeated pulls | fixed |
+| [S200](S200.md) | The commands report as final a refusal that the ledger would later pay | fixed |
+| [S201](S201.md) | The operator is told of a conflict, and the bank's copy is then paid | fixed |
+| [S202](S202.md) | A duplicate that is not final stays unknown for ever | fixed |
