@@ -6,6 +6,7 @@
 //! directory leaf and then only the bank's own leaves. From level 6, consecutive accepted entries are only
 //! counted, as most of a request's are for its sender.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
 
@@ -17,6 +18,9 @@ use crate::work::malformed;
 
 /// How many leaves of keys one directory leaf describes.
 const DIRECTORY_WIDTH: usize = BODY_SIZE / size_of::<u64>();
+
+/// Banks with numbers below this have their keys gathered without a search.
+const LISTED_BANKS: u32 = 1 << 14;
 
 /// The difference between the keys of consecutive entries that were both accepted, or both refused.
 const STEP: u64 = 2;
@@ -101,50 +105,83 @@ pub(crate) fn sort(keys: &mut Vec<BankKey>) {
     assert!(keys.is_sorted(), "the keys were not in log order");
 }
 
-/// Encodes the index as leaf bodies: the directory first, and then the keys. The result is empty if
-/// there are no keys. The keys must be in log order.
-pub(crate) fn encode(mut keys: Vec<BankKey>, is_packed: bool) -> Vec<Vec<u8>> {
-    sort(&mut keys);
-    let mut directory = Vec::new();
-    let mut leaves: Vec<Vec<u8>> = Vec::new();
-    let mut rest = &keys[..];
-    while let Some(&BankKey(first)) = rest.split_off_first() {
-        let mut leaf = Vec::with_capacity(BODY_SIZE + 8);
-        varint::put(&mut leaf, first);
-        directory.extend(first.to_le_bytes());
-        let mut previous = first;
-        while leaf.len() + varint::MAX_SIZE <= BODY_SIZE
-            && let Some(&BankKey(key)) = rest.first()
-        {
-            let is_step = |(key, nth): &(&BankKey, u64)| key.0.wrapping_sub(previous) == STEP * nth;
-            let steps = || {
-                rest.iter()
-                    .zip(1..)
-                    .take(MOST_STEPS)
-                    .take_while(is_step)
-                    .count()
-            };
-            let may_step = |it: &BankKey| is_step(&(it, LEAST_STEPS as u64));
-            let mut count = 1;
-            if is_packed
-                && rest.get(LEAST_STEPS - 1).is_some_and(may_step)
-                && steps() >= LEAST_STEPS
-            {
-                count = steps();
-                leaf.extend([0, count as u8]);
-            } else {
-                varint::put_branchless(&mut leaf, key - previous);
-            }
-            previous = rest[count - 1].0;
-            rest = &rest[count..];
-        }
-        leaves.push(leaf);
+/// Gathers a segment's keys by bank, which sorts them in one pass.
+#[derive(Default)]
+pub(crate) struct BankIndexBuilder {
+    /// The low half of each key, for each bank whose number is below [`LISTED_BANKS`].
+    listed: Vec<Vec<u32>>,
+    others: BTreeMap<u32, Vec<u32>>,
+}
+
+impl BankIndexBuilder {
+    /// Adds a key. Each bank's must come in log order.
+    #[inline(always)]
+    pub fn add(&mut self, key: BankKey) {
+        let bank = key.bank().0;
+        let keys = match self.listed.get_mut(bank as usize) {
+            Some(keys) => keys,
+            None => self.keys_of_another(bank),
+        };
+        keys.push(key.0 as u32);
     }
-    directory
-        .chunks(DIRECTORY_WIDTH * size_of::<u64>())
-        .map(<[u8]>::to_vec)
-        .chain(leaves)
-        .collect()
+
+    #[cold]
+    fn keys_of_another(&mut self, bank: u32) -> &mut Vec<u32> {
+        if bank >= LISTED_BANKS {
+            return self.others.entry(bank).or_default();
+        }
+        self.listed.resize_with(bank as usize + 1, Vec::new);
+        &mut self.listed[bank as usize]
+    }
+
+    /// Encodes the index as leaf bodies: the directory first, and then the keys. The result is empty
+    /// if there are no keys.
+    pub fn encode(self, is_packed: bool) -> Vec<Vec<u8>> {
+        let mut directory = Vec::new();
+        let mut leaves = Vec::new();
+        let mut leaf = Vec::new();
+        let mut previous = 0;
+        for (bank, keys) in (0..).zip(self.listed).chain(self.others) {
+            assert!(keys.is_sorted(), "the keys were not in log order");
+            let high = u64::from(bank) << 32;
+            let mut rest = &keys[..];
+            while let Some(&low) = rest.first() {
+                let key = high | u64::from(low);
+                if leaf.len() + varint::MAX_SIZE > BODY_SIZE || directory.is_empty() {
+                    let full = std::mem::replace(&mut leaf, Vec::with_capacity(BODY_SIZE + 8));
+                    leaves.extend(Some(full).filter(|it| !it.is_empty()));
+                    directory.extend(key.to_le_bytes());
+                    previous = 0;
+                }
+                let mut count = 1;
+                if is_packed && let Some(steps) = steps_from(previous, high, rest) {
+                    leaf.extend([0, steps as u8]);
+                    count = steps;
+                } else {
+                    varint::put_branchless(&mut leaf, key - previous);
+                }
+                previous = high | u64::from(rest[count - 1]);
+                rest = &rest[count..];
+            }
+        }
+        leaves.extend(Some(leaf).filter(|it| !it.is_empty()));
+        directory
+            .chunks(DIRECTORY_WIDTH * size_of::<u64>())
+            .map(<[u8]>::to_vec)
+            .chain(leaves)
+            .collect()
+    }
+}
+
+/// How many of a bank's keys follow `previous` by one [`STEP`] each, if they are enough to be counted.
+#[inline(always)]
+fn steps_from(previous: u64, high: u64, lows: &[u32]) -> Option<usize> {
+    let is_step = |nth: usize| (high | u64::from(lows[nth])) - previous == STEP * (nth as u64 + 1);
+    if lows.len() < LEAST_STEPS || !is_step(LEAST_STEPS - 1) {
+        return None;
+    }
+    let steps = (0..lows.len().min(MOST_STEPS)).take_while(|&nth| is_step(nth));
+    Some(steps.count()).filter(|&it| it >= LEAST_STEPS)
 }
 
 /// Calls `visit` for each key in `wanted`, in order, until `visit` returns `Break`. `leaves` is the
@@ -237,7 +274,9 @@ mod tests {
         );
         let mostly_accepted = |offset| BankKey::new(BankId(7), offset, rng.u64(..offset + 9) > 3);
         keys.extend((0..20_000).filter(|it| it % 997 > 0).map(mostly_accepted));
-        let leaves = encode(keys.clone(), is_packed);
+        let mut builder = BankIndexBuilder::default();
+        keys.iter().for_each(|&key| builder.add(key));
+        let leaves = builder.encode(is_packed);
         assert!(leaves.len() > DIRECTORY_WIDTH + 2);
         keys.sort_unstable();
 

@@ -8,13 +8,13 @@ use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
 
 use mendlog_base::{Head, Level, Position};
-use mendlog_ledger::{BankId, Cycle, Link, Outcome};
+use mendlog_ledger::{BankId, Cycle, Link};
 use mendlog_receipt::TreeHash;
 use mendlog_store::{BODY_SIZE, Batch, BlockRef, Geometry, Store, TableWriter};
 use parking_lot::{Mutex, RwLock};
 
 use crate::annotations::Annotations;
-use crate::bank_index::{self, BankKey, Recipients};
+use crate::bank_index::{BankIndexBuilder, BankKey, Recipients};
 use crate::cycles::ClosedCycles;
 use crate::early_claims::{Claims, EarlyClaims};
 use crate::index::{AnyBankKey, Flush, Key, Memtable};
@@ -406,14 +406,10 @@ impl OpenSegment {
         } else {
             0
         };
-        let annotations =
-            (self.contents.read().annotations).encode(positions.clone(), self.is_packed);
+        let annotations = (self.contents.read().annotations).encode(positions, self.is_packed);
         let annotation_leaves = count(annotations.len());
         leaves.extend(annotations);
-        leaves.extend(bank_index::encode(
-            self.bank_keys(positions),
-            self.is_packed,
-        ));
+        leaves.extend(self.contents.read().bank_index().encode(self.is_packed));
         let nodes = self.tree_nodes.read();
         let bodies = nodes.as_flattened().chunks(BODY_SIZE);
         let tree_leaves = count(bodies.len());
@@ -466,8 +462,19 @@ impl Contents {
     }
 
     fn is_accepted(&self, offset: usize) -> bool {
-        self.records[offset / CHUNK_ENTRIES][offset % CHUNK_ENTRIES].outcome()
-            == Some(Outcome::Accepted)
+        self.records[offset / CHUNK_ENTRIES][offset % CHUNK_ENTRIES].is_accepted()
+    }
+
+    fn bank_index(&self) -> BankIndexBuilder {
+        let mut index = BankIndexBuilder::default();
+        let chunks = self.records.iter().zip(&self.recipients);
+        for ((records, recipients), first) in chunks.zip((0..).step_by(CHUNK_ENTRIES)) {
+            for ((record, recipients), offset) in records.iter().zip(recipients).zip(first..) {
+                let key = |bank| BankKey::new(bank, offset, record.is_accepted());
+                recipients.banks().for_each(|bank| index.add(key(bank)));
+            }
+        }
+        index
     }
 
     /// Adds the table's next leaves to `writer`, and returns true if the table is complete.

@@ -73,7 +73,13 @@ impl OutcomeRecord {
             debit | (high & 15) << LINK_BITS,
             credit | high >> 4 << LINK_BITS,
         ];
-        (self.0[0] & ((1 << TAG_BITS) - 1) == ACCEPTED).then_some(links.map(PackedLink))
+        self.is_accepted().then_some(links.map(PackedLink))
+    }
+
+    /// Whether the entry was accepted.
+    #[inline(always)]
+    pub fn is_accepted(self) -> bool {
+        self.0[0] & ((1 << TAG_BITS) - 1) == ACCEPTED
     }
 
     /// Returns the entry's outcome, or `None` for a placeholder.

@@ -12,9 +12,10 @@ use mendlog_store::{Fault, Geometry, Store, Table, TableKind, TableName, TableWr
 use super::directory::{Membership, Part};
 use super::hint;
 use super::input::{Input, Partition, Sources, Totals};
-use super::key::{Pair, Sorter};
+use super::key::Pair;
 use super::layout::{Form, Shape};
 use super::run::STEP_LEAVES;
+use super::sorter::Sorter;
 use super::summary::{Bloom, BuiltSummary, Summary, SummaryBuilder};
 use super::timely::Timeliness;
 use super::{AnyBankKey, Directories, KeptKeys, Key, Memtable, Run, key_table_name};
@@ -156,9 +157,9 @@ fn summary_of(store: &Store, name: TableName, totals: Totals) -> SummaryBuilder 
 }
 
 /// What the first leaves of a run hold: a pair or a hint.
-trait Item: Sized + Send {
+trait Item: Copy + Default + Send {
     /// Sorts a piece, and drops repeats.
-    fn sort(items: &mut Vec<Self>, sorter: &mut Sorter);
+    fn sort(items: &mut Vec<Self>, sorter: &mut Sorter<Self>);
 
     /// See [`Shape::next_leaf`].
     fn next_leaf(items: &[Self], shape: Shape, are_last: bool) -> Option<(usize, Vec<u8>)>;
@@ -168,8 +169,8 @@ trait Item: Sized + Send {
 }
 
 impl Item for Pair {
-    fn sort(pairs: &mut Vec<Self>, sorter: &mut Sorter) {
-        sorter.sort(pairs);
+    fn sort(pairs: &mut Vec<Self>, sorter: &mut Sorter<Self>) {
+        sorter.sort(pairs, |pair| pair.key().high);
         pairs.dedup_by_key(|pair| pair.key());
     }
 
@@ -184,8 +185,8 @@ impl Item for Pair {
 
 impl Item for u64 {
     /// Hints from different inputs differ in their segments, so there are no repeats.
-    fn sort(hints: &mut Vec<Self>, _: &mut Sorter) {
-        hints.sort();
+    fn sort(hints: &mut Vec<Self>, sorter: &mut Sorter<Self>) {
+        sorter.sort(hints, |&hint| hint);
     }
 
     fn next_leaf(hints: &[Self], shape: Shape, are_last: bool) -> Option<(usize, Vec<u8>)> {
@@ -229,7 +230,7 @@ struct Merge<I: Input> {
     writer: TableWriter,
     /// Merged items that do not fill a leaf yet, in order.
     pending: Vec<I::Item>,
-    sorter: Sorter,
+    sorter: Sorter<I::Item>,
     summary: SummaryBuilder,
 }
 

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use mendlog_base::memory::Line;
 use mendlog_store::{Block, Damage, Fault, Store};
 
 use super::hint::{FreshHints, HintFormat, hint_at};
 use super::key::{Key, Pair, scale};
-use super::layout::{Form, Pairs, Shape, garbled};
+use super::layout::{Bounds, Form, Pairs, Shape, garbled};
 use super::packed::PackedLeaf;
 use super::run::STEP_LEAVES;
 use super::sorted::Sorted;
@@ -19,6 +20,8 @@ use crate::Work;
 pub(super) const STEP_PAIRS: usize = 49_152;
 /// How many pairs or hints are sorted at once.
 const PIECE_PAIRS: usize = 3072;
+/// How far ahead of a piece's end its memory is prefetched.
+const LEAD_PAIRS: usize = 5;
 /// A piece may take this many from each input, however many inputs there are.
 const LEAST_SHARE: usize = 64;
 /// How many steps' worth of leaves are read from an input at once. A step waits for its reads one
@@ -367,39 +370,42 @@ impl Partition {
             totals: Totals::default(),
         }
     }
+
+    fn take_chunk(&mut self) {
+        let totals = &mut self.totals;
+        let pieces = &mut self.pieces[..];
+        let mut bounds = Bounds::NONE;
+        for (mut pair, stamp) in self.memtable.chunk(self.next_chunk) {
+            if (self.timeliness.as_ref()).is_some_and(|it| it.admits(&pair, stamp)) {
+                pair = pair.timely_if(true);
+                totals.timely_keys += 1;
+                totals.ranges.add(stamp);
+            }
+            bounds.add(&pair);
+            let piece = &mut pieces[scale(!pair.key().high, pieces.len() as u64) as usize];
+            // The processor cannot foresee the growth of hundreds of lists at once.
+            Line::of(piece.as_ptr_range().end.wrapping_add(LEAD_PAIRS)).fetch();
+            piece.push(pair);
+        }
+        totals.shape = totals.shape.join(bounds.into());
+        self.next_chunk += 1;
+    }
 }
 
 impl Work for Partition {
     type Output = (Pieces, Totals);
 
     fn step(&mut self) -> Result<Option<Self::Output>, Fault> {
-        let totals = &mut self.totals;
-        let mut shape = totals.shape;
         // This step does no I/O, and is quick, so it takes more pairs than others do.
-        let end = shape.keys + 4 * STEP_PAIRS;
-        let pieces = &mut self.pieces[..];
+        let end = self.totals.shape.keys + 4 * STEP_PAIRS;
         while self.next_chunk < self.memtable.chunk_count() {
-            if shape.keys >= end {
-                totals.shape = shape;
+            if self.totals.shape.keys >= end {
                 return Ok(None);
             }
-            for (mut pair, stamp) in self.memtable.chunk(self.next_chunk) {
-                if self
-                    .timeliness
-                    .as_ref()
-                    .is_some_and(|it| it.admits(&pair, stamp))
-                {
-                    pair = pair.timely_if(true);
-                    totals.timely_keys += 1;
-                    totals.ranges.add(stamp);
-                }
-                shape = shape.join(Shape::of(&pair));
-                pieces[scale(!pair.key().high, pieces.len() as u64) as usize].push(pair);
-            }
-            self.next_chunk += 1;
+            self.take_chunk();
         }
-        shape.is_level_4 = self.timeliness.is_some();
-        totals.shape = shape;
+        let totals = &mut self.totals;
+        totals.shape.is_level_4 = self.timeliness.is_some();
         let input = Pieces(std::mem::take(&mut self.pieces));
         Ok(Some((input, std::mem::take(totals))))
     }

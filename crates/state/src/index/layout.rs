@@ -65,18 +65,46 @@ pub(super) struct Shape {
     pub(super) low_bytes: u8,
 }
 
-impl Shape {
-    /// Returns the shape of a run with only this pair.
-    pub(super) fn of(pair: &Pair) -> Self {
+/// Gathers the [`Shape`] of some pairs, in few enough words to stay in registers.
+pub(super) struct Bounds {
+    keys: usize,
+    earliest: u64,
+    latest: u64,
+    has_kept: bool,
+}
+
+impl Bounds {
+    /// The bounds of no pairs.
+    pub(super) const NONE: Self = Self {
+        keys: 0,
+        earliest: u64::MAX,
+        latest: 0,
+        has_kept: false,
+    };
+
+    /// Counts one more pair.
+    #[inline]
+    pub(super) fn add(&mut self, pair: &Pair) {
+        self.keys += 1;
+        self.earliest = self.earliest.min(pair.position().0);
+        self.latest = self.latest.max(pair.position().0);
+        self.has_kept |= pair.is_kept();
+    }
+}
+
+impl From<Bounds> for Shape {
+    fn from(bounds: Bounds) -> Self {
         Self {
-            keys: 1,
-            earliest: pair.position().0,
-            latest: pair.position().0,
-            has_kept: pair.is_kept(),
+            keys: bounds.keys,
+            earliest: bounds.earliest.min(bounds.latest),
+            latest: bounds.latest,
+            has_kept: bounds.has_kept,
             ..Self::default()
         }
     }
+}
 
+impl Shape {
     /// Returns the shape of two runs combined.
     pub(super) fn join(self, other: Self) -> Self {
         match (self.keys, other.keys) {

@@ -20,6 +20,9 @@ const CHUNK_PAIRS: usize = 4096;
 /// How many claims have their entries prefetched at once.
 const PREFETCH_CLAIMS: usize = 48;
 
+/// The size of [`Memtable::kept_keys_filter`].
+const FILTER_BITS: usize = 1 << 19;
+
 /// The size of the smallest hash table.
 const MIN_ENTRIES: usize = 64;
 /// A table that needs this many entries gets enough for a full segment.
@@ -47,6 +50,9 @@ pub struct Memtable {
     /// The keys that are kept for good whether or not their entries' IDs are. A position stands for each
     /// key's bank, which a search among all banks does not know.
     kept_keys: BTreeSet<(Key, Position)>,
+    /// A bitmap of their positions modulo [`FILTER_BITS`], or nothing if there are none. A flush would
+    /// otherwise search `kept_keys` for every pair.
+    kept_keys_filter: Vec<u64>,
 }
 
 /// The result of searching [`Memtable::table`].
@@ -108,6 +114,7 @@ impl Memtable {
             kept: Vec::new(),
             first_kept: Position(0),
             kept_keys: BTreeSet::new(),
+            kept_keys_filter: Vec::new(),
         }
     }
 
@@ -239,14 +246,19 @@ impl Memtable {
     pub fn claim_for_good(&mut self, key: Key, position: Position) {
         self.claim(key, position);
         self.kept_keys.insert((key.without_bank(), position));
+        let bit = position.0 as usize % FILTER_BITS;
+        self.kept_keys_filter.resize(FILTER_BITS / 64, 0);
+        self.kept_keys_filter[bit / 64] |= 1 << (bit % 64);
     }
 
     /// Whether `key`, which maps to `position`, is a transfer ID that is kept for good.
-    #[inline]
+    #[inline(always)]
     pub fn is_kept(&self, key: Key, position: Position) -> bool {
-        key.is_transfer()
-            && (self.keeps_id_at(position)
-                || self.kept_keys.contains(&(key.without_bank(), position)))
+        let bit = position.0 as usize % FILTER_BITS;
+        let word = self.kept_keys_filter.get(bit / 64).unwrap_or(&0);
+        let is_listed =
+            word >> (bit % 64) & 1 == 1 && self.kept_keys.contains(&(key.without_bank(), position));
+        key.is_transfer() & (is_listed | self.keeps_id_at(position))
     }
 
     /// Whether the entry at `position` owns its transfer ID for good.

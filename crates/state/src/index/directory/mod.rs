@@ -13,7 +13,7 @@ mod shard;
 
 use std::sync::{Arc, Weak};
 
-use mendlog_base::memory::Burst;
+use mendlog_base::memory::Line;
 use mendlog_store::{Geometry, TableName};
 use parking_lot::Mutex;
 
@@ -23,7 +23,7 @@ use self::shard::Shard;
 use super::Key;
 
 /// How many keys go through each stage of a probe together, so that their cache misses overlap.
-const PROBES_IN_FLIGHT: usize = 256;
+const PROBES_IN_FLIGHT: usize = 128;
 
 /// The directory of each tier of one index. Clones share them.
 #[derive(Clone)]
@@ -157,24 +157,27 @@ impl Directory {
             return;
         }
         let mut probes = Vec::with_capacity(keys.len().min(PROBES_IN_FLIGHT));
+        let mut lines = [[Line::of(keys.as_ptr()); 2]; PROBES_IN_FLIGHT];
         for (chunk, keys) in keys.chunks(PROBES_IN_FLIGHT).enumerate() {
-            Burst::of(|burst| {
-                for (key, nth) in keys.iter().zip(chunk * PROBES_IN_FLIGHT..) {
-                    let print = self.grid.fingerprint(key.high & mask);
-                    if let Some(shard) = current.shards[print.shard].as_deref() {
-                        shard.prefetch_start(print.bucket, burst);
-                        probes.push((nth, shard, print, 0..0));
-                    }
+            probes.clear();
+            for (key, nth) in keys.iter().zip(chunk * PROBES_IN_FLIGHT..) {
+                let print = self.grid.fingerprint(key.high & mask);
+                if let Some(shard) = current.shards[print.shard].as_deref() {
+                    lines.as_flattened_mut()[probes.len()] = shard.line_of_start(print.bucket);
+                    probes.push((nth, shard, print, 0..0));
                 }
-            });
-            Burst::of(|burst| {
-                for (_, shard, print, range) in &mut probes {
-                    *range = shard.bucket(print.bucket, burst);
-                }
-            });
-            for (nth, shard, print, range) in probes.drain(..) {
-                if shard.may_have(range.clone(), print.remainder) {
-                    shard.members_with(print.bucket, range, print.remainder, |it| perhaps(nth, it));
+            }
+            Line::fetch_all(&lines.as_flattened()[..probes.len()]);
+            for ((_, shard, print, range), lines) in probes.iter_mut().zip(&mut lines) {
+                *range = shard.bucket(print.bucket);
+                *lines = shard.lines_of(range);
+                shard.prefetch_middle(range);
+            }
+            Line::fetch_all(lines[..probes.len()].as_flattened());
+            for (nth, shard, print, range) in &probes {
+                if shard.may_have(range, print.remainder) {
+                    let perhaps = |member| perhaps(*nth, member);
+                    shard.members_with(print.bucket, range.clone(), print.remainder, perhaps);
                 }
             }
         }

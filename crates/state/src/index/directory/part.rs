@@ -187,11 +187,12 @@ impl Part {
 /// Builds a run's parts from its keys, in ascending order.
 pub(in crate::index) struct PartsBuilder {
     grid: Grid,
+    /// How many bits of a high word are not in its fingerprint.
+    unused_bits: u32,
     parts: Vec<Part>,
-    buckets: Vec<u32>,
-    remainders: Vec<u16>,
-    /// The bucket and remainder that were last added to the open part.
-    last: Option<u64>,
+    /// The open part's fingerprints, each as one number, and the first that is beyond that part.
+    prints: Vec<u64>,
+    end: u64,
 }
 
 impl PartsBuilder {
@@ -199,10 +200,10 @@ impl PartsBuilder {
     pub fn new(grid: Grid) -> Self {
         Self {
             grid,
+            unused_bits: u64::BITS - grid.fingerprint_bits(),
             parts: Vec::new(),
-            buckets: Vec::new(),
-            remainders: Vec::new(),
-            last: None,
+            prints: Vec::new(),
+            end: (grid.buckets() as u64) << u16::BITS,
         }
     }
 
@@ -210,14 +211,12 @@ impl PartsBuilder {
     /// how long chosen keys can make a bucket.
     #[inline]
     pub fn push(&mut self, high: u64) {
-        let print = self.grid.fingerprint(high);
-        while self.parts.len() < print.shard {
+        let print = high >> self.unused_bits;
+        while print >= self.end {
             self.close_part();
         }
-        let whole = Some((print.bucket as u64) << 16 | u64::from(print.remainder));
-        if std::mem::replace(&mut self.last, whole) != whole {
-            self.buckets.push(print.bucket as u32);
-            self.remainders.push(print.remainder);
+        if self.prints.last() != Some(&print) {
+            self.prints.push(print);
         }
     }
 
@@ -229,10 +228,13 @@ impl PartsBuilder {
         self.parts
     }
 
+    #[cold]
     fn close_part(&mut self) {
-        let len = self.buckets.len();
+        let len = self.prints.len();
         let mut words = vec![0; Buckets::word_count(len, self.grid)];
-        let numbered = self.buckets.drain(..).enumerate();
+        let last_bucket = self.grid.buckets() as u32 - 1;
+        let bucket = |print: &u64| (print >> u16::BITS) as u32 & last_bucket;
+        let numbered = self.prints.iter().map(bucket).enumerate();
         if is_list(len, self.grid) {
             numbered
                 .for_each(|(nth, bucket)| words[nth / 2] |= u64::from(bucket) << (nth % 2 * 32));
@@ -248,8 +250,8 @@ impl PartsBuilder {
             }
         }
         let buckets = Buckets::new(len, self.grid, words.into()).expect("the keys are in order");
-        self.parts.push(Part::new(buckets, &self.remainders));
-        self.remainders.clear();
-        self.last = None;
+        let remainders = Vec::from_iter(self.prints.drain(..).map(|it| it as u16));
+        self.parts.push(Part::new(buckets, &remainders));
+        self.end += (self.grid.buckets() as u64) << u16::BITS;
     }
 }

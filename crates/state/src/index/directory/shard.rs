@@ -3,15 +3,13 @@
 use std::ops::Range;
 use std::sync::Weak;
 
-use mendlog_base::memory::{Burst, HugeArray};
+use mendlog_base::memory::{HugeArray, Line};
 
 use super::part::{Buckets, Part};
 use super::{Grid, MemberId};
 use crate::index::near_linear::NearLinear;
 
-/// How many remainders are compared at once.
-const LANES: usize = 16;
-/// How many remainders fill a cache line. That many are copied at once.
+/// How many remainders fill a cache line. That many are compared or copied at once.
 const LINE: usize = 32;
 
 /// An immutable shard.
@@ -80,46 +78,53 @@ impl Shard {
         }
     }
 
-    /// Prefetches what [`Self::bucket`] reads.
-    #[inline]
-    pub fn prefetch_start(&self, bucket: usize, burst: &mut Burst) {
-        burst.add(&self.cells[self.first_start + bucket]);
+    /// The memory that [`Self::bucket`] reads.
+    #[inline(always)]
+    pub fn line_of_start(&self, bucket: usize) -> Line {
+        Line::of(self.cells.as_ptr().wrapping_add(self.first_start + bucket))
     }
 
-    #[inline]
+    #[inline(always)]
     fn start(&self, bucket: usize) -> u32 {
         self.starts.get(&self.cells[self.first_start..], bucket)
     }
 
-    /// Returns where a bucket's remainders are, and prefetches them.
-    #[inline]
-    pub fn bucket(&self, bucket: usize, burst: &mut Burst) -> Range<usize> {
-        let range = self.start(bucket) as usize..self.start(bucket + 1) as usize;
-        let last = range.start + (range.len().saturating_sub(1) | (LANES - 1));
-        let mut index = range.start;
-        while index < last {
-            burst.add(&self.cells[index]);
-            index += LINE;
-        }
-        burst.add(&self.cells[last]);
-        range
+    /// Where a bucket's remainders are.
+    #[inline(always)]
+    pub fn bucket(&self, bucket: usize) -> Range<usize> {
+        self.start(bucket) as usize..self.start(bucket + 1) as usize
     }
 
-    /// Whether `remainder` may be in `range`. It also compares a few that follow, to save branches.
-    #[inline]
-    pub fn may_have(&self, range: Range<usize>, remainder: u16) -> bool {
-        let mut matches = [0_u16; LANES];
-        let mut index = range.start;
-        loop {
-            let lanes = &self.cells[index..index + LANES];
-            for lane in 0..LANES {
-                matches[lane] |= u16::from(lanes[lane] == remainder).wrapping_neg();
-            }
-            index += LANES;
-            if index >= range.end {
-                return matches != [0; LANES];
-            }
+    /// The first and the last line of the remainders in `range`.
+    #[inline(always)]
+    pub fn lines_of(&self, range: &Range<usize>) -> [Line; 2] {
+        let last = range.end.max(range.start + LINE) - 1;
+        [range.start, last].map(|it| Line::of(self.cells.as_ptr().wrapping_add(it)))
+    }
+
+    /// Prefetches the lines between those two. Only a bucket with many members has any.
+    #[inline(always)]
+    pub fn prefetch_middle(&self, range: &Range<usize>) {
+        for index in (range.start + LINE..range.end.saturating_sub(1)).step_by(LINE) {
+            Line::of(self.cells.as_ptr().wrapping_add(index)).fetch();
         }
+    }
+
+    /// Whether `remainder` may be in `range`. It compares a line's worth at a time, and so a few that
+    /// are beside the range, to save branches.
+    #[inline(always)]
+    pub fn may_have(&self, range: &Range<usize>, remainder: u16) -> bool {
+        let has = |start: usize| {
+            let lanes = self.cells[start..].first_chunk::<LINE>().expect("padded");
+            lanes.iter().fold(false, |any, &it| any | (it == remainder))
+        };
+        let mut found = has(range.start);
+        let mut end = range.end;
+        while end > range.start + LINE {
+            end -= LINE;
+            found |= has(end);
+        }
+        found
     }
 
     /// Calls `found` with each member that has `remainder` in `bucket`, which is at `range`.
