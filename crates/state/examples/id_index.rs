@@ -1,9 +1,9 @@
 //! Benchmarks the ID index by itself, on one thread, with many random IDs. It prints the cost of
 //! each tenth of them.
 //!
-//! `cargo run --release -p mendlog-state --example id_index -- [MILLIONS [KEYS_IN_A_SEGMENT]]`
+//! `cargo run --release -p mendlog-state --example id_index -- [MILLIONS [KEYS_IN_A_SEGMENT [LEVEL]]]`
 //!
-//! The disk is in memory, so allow 25 bytes for each ID; reads are counted instead of timed.
+//! The disk is in memory, so allow 30 bytes for each ID; reads are counted instead of timed.
 //! Compactions are done only when they fall due, which leaves the most runs to search.
 
 use std::error::Error;
@@ -14,7 +14,9 @@ use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{Caller, TransferId};
 use mendlog_state::BoxedWork;
 use mendlog_state::index::{Directories, Flush, Key, Memtable, Run, look_up, open, schedule};
-use mendlog_store::{BLOCK_SIZE, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
+use mendlog_store::{
+    BLOCK_SIZE, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store, Table, TableKind,
+};
 
 const BATCH: u64 = 8000;
 const PREFETCH_DISTANCE: usize = 16;
@@ -27,13 +29,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let total = argument(1, 40)? * 1_000_000;
     let segment_keys = argument(2, 800_000)?;
-    let mut index = Index::new();
+    let mut index = Index::new(Level(argument(3, Level::NEWEST.0.into())? as u8));
 
     println!(
         "                 ns a key                    slowest (us)     a million  bytes a key"
     );
     println!(
-        "   keys runs  search  claim  write  merge   batch     step      reads  written   disk memory"
+        "   keys runs  search  claim  write  merge   batch     step      reads  written merged   disk memory"
     );
     for tenth in 1..=10 {
         let start = index.keys;
@@ -103,31 +105,36 @@ struct Costs {
     merge: Cost,
     blocks_read: usize,
     blocks_written: u64,
+    blocks_merged: usize,
 }
 
 struct Index {
+    level: Level,
     disk: Arc<MemoryDisk>,
     store: Store,
     memtable: Memtable,
     directories: Directories,
     runs: Vec<Run>,
+    key_tables: Vec<Table>,
     segments: u32,
     keys: u64,
     costs: Costs,
 }
 
 impl Index {
-    fn new() -> Self {
+    fn new(level: Level) -> Self {
         let disk = Arc::new(MemoryDisk::default());
         let store = Store::new(disk.clone(), LedgerId(0), Geometry::default(), 16_384);
         let memtable = Memtable::new(0);
         let costs = Costs::default();
         Self {
+            level,
             disk,
             store,
             memtable,
             directories: Directories::new(Geometry::default()),
             runs: Vec::new(),
+            key_tables: Vec::new(),
             segments: 0,
             keys: 0,
             costs,
@@ -163,7 +170,7 @@ impl Index {
         ));
         let flush = Flush {
             segment: self.segments,
-            level: Level::FINALITY,
+            level: self.level,
             times: Timestamp(0)..=Timestamp(0),
             memtable: full,
         };
@@ -172,6 +179,8 @@ impl Index {
             .write
             .finish(Run::write(&self.store, &self.directories, flush))?;
         self.costs.blocks_written += run.table().blocks();
+        self.key_tables
+            .extend(Some(run.table()).filter(|it| it.name.kind == TableKind::Keys));
         self.runs.push(run);
         self.segments += 1;
 
@@ -183,15 +192,18 @@ impl Index {
                 .count();
             if parts > 1 {
                 let inputs: Vec<Run> = self.runs.drain(nth..nth + parts).collect();
+                let before = self.disk.blocks_read();
                 let run = self.costs.merge.finish(Run::compact(
                     &self.store,
                     &self.directories,
                     inputs.clone(),
                 ))?;
                 self.costs.blocks_written += run.table().blocks();
+                self.costs.blocks_merged += self.disk.blocks_read() - before;
                 self.runs.insert(nth, run);
                 inputs
                     .iter()
+                    .filter(|run| run.table().name.kind != TableKind::Keys)
                     .try_for_each(|run| self.disk.remove(FileName::Table(run.table().name)))?;
             }
         }
@@ -206,14 +218,16 @@ impl Index {
             merge,
             blocks_read,
             blocks_written,
+            blocks_merged,
         } = std::mem::take(&mut self.costs);
         let each = |cost: &Cost| cost.total.as_nanos() as f64 / keys as f64;
-        let kept = |size: fn(&Run) -> usize| {
-            self.runs.iter().map(size).sum::<usize>() as f64
-                / self.runs.iter().map(Run::keys).sum::<usize>() as f64
-        };
+        let runs = self.runs.iter().map(Run::table);
+        let merged = runs.filter(|it| it.name.kind != TableKind::Keys);
+        let tables = merged.chain(self.key_tables.iter().copied());
+        let stored: u64 = tables.map(|it| it.blocks()).sum();
+        let memory: usize = self.runs.iter().map(Run::memory).sum();
         println!(
-            "{:6}M {:4} {:7.0} {:6.0} {:6.0} {:6.0} {:7} {:8} {:10.0} {:8.1} {:6.1} {:6.2}",
+            "{:6}M {:4} {:7.0} {:6.0} {:6.0} {:6.0} {:7} {:8} {:10.0} {:8.1} {:6.1} {:6.1} {:6.2}",
             self.keys / 1_000_000,
             self.runs.len(),
             each(&search),
@@ -224,8 +238,9 @@ impl Index {
             write.slowest.max(merge.slowest).as_micros(),
             blocks_read as f64 * 1e6 / keys as f64,
             (blocks_written as usize * BLOCK_SIZE) as f64 / keys as f64,
-            kept(|run| run.table().blocks() as usize * BLOCK_SIZE),
-            kept(Run::memory) + self.directories.memory() as f64 / self.keys as f64,
+            (blocks_merged * BLOCK_SIZE) as f64 / keys as f64,
+            (stored as usize * BLOCK_SIZE) as f64 / self.keys as f64,
+            (memory + self.directories.memory()) as f64 / self.keys as f64,
         );
     }
 }

@@ -412,6 +412,50 @@ fn an_id_that_other_banks_used_in_many_segments_costs_few_reads() {
 }
 
 #[test]
+fn an_epochs_kept_ids_are_copied_from_its_key_tables_in_short_steps() {
+    const KEYS: u64 = 2000;
+    let (store, disk) = store_on(TestDisk::default(), 4096);
+    let is_kept = |id: u64| id.is_multiple_of(3) && id / KEYS % 100 != 7;
+    let write = |segment: u32| {
+        let mut memtable = Memtable::new(0);
+        for id in u64::from(segment) * KEYS..u64::from(segment + 1) * KEYS {
+            memtable.claim(key(id), Position(id));
+            if is_kept(id) {
+                memtable.keep(Position(id));
+            }
+        }
+        let mut writing = write_at(Level::V6, &store, segment, Arc::new(memtable));
+        writing.finish().unwrap()
+    };
+    let epoch = compact(&store, (0..512).map(write).collect()).finish();
+    let part = (epoch.unwrap()).kept_part(&Default::default(), Position(0), Position(0));
+    let name = crate::kept_ids::table_name(&(0..512));
+    let directories = Directories::new(store.geometry());
+    let mut copying = Run::merge(&store, &directories, name, Vec::from_iter(part.clone()));
+
+    let copy = loop {
+        let before = disk.memory.blocks_read();
+        let copy = copying.step().unwrap();
+        assert!(disk.memory.blocks_read() - before < 1500);
+        if let Some(copy) = copy {
+            break copy;
+        }
+    };
+
+    assert_eq!(
+        copy.keys(),
+        (0..512 * KEYS).filter(|&it| is_kept(it)).count()
+    );
+    let ids = (0..512 * KEYS).step_by(101);
+    let expected = Vec::from_iter(ids.clone().map(|it| is_kept(it).then_some(Position(it))));
+    for run in [part.unwrap(), copy] {
+        assert!(
+            look_up(&store, &[run], &Vec::from_iter(ids.clone().map(key))).unwrap() == expected
+        );
+    }
+}
+
+#[test]
 fn a_merge_has_the_same_bytes_after_a_restart() {
     let store = store();
     let runs = key_tables(&store, &[0..70_000, 0..0, 60_000..60_500]);

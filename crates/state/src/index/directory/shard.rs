@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Weak;
 
-use mendlog_base::memory::{HugeArray, Line};
+use mendlog_base::memory::{HUGE_PAGE, HugeArray, Line};
 
 use super::part::{Buckets, Part};
 use super::{Grid, MemberId};
@@ -11,6 +11,10 @@ use crate::index::near_linear::NearLinear;
 
 /// How many remainders fill a cache line. That many are compared or copied at once.
 const LINE: usize = 32;
+/// How many cells fill a huge page.
+const PAGE_CELLS: usize = HUGE_PAGE / size_of::<u16>();
+/// A directory with at most this many shards rounds each up to whole huge pages, which wastes little.
+const FEW_SHARDS: usize = 16;
 
 /// An immutable shard.
 ///
@@ -18,10 +22,11 @@ const LINE: usize = 32;
 /// reads only those, and nearly always finds nothing. Nothing beside a remainder says whose it is:
 /// after a match, the members' own [`Buckets`] give that.
 pub(super) struct Shard {
-    /// The remainders, [`LINE`] of padding, and from `first_start` on the distances of `starts`.
+    /// The distances of `starts`, the remainders, and at least [`LINE`] of padding. Every probe reads
+    /// the distances, and only the array's end may be in small pages.
     cells: HugeArray,
-    first_start: usize,
-    /// Where each bucket begins in `cells`, and where the last ends.
+    grid: Grid,
+    /// Where each bucket begins among the remainders, and where the last ends.
     starts: NearLinear,
     members: Vec<Member>,
 }
@@ -44,10 +49,15 @@ impl Shard {
     pub fn empty(grid: Grid) -> Self {
         Self {
             cells: HugeArray::zeroed(LINE + grid.buckets() + 1),
-            first_start: LINE,
+            grid,
             starts: NearLinear::encode(&[], &mut []),
             members: Vec::new(),
         }
+    }
+
+    #[inline(always)]
+    fn remainders(&self) -> &[u16] {
+        &self.cells[self.grid.buckets() + 1..]
     }
 
     /// How many of the first members a rewrite takes out of the buckets. It puts the live ones back.
@@ -81,12 +91,12 @@ impl Shard {
     /// The memory that [`Self::bucket`] reads.
     #[inline(always)]
     pub fn line_of_start(&self, bucket: usize) -> Line {
-        Line::of(self.cells.as_ptr().wrapping_add(self.first_start + bucket))
+        Line::of(self.cells.as_ptr().wrapping_add(bucket))
     }
 
     #[inline(always)]
     fn start(&self, bucket: usize) -> u32 {
-        self.starts.get(&self.cells[self.first_start..], bucket)
+        self.starts.get(&self.cells, bucket)
     }
 
     /// Where a bucket's remainders are.
@@ -99,14 +109,14 @@ impl Shard {
     #[inline(always)]
     pub fn lines_of(&self, range: &Range<usize>) -> [Line; 2] {
         let last = range.end.max(range.start + LINE) - 1;
-        [range.start, last].map(|it| Line::of(self.cells.as_ptr().wrapping_add(it)))
+        [range.start, last].map(|it| Line::of(self.remainders().as_ptr().wrapping_add(it)))
     }
 
     /// Prefetches the lines between those two. Only a bucket with many members has any.
     #[inline(always)]
     pub fn prefetch_middle(&self, range: &Range<usize>) {
         for index in (range.start + LINE..range.end.saturating_sub(1)).step_by(LINE) {
-            Line::of(self.cells.as_ptr().wrapping_add(index)).fetch();
+            Line::of(self.remainders().as_ptr().wrapping_add(index)).fetch();
         }
     }
 
@@ -114,17 +124,27 @@ impl Shard {
     /// are beside the range, to save branches.
     #[inline(always)]
     pub fn may_have(&self, range: &Range<usize>, remainder: u16) -> bool {
-        let has = |start: usize| {
-            let lanes = self.cells[start..].first_chunk::<LINE>().expect("padded");
-            lanes.iter().fold(false, |any, &it| any | (it == remainder))
-        };
-        let mut found = has(range.start);
+        let mut found = self.line_has(range.start, remainder);
         let mut end = range.end;
         while end > range.start + LINE {
             end -= LINE;
-            found |= has(end);
+            found |= self.line_has(end, remainder);
         }
         found
+    }
+
+    #[inline(always)]
+    fn line_has(&self, start: usize, remainder: u16) -> bool {
+        let mut matches = [0_u16; LINE / 4];
+        for lanes in self.remainders()[start..start + LINE]
+            .as_chunks::<{ LINE / 4 }>()
+            .0
+        {
+            for (matches, &lane) in matches.iter_mut().zip(lanes) {
+                *matches |= u16::from(lane == remainder).wrapping_neg();
+            }
+        }
+        matches != [0; LINE / 4]
     }
 
     /// Calls `found` with each member that has `remainder` in `bucket`, which is at `range`.
@@ -136,7 +156,7 @@ impl Shard {
         remainder: u16,
         mut found: impl FnMut(MemberId),
     ) {
-        let mut rest = &self.cells[range];
+        let mut rest = &self.remainders()[range];
         // Recent IDs are the likeliest to be repeated, so start with the newest member.
         let mut members = self.members.iter().rev();
         while let Some(index) = rest.iter().rposition(|&it| it == remainder) {
@@ -153,9 +173,7 @@ impl Shard {
     /// Returns a copy with the `added` members and fewer dropped ones, unless it is empty.
     pub fn rewritten(&self, added: Vec<(Weak<()>, Part)>) -> Option<Self> {
         let (cut, staying) = self.members.split_at(self.members_to_cut());
-        let old_starts: Vec<u32> = (0..self.cells.len() - self.first_start)
-            .map(|it| self.start(it))
-            .collect();
+        let old_starts: Vec<u32> = (0..=self.grid.buckets()).map(|it| self.start(it)).collect();
         let mut cursors = old_starts.clone();
         let moved = cut
             .iter()
@@ -176,9 +194,12 @@ impl Shard {
         if len == 0 {
             return None;
         }
-        let first_start = len + LINE;
-        let mut cells = HugeArray::zeroed(first_start + starts.len());
-        let (remainders, distances) = cells.split_at_mut(first_start);
+        let mut cell_count = starts.len() + len + LINE;
+        if self.grid.shards() <= FEW_SHARDS && 2 * cell_count >= PAGE_CELLS {
+            cell_count = cell_count.next_multiple_of(PAGE_CELLS);
+        }
+        let mut cells = HugeArray::zeroed(cell_count);
+        let (distances, remainders) = cells.split_at_mut(starts.len());
         self.copy_buckets(&old_starts[1..], &mut cursors, &mut starts, remainders);
         starts[old_starts.len() - 1] = len as u32;
         for (_, part) in &appended {
@@ -190,7 +211,7 @@ impl Shard {
         Some(Self {
             starts: NearLinear::encode(&starts, distances),
             cells,
-            first_start,
+            grid: self.grid,
             members,
         })
     }
@@ -203,7 +224,7 @@ impl Shard {
         }
         let mut remainders = Vec::with_capacity(member.buckets.len());
         member.buckets.for_each(|_, bucket| {
-            remainders.push(self.cells[cursors[bucket] as usize]);
+            remainders.push(self.remainders()[cursors[bucket] as usize]);
             cursors[bucket] += 1;
         });
         let part = Part::new(member.buckets.clone(), &remainders);
@@ -219,15 +240,16 @@ impl Shard {
         starts: &mut [u32],
         copy: &mut [u16],
     ) {
+        let remainders = self.remainders();
         let mut next = 0;
         for ((&end, cursor), start) in ends.iter().zip(cursors).zip(starts) {
             let from = *cursor as usize;
             let len = (end - *cursor) as usize;
             // A copy of fixed length is quicker. Whatever it takes too much is overwritten later.
             if len <= LINE {
-                copy[next..next + LINE].copy_from_slice(&self.cells[from..from + LINE]);
+                copy[next..next + LINE].copy_from_slice(&remainders[from..from + LINE]);
             } else {
-                copy[next..next + len].copy_from_slice(&self.cells[from..from + len]);
+                copy[next..next + len].copy_from_slice(&remainders[from..from + len]);
             }
             let room = std::mem::replace(start, next as u32);
             *cursor = (next + len) as u32;
