@@ -49,7 +49,7 @@ pub use mendlog_datadir::{
     Cluster, EpochReplay, Founding, ReplayFailure, ReplayRoom, Scratch, Watermark,
 };
 pub use mendlog_vsr::{Reason, ReasonCounts};
-pub use message::{LinkClass, Malformed, Message, WireVersion};
+pub use message::{LinkClass, Malformed, Message, Packer, Unpacker, WireVersion};
 pub use slow_write::SlowWrite;
 pub use status::{
     ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, ClockBounds, Counters, FlowStatus,

@@ -3,9 +3,10 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use mendlog_base::{Head, Position, Timestamp, View};
-use mendlog_ledger::compact::{self, Compactor, Surroundings};
+use mendlog_base::{Head, Level, Position, Timestamp, View};
+use mendlog_ledger::compact::{self, Compactor, Packer, Surroundings, Unpacker};
 use mendlog_ledger::{Operation, Request};
+use mendlog_state::{Sealing, packed, seal_with};
 use mendlog_store::{BLOCK_SIZE, Batch, Block, ChainSplicer, FileName, LogBlock, find_entry};
 
 use crate::Input;
@@ -82,6 +83,48 @@ pub fn compact_transfers(input: &mut Input) {
             .is_some_and(|it| it.created_at.is_some());
         input.reach(if is_dated { "dated" } else { "undated" });
     }
+}
+
+/// The `packed` target: any payload must come back from a connection, and an edited batch must be
+/// refused or be the one that was packed.
+pub fn packed_batches(input: &mut Input) {
+    let (mut packer, mut unpacker) = <(Packer, Unpacker)>::default();
+    let sealing = Sealing {
+        level: Level::NEWEST,
+        key_seed: None,
+    };
+    let requests = Vec::from_iter((0..5).map(sample::request));
+    let batch = seal_with(
+        LEDGER,
+        Head::GENESIS,
+        View(1),
+        Timestamp(1),
+        &requests,
+        &[],
+        sealing,
+    );
+    for entry in batch.blocks()[0].entries().skip(input.below(20)).take(10) {
+        let mut payload = entry.payload.to_vec();
+        input.edits().apply(&mut payload);
+        let mut bytes = Vec::new();
+        packer.pack(&payload, payload.len(), &mut bytes);
+        bytes.extend([0xff; 8]);
+        let rest = &mut &bytes[..];
+        assert_eq!(unpacker.unpack(rest).map(|it| it.concat()), Some(payload));
+        assert_eq!(rest.len(), 8);
+    }
+    let mut bytes = Vec::new();
+    packed::pack(&mut packer, &batch, &mut bytes);
+    if !input.one_in(8) {
+        input.edits().apply(&mut bytes);
+    }
+    let unpacked = packed::unpack(&mut unpacker, &mut &bytes[..]);
+    input.reach(if unpacked.is_some() {
+        "batch"
+    } else {
+        "refused"
+    });
+    assert!(unpacked.is_none_or(|it| it.head() == batch.head()));
 }
 
 /// The `blocks` target: makes three copies of a batch of several blocks, and corrupts about half of

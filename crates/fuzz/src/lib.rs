@@ -39,7 +39,7 @@ pub struct Target {
 
 impl Target {
     /// Every target.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self {
             name: "requests",
             run: decoders::requests,
@@ -51,6 +51,10 @@ impl Target {
         Self {
             name: "compact",
             run: decoders::compact_transfers,
+        },
+        Self {
+            name: "packed",
+            run: decoders::packed_batches,
         },
         Self {
             name: "messages",

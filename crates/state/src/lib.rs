@@ -61,7 +61,7 @@ pub use first_use::{FirstOutcomes, FirstUse, Repeat, Stage};
 pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
 pub use payload::{
-    MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, is_cut_from, operations, raised_level, seal,
+    MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, is_cut_from, operations, packed, raised_level, seal,
     seal_control, seal_prefix, seal_with, unproposed_controls, weight,
 };
 pub use query::{

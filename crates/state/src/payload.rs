@@ -8,6 +8,7 @@
 //! its own first byte serves as the tag of a request's next item.
 
 mod label;
+pub mod packed;
 mod seal;
 #[cfg(test)]
 mod tests;

@@ -149,6 +149,19 @@ impl BatchWriter {
         }
     }
 
+    /// Whether a batch of so many entries can follow `parent`, within the limits of positions and
+    /// of blocks' indexes. Only a head that comes from outside can fail this.
+    pub fn can_follow(parent: Head, entries: usize) -> bool {
+        parent.blocks < Block::INDEX_LIMIT - MAX_BATCH_BLOCKS as u64
+            && parent.position + (entries as u64) < Position::LIMIT
+    }
+
+    /// How many blocks the batch has so far.
+    #[inline]
+    pub fn blocks(&self) -> usize {
+        self.sealed.len() + 1
+    }
+
     /// The batch's time.
     #[inline]
     pub fn time(&self) -> Timestamp {

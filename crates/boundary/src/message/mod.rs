@@ -13,6 +13,7 @@ mod gossip;
 mod link;
 mod machine;
 mod members;
+mod packed;
 mod place;
 mod version;
 
@@ -38,6 +39,7 @@ pub use gossip::{
 };
 pub use machine::MachineClaim;
 pub use members::{RosterClaim, Stamp, Standing, Trust};
+pub use packed::{Packer, Unpacker};
 pub use place::Place;
 
 use crate::levels::LevelClaim;
@@ -461,6 +463,18 @@ pub type SlotList = Vec<(u32, CallId)>;
 #[error("not a message of this cluster")]
 pub struct Malformed;
 
+/// Appends the checksum of the bytes from `start` on.
+fn append_checksum(cluster: ClusterId, start: usize, out: &mut Vec<u8>) {
+    out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
+}
+
+/// Checks the checksum that ends `bytes`, and returns what it covers.
+fn without_checksum(cluster: ClusterId, bytes: &[u8]) -> Result<&[u8], Malformed> {
+    let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
+    let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, cluster.0);
+    is_intact.then_some(body).ok_or(Malformed)
+}
+
 impl Message {
     /// The largest size of an encoded message, in bytes.
     pub const MAX_SIZE: usize = 8 << 20;
@@ -479,17 +493,13 @@ impl Message {
         if let Some(stamp) = self.stamp {
             stamp.serialize(out).expect("a Vec takes any write");
         }
-        out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
+        append_checksum(cluster, start, out);
     }
 
     /// Parses and verifies a message, including the hashes of its blocks. Hashing is slow, so call
     /// this on the thread that received the bytes rather than on the replica's thread.
     pub fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Self, Malformed> {
-        let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
-        if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, cluster.0) {
-            return Err(Malformed);
-        }
-        let mut rest = body;
+        let mut rest = without_checksum(cluster, bytes)?;
         let mut message = Self::deserialize(&mut rest).map_err(|_| Malformed)?;
         if !rest.is_empty() {
             message.stamp = Some(Stamp::try_from_slice(rest).map_err(|_| Malformed)?);

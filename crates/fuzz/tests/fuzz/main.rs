@@ -40,6 +40,11 @@ fn a_compact_transfer_is_refused_or_comes_back_from_both_forms() {
 }
 
 #[test]
+fn an_edited_packed_batch_is_refused_or_is_the_one_that_was_sent() {
+    fuzz("packed", 2_000, &["refused", "batch"]);
+}
+
+#[test]
 fn corrupted_blocks_splice_into_the_original_or_into_nothing() {
     fuzz("blocks", 1_000, &["batch", "spliced", "lost"]);
 }

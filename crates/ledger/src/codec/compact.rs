@@ -9,12 +9,14 @@
 //! logged transfers are compared as values, and never as bytes.
 
 mod fields;
+mod link;
 mod read;
 mod write;
 
 use mendlog_base::Timestamp;
 
-use self::fields::Fields;
+use self::fields::{Fields, Output};
+pub use self::link::{Packer, Unpacker};
 pub(crate) use self::read::decode_apart;
 pub use self::read::{decode, is_head, is_of_unknown_kind};
 pub use self::write::Compactor;

@@ -49,6 +49,13 @@ impl Replica {
         self.support.members.contacts(&self.cx)
     }
 
+    /// The members with seats that seem to be at other sites.
+    pub fn distant_members(&self) -> MemberSet {
+        let neighbours = self.support.cluster.peers().sites.neighbours(&self.cx);
+        let seats = self.cx.peers().minus(neighbours);
+        (seats.iter().filter_map(|it| self.cx.roster.holder(it))).collect()
+    }
+
     /// Brings the table of machines up to date, and stops if it has another machine for this member.
     pub(super) fn poll_machines(&mut self) {
         let state_machine = self.support.apply.state_machine();

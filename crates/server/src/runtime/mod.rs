@@ -18,7 +18,7 @@ use std::io;
 use std::sync::Arc;
 
 use mendlog_base::MemberSet;
-use mendlog_replica::{Effect, Now, Replica};
+use mendlog_replica::{Effect, Message, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
@@ -27,7 +27,7 @@ use crate::disk::Writer;
 use crate::inbox::{Handle, Input};
 use crate::logged_denials::LoggedDenials;
 use crate::metrics::{Metrics, StageTimer};
-use crate::net::peers::Links;
+use crate::net::peers::{Links, Recipients};
 use crate::net::security::Security;
 use crate::rpc::{BUFFERED_CALLS, Replies};
 
@@ -176,15 +176,20 @@ impl Driver {
         }
     }
 
+    /// Queues a message. A new batch is packed for the members at other sites.
+    fn send(&mut self, all: MemberSet, message: Message) {
+        let packed = message
+            .prepared_bytes()
+            .map(|_| self.replica.distant_members());
+        let packed = packed.unwrap_or_default();
+        self.links.push(Recipients { all, packed }, message);
+    }
+
     fn perform(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for effect in effects.drain(..) {
             match effect {
-                Effect::Send(peer, message) => {
-                    self.links.push(MemberSet::from_iter([peer]), message)
-                }
-                Effect::Broadcast(peers, message) => {
-                    self.links.push(peers.iter().collect(), message)
-                }
+                Effect::Send(peer, message) => self.send(MemberSet::from_iter([peer]), message),
+                Effect::Broadcast(peers, message) => self.send(peers.iter().collect(), message),
                 Effect::Reply(token, reply) => self.replies.push(token, reply),
                 Effect::Run(job) => {
                     if let Some(job) = self.inline_jobs.offer(now.instant, job) {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use mendlog_base::View;
+use mendlog_ledger::compact::{Packer, Unpacker};
 use mendlog_ledger::{
     AccountId, Annex, BankId, Caller, ClientId, KeySeed, MAX_AMOUNT, MAX_TIMEOUT_SECONDS, Reason,
     Reference, Request, RequestId, Transfer, TransferId, TransferKind,
@@ -265,4 +266,117 @@ fn a_flag_of_a_later_level_is_an_unknown_kind_and_a_bad_reference_is_not() {
         parse(&[&[15, 0, 0, 1, 0x8c], &id, &movement]),
         (false, false)
     );
+}
+
+/// Requests that post or void the holds among `earlier`, in order or not, some with other fields.
+fn closings(rng: &mut Rng, earlier: &[Request]) -> Vec<Request> {
+    let close = |request: &Request| {
+        let mut closings = Vec::new();
+        for operation in request.operations() {
+            let &hold = operation.as_transfer()?;
+            let other = transfer(rng, NOW, &[7, 1 << 40, u64::MAX]);
+            closings.push(Operation::Transfer(Transfer {
+                id: other.id,
+                kind: TransferKind::Post { hold: hold.id },
+                amount: [hold.amount, other.amount][rng.usize(..2)],
+                linked: false,
+                ..[hold, hold, other][rng.usize(..3)]
+            }));
+        }
+        if rng.bool() {
+            rng.shuffle(&mut closings);
+        }
+        Request::new(request.id(), &closings).ok()
+    };
+    earlier.iter().filter_map(close).collect()
+}
+
+fn bytes_of(batch: &Batch) -> Vec<u8> {
+    borsh::to_vec(batch).unwrap()
+}
+
+#[test]
+fn a_connection_gives_back_the_very_blocks_that_were_packed() {
+    let (mut packer, mut unpacker) = <(Packer, Unpacker)>::default();
+    let mut unpackable = 0;
+    for seed in 0..200 {
+        let rng = &mut Rng::with_seed(seed);
+        let holds = requests(rng, NOW);
+        let level = [Level::V6, Level::V6, Level::EVIDENCE][rng.usize(..3)];
+        for requests in [&holds, &closings(rng, &holds)] {
+            let batch = seal_at(level, NOW, requests);
+            if !packed::is_packable(&batch) {
+                unpackable += 1;
+                continue;
+            }
+            let mut bytes = Vec::new();
+            packed::pack(&mut packer, &batch, &mut bytes);
+            let rest = &mut &bytes[..];
+            let unpacked = packed::unpack(&mut unpacker, rest).expect("it has its hash");
+            assert!(rest.is_empty() && bytes_of(&unpacked) == bytes_of(&batch));
+        }
+    }
+    assert!((1..150).contains(&unpackable));
+}
+
+/// A batch of 1,000 holds with random IDs and accounts, and a batch of their posts.
+fn holds_and_posts(rng: &mut Rng) -> [Batch; 2] {
+    let [sample, _] = example();
+    let &hold = sample.operations().next().unwrap().as_transfer().unwrap();
+    let holds = Vec::from_iter((0..1_000).map(|_| Transfer {
+        id: TransferId(rng.u128(1..)),
+        debit: AccountId(rng.u64(1..)),
+        credit: AccountId(rng.u64(1..)),
+        reference: Reference::EMPTY,
+        ..hold
+    }));
+    let posts = Vec::from_iter(holds.iter().map(|&hold| Transfer {
+        id: TransferId(rng.u128(1..)),
+        kind: TransferKind::Post { hold: hold.id },
+        ..hold
+    }));
+    [holds, posts].map(|transfers| {
+        let operations = Vec::from_iter(transfers.into_iter().map(Operation::Transfer));
+        seal_at(
+            Level::V6,
+            NOW,
+            &[Request::new(sample.id(), &operations).unwrap()],
+        )
+    })
+}
+
+#[test]
+fn a_post_takes_little_more_than_its_id_however_long_the_connection_has_been_open() {
+    let rng = &mut Rng::with_seed(1);
+    let (mut packer, mut unpacker) = <(Packer, Unpacker)>::default();
+    // That is more holds than a connection remembers.
+    for _ in 0..600 {
+        let mut bytes = Vec::new();
+        for batch in holds_and_posts(rng) {
+            bytes.clear();
+            packed::pack(&mut packer, &batch, &mut bytes);
+            let unpacked = packed::unpack(&mut unpacker, &mut &bytes[..]).unwrap();
+            assert_eq!(unpacked.head(), batch.head());
+        }
+        assert!(bytes.len() < 20_000, "{}", bytes.len());
+    }
+}
+
+#[test]
+fn a_batch_that_refers_to_another_history_is_refused() {
+    let rng = &mut Rng::with_seed(1);
+    let pack_all = |batches: [Batch; 2]| {
+        let mut packer = Packer::default();
+        batches.map(|batch| {
+            let mut bytes = Vec::new();
+            packed::pack(&mut packer, &batch, &mut bytes);
+            bytes
+        })
+    };
+    let [_, posts] = pack_all(holds_and_posts(rng));
+    let [other_holds, _] = pack_all(holds_and_posts(rng));
+
+    let mut unpacker = Unpacker::default();
+    assert!(packed::unpack(&mut unpacker, &mut &other_holds[..]).is_some());
+    assert!(packed::unpack(&mut unpacker, &mut &posts[..]).is_none());
 }

@@ -1,11 +1,11 @@
-//! Reads a transfer's fields a word at a time. Their sizes vary at random, so a branch on each size
+//! Reads and writes a transfer's fields a word at a time. Their sizes vary at random, so a branch on each size
 //! would often be mispredicted, and that would cost more than all the rest of the work.
 
 use std::hint::select_unpredictable;
 
 use mendlog_base::varint;
 
-use super::ACCOUNT_SIZE;
+use super::{ACCOUNT_SIZE, ID_TAIL};
 
 /// A cursor over some bytes. Past their end it reads zeros, and [`rest`](Self::rest) then fails.
 pub(super) struct Fields<'a> {
@@ -69,5 +69,48 @@ impl<'a> Fields<'a> {
     #[inline(always)]
     pub fn rest(&self) -> Option<&'a [u8]> {
         self.bytes.get(self.at..)
+    }
+}
+
+/// A buffer that is written a word or two at a time. It has room for those at any length.
+pub(super) struct Output {
+    pub bytes: [u8; 256 + 16],
+    pub length: u8,
+}
+
+impl Default for Output {
+    fn default() -> Self {
+        Self {
+            bytes: [0; _],
+            length: 0,
+        }
+    }
+}
+
+impl Output {
+    /// What has been appended.
+    #[inline(always)]
+    pub fn written(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+
+    /// Appends the first `size` of `bytes`.
+    #[inline(always)]
+    pub fn put<const N: usize>(&mut self, bytes: [u8; N], size: usize) {
+        self.bytes[usize::from(self.length)..][..N].copy_from_slice(&bytes);
+        self.length += size as u8;
+    }
+
+    #[inline(always)]
+    pub fn put_number(&mut self, number: u64) {
+        let room = self.bytes[usize::from(self.length)..].first_chunk_mut();
+        self.length += varint::write(room.expect("there is room"), number) as u8;
+    }
+
+    /// Appends the last [`ID_TAIL`] bytes of an ID.
+    #[inline(always)]
+    pub fn put_tail(&mut self, id: [u8; 16]) {
+        let tail = u128::from_le_bytes(id) >> (8 * (16 - ID_TAIL));
+        self.put(tail.to_le_bytes(), ID_TAIL);
     }
 }

@@ -25,43 +25,12 @@ pub struct Compactor {
     out: Output,
 }
 
-/// A buffer that is written a word or two at a time. It has room for those at any length.
-struct Output {
-    bytes: [u8; 256 + 16],
-    length: u8,
-}
-
-impl Output {
-    /// Appends the first `size` of `bytes`.
-    #[inline(always)]
-    fn put<const N: usize>(&mut self, bytes: [u8; N], size: usize) {
-        self.bytes[usize::from(self.length)..][..N].copy_from_slice(&bytes);
-        self.length += size as u8;
-    }
-
-    #[inline(always)]
-    fn put_number(&mut self, number: u64) {
-        let room = self.bytes[usize::from(self.length)..].first_chunk_mut();
-        self.length += varint::write(room.expect("there is room"), number) as u8;
-    }
-
-    /// Appends the last [`ID_TAIL`] bytes of an ID.
-    #[inline(always)]
-    fn put_tail(&mut self, id: [u8; 16]) {
-        let tail = u128::from_le_bytes(id) >> (8 * (16 - ID_TAIL));
-        self.put(tail.to_le_bytes(), ID_TAIL);
-    }
-}
-
 impl Default for Compactor {
     fn default() -> Self {
         Self {
             mentions: [0; MENTIONS],
             new_mentions: [None; 2],
-            out: Output {
-                bytes: [0; _],
-                length: 0,
-            },
+            out: Output::default(),
         }
     }
 }

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use mendlog_base::ReplicaId;
 use mendlog_replica::WireVersion;
+use mendlog_store::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use super::hello::{self, HelloError};
 use super::outbox::Outbox;
 use super::socket::{Bbr, enable_keepalive};
-use super::{Class, Peer, PeerLinks, Target};
+use super::{Class, Peer, PeerLinks, Target, packing};
 use crate::config::{
     PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
     PEER_WRITE_BUFFER,
@@ -96,7 +97,7 @@ async fn maintain(peer_links: &PeerLinks, to: &Peer, address: &str, class: Class
                 let error = tokio::select! {
                     biased;
                     () = grant.withdrawn() => None,
-                    ended = send(transport, &link.outbox, wire) => ended.err(),
+                    ended = send(transport, &link.outbox, peer_links.speaker.cluster, wire) => ended.err(),
                     Some(ended) = OptionFuture::from(bbr.map(Bbr::keep_from_pausing)) => ended.err(),
                 };
                 link.wire.send_replace(None);
@@ -174,11 +175,17 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-async fn send(transport: impl Transport, outbox: &Outbox, wire: WireVersion) -> io::Result<()> {
+async fn send(
+    transport: impl Transport,
+    outbox: &Outbox,
+    cluster: ClusterId,
+    wire: WireVersion,
+) -> io::Result<()> {
+    let mut sender = packing::Sender::new(cluster, wire);
     let mut transport = BufWriter::with_capacity(PEER_WRITE_BUFFER, transport);
     loop {
         while let Some(frame) = outbox.pop(wire) {
-            transport.write_all(&frame).await?;
+            transport.write_all(sender.bytes_of(&frame)).await?;
         }
         transport.flush().await?;
         tokio::select! {
@@ -240,7 +247,7 @@ mod tests {
             }
         };
         tokio::select! {
-            ended = send(ours, &outbox, WireVersion::NEWEST) => panic!("the link ended: {ended:?}"),
+            ended = send(ours, &outbox, ClusterId(1), WireVersion::NEWEST) => panic!("the link ended: {ended:?}"),
             () = freeze_and_resume => {}
         }
     }

@@ -18,7 +18,9 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, HelloError};
 use super::socket::enable_keepalive;
-use super::{CONSOLE_SAMPLE, Class, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes};
+use super::{
+    CONSOLE_SAMPLE, Class, LENGTH_SIZE, MESSAGE, PACKED_MESSAGE, PeerLinks, Runtimes, packing,
+};
 use crate::config::{
     CONNECTIONS_PER_LINK, PEER_HANDSHAKE_QUEUE, PEER_INBOX_BYTES, PEER_READ_BUFFER,
 };
@@ -161,23 +163,28 @@ impl Listener {
             .new_codec();
         let mut frames = FramedRead::with_capacity(transport, codec, PEER_READ_BUFFER);
         let room = Arc::new(Semaphore::new(PEER_INBOX_BYTES));
+        let mut packed = packing::Receiver::default();
         while let Some(frame) = frames.next().await.transpose()? {
             if class == Class::Live {
                 self.runtimes.receiving.count(frame.len());
             }
-            let bytes = match frame.split_first() {
-                Some((&MESSAGE, bytes)) => bytes,
+            let cluster = self.peer_links.speaker.cluster;
+            let decoded = match frame.split_first() {
+                Some((&MESSAGE, bytes)) => {
+                    Message::decode(cluster, bytes).map(|it| (it, frame.len()))
+                }
+                Some((&PACKED_MESSAGE, bytes)) => packed.unpack(cluster, bytes),
                 Some((&CONSOLE_SAMPLE, bytes)) if !self.peer_links.is_removed(from) => {
                     (self.peer_links.on_sample)(from, bytes);
                     continue;
                 }
                 _ => continue,
             };
-            let message = Message::decode(self.peer_links.speaker.cluster, bytes)
+            let (message, size) = decoded
                 .map_err(|malformed| io::Error::new(io::ErrorKind::InvalidData, malformed))?;
             let room = room
                 .clone()
-                .acquire_many_owned(frame.len() as u32)
+                .acquire_many_owned(size.max(frame.len()) as u32)
                 .await
                 .map_err(io::Error::other)?;
             self.inbox.send(Input::Message {

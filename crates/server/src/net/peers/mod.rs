@@ -7,13 +7,15 @@
 //!
 //! The protocol retransmits whatever matters, so a link simply drops messages when its queue is
 //! full or its peer is down. After the hello, a connection carries frames: a four-byte big-endian
-//! length, a one-byte kind, and then a protocol message or a status sample for the web console.
+//! length, a one-byte kind, and then a protocol message, which may be [packed](packing), or a status
+//! sample for the web console.
 
 mod address_book;
 mod dial;
 mod hello;
 mod listen;
 mod outbox;
+mod packing;
 mod socket;
 
 use std::collections::BTreeMap;
@@ -37,12 +39,15 @@ pub use address_book::AddressBook;
 use dial::Link;
 use hello::Speaker;
 pub(super) use hello::answers_hello;
+use outbox::Frame;
 
 const LENGTH_SIZE: usize = 4;
 
 /// The kinds of frame. A frame of an unknown kind is skipped.
 const MESSAGE: u8 = 0;
 const CONSOLE_SAMPLE: u8 = 1;
+/// From wire version 14.
+const PACKED_MESSAGE: u8 = 2;
 
 /// Receives the console samples that peers send.
 pub type SampleHandler = Box<dyn Fn(MemberId, &[u8]) + Send + Sync>;
@@ -95,7 +100,7 @@ impl Peer {
     }
 
     /// Queues a frame on the link that carries messages of `class`.
-    fn push(&self, class: Class, frame: Bytes, since: WireVersion) {
+    fn push(&self, class: Class, frame: impl Into<Frame>, since: WireVersion) {
         let has_no_link = class == Class::Control && self.link(class).wire.borrow().is_none();
         if matches!(*self.target.borrow(), Target::At(_)) {
             let link = self.link(if has_no_link { Class::Live } else { class });
@@ -149,7 +154,16 @@ impl Runtimes {
 }
 
 /// The messages from one poll of the replica, each with its recipients.
-type Batch = Vec<(MemberSet, Message)>;
+type Batch = Vec<(Recipients, Message)>;
+
+/// The members that a message is for.
+#[derive(Clone, Copy)]
+pub struct Recipients {
+    /// All of them.
+    pub all: MemberSet,
+    /// The members for which it should be packed, if they are among those.
+    pub packed: MemberSet,
+}
 
 /// The driver's handle for sending to peers. It collects the messages from one poll of the replica,
 /// and hands them to each link's thread in one step.
@@ -284,7 +298,7 @@ impl Links {
     }
 
     /// Queues a message for the replicas in `to`. Nothing is sent until [`Self::flush`].
-    pub fn push(&mut self, to: MemberSet, message: Message) {
+    pub fn push(&mut self, to: Recipients, message: Message) {
         let (batch, _) = self
             .batches
             .get_mut(&message.link())
@@ -319,21 +333,33 @@ async fn encode(
                 message.encode(peer_links.speaker.cluster, buffer)
             });
             if let Some(meter) = &meter {
-                meter.count(frame.len() * to.len());
+                meter.count(frame.len() * to.all.len());
             }
-            for peer in to.iter().filter_map(|it| peer_links.peer(it)) {
-                peer.push(message.link(), frame.clone(), message.since());
+            let (class, since) = (message.link(), message.since());
+            let is_packed = |member| to.packed.contains(member);
+            let to_pack = to.all.iter().any(is_packed).then(|| Arc::new(message));
+            for peer in to.all.iter().filter_map(|it| peer_links.peer(it)) {
+                let frame = Frame {
+                    bytes: frame.clone(),
+                    to_pack: to_pack.clone().filter(|_| is_packed(peer.member)),
+                };
+                peer.push(class, frame, since);
             }
         }
     }
 }
 
 fn frame(buffer: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    write_frame(buffer, kind, fill);
+    Bytes::copy_from_slice(buffer)
+}
+
+/// Replaces the contents of `buffer` with a frame.
+fn write_frame(buffer: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) {
     buffer.clear();
     buffer.extend([0; LENGTH_SIZE]);
     buffer.push(kind);
     fill(buffer);
     let length = (buffer.len() - LENGTH_SIZE) as u32;
     buffer[..LENGTH_SIZE].copy_from_slice(&length.to_be_bytes());
-    Bytes::copy_from_slice(buffer)
 }

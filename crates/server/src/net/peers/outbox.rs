@@ -4,13 +4,30 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_replica::WireVersion;
+use mendlog_replica::{Message, WireVersion};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::config::{PEER_OUTBOX_AGE, PEER_OUTBOX_BYTES};
 use crate::metrics::QueueMeter;
+
+/// An encoded frame.
+pub struct Frame {
+    /// The whole frame, in the form that any peer can take.
+    pub bytes: Bytes,
+    /// The frame's message, if the connection should try to [pack](super::packing) it instead.
+    pub to_pack: Option<Arc<Message>>,
+}
+
+impl From<Bytes> for Frame {
+    fn from(bytes: Bytes) -> Self {
+        Self {
+            bytes,
+            to_pack: None,
+        }
+    }
+}
 
 /// A queue of frames that is bounded in bytes and in age. The oldest frames are dropped first,
 /// since the newest reflect the sender's current state.
@@ -29,7 +46,7 @@ struct Queue {
 
 struct Queued {
     at: Instant,
-    frame: Bytes,
+    frame: Frame,
     /// The first wire version in which the frame can be decoded.
     needs: WireVersion,
 }
@@ -37,7 +54,7 @@ struct Queued {
 impl Queue {
     fn pop(&mut self) -> Option<Queued> {
         let queued = self.frames.pop_front()?;
-        self.bytes -= queued.frame.len();
+        self.bytes -= queued.frame.bytes.len();
         Some(queued)
     }
 }
@@ -53,11 +70,12 @@ impl Outbox {
 
     /// Adds a frame that can be sent only on a link of wire version `needs` or later, and drops the
     /// oldest frames until the queue is within its limits on bytes and on age.
-    pub fn push(&self, frame: Bytes, needs: WireVersion) {
+    pub fn push(&self, frame: impl Into<Frame>, needs: WireVersion) {
+        let frame = frame.into();
         let mut queue = self.queue.lock();
         let now = Instant::now();
-        queue.bytes += frame.len();
-        self.meter.enter(frame.len());
+        queue.bytes += frame.bytes.len();
+        self.meter.enter(frame.bytes.len());
         queue.frames.push_back(Queued {
             at: now,
             frame,
@@ -65,7 +83,7 @@ impl Outbox {
         });
         while queue.bytes > PEER_OUTBOX_BYTES || now - queue.frames[0].at > PEER_OUTBOX_AGE {
             self.meter
-                .discard(queue.pop().map_or(0, |it| it.frame.len()));
+                .discard(queue.pop().map_or(0, |it| it.frame.bytes.len()));
         }
         self.filled.notify_one();
     }
@@ -73,10 +91,10 @@ impl Outbox {
     /// Removes the oldest frame, for sending on a connection that has negotiated `wire`. Frames
     /// that need a newer version are discarded. They are discarded here and not when they are
     /// queued, because the peer may have been rolled back in between.
-    pub fn pop(&self, wire: WireVersion) -> Option<Bytes> {
+    pub fn pop(&self, wire: WireVersion) -> Option<Frame> {
         loop {
             let Queued { at, frame, needs } = self.queue.lock().pop()?;
-            self.meter.leave(frame.len(), at.elapsed());
+            self.meter.leave(frame.bytes.len(), at.elapsed());
             if needs <= wire {
                 return Some(frame);
             }
@@ -97,8 +115,6 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use mendlog_replica::Message;
-
     use super::*;
 
     const WIRE: WireVersion = WireVersion::OLDEST;
@@ -108,9 +124,9 @@ mod tests {
         let outbox = Outbox::default();
         let next = WireVersion(WIRE.0 + 1);
         for (wire, first) in [(WIRE, "old"), (next, "new")] {
-            outbox.push("new".into(), next);
-            outbox.push("old".into(), WIRE);
-            assert_eq!(outbox.pop(wire).unwrap(), first);
+            outbox.push(Bytes::from("new"), next);
+            outbox.push(Bytes::from("old"), WIRE);
+            assert_eq!(outbox.pop(wire).unwrap().bytes, first);
         }
     }
 
@@ -118,14 +134,14 @@ mod tests {
     async fn a_peer_that_takes_nothing_costs_a_bounded_number_of_bytes_and_seconds() {
         let outbox = Outbox::default();
         let large = Bytes::from(vec![0; Message::MAX_SIZE]);
-        outbox.push("oldest".into(), WIRE);
+        outbox.push(Bytes::from("oldest"), WIRE);
         (0..10).for_each(|_| outbox.push(large.clone(), WIRE));
         assert_eq!(outbox.queue.lock().frames.len(), 4);
 
         tokio::time::advance(2 * PEER_OUTBOX_AGE).await;
-        outbox.push("newest".into(), WIRE);
-        assert_eq!(outbox.pop(WIRE).unwrap(), "newest");
-        assert_eq!(outbox.pop(WIRE), None);
+        outbox.push(Bytes::from("newest"), WIRE);
+        assert_eq!(outbox.pop(WIRE).unwrap().bytes, "newest");
+        assert!(outbox.pop(WIRE).is_none());
         assert_eq!(outbox.meter.status().items, 0);
         assert_eq!(
             outbox.meter.dropped() as usize,
