@@ -107,7 +107,7 @@ pub fn packed_batches(input: &mut Input) {
         let mut payload = entry.payload.to_vec();
         input.edits().apply(&mut payload);
         let mut bytes = Vec::new();
-        packer.pack(&payload, payload.len(), &mut bytes);
+        packer.pack([(&payload[..], payload.len())].into_iter(), &mut bytes);
         bytes.extend([0xff; 8]);
         let rest = &mut &bytes[..];
         assert_eq!(unpacker.unpack(rest).map(|it| it.concat()), Some(payload));

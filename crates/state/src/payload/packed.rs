@@ -35,13 +35,11 @@ pub fn pack(packer: &mut Packer, batch: &Batch, out: &mut Vec<u8>) {
     let heading: Heading = (first.ledger().0, parent, stamp.view, count);
     borsh::to_writer(&mut *out, &heading).expect("a Vec takes any write");
     for block in prefetched(batch.blocks()) {
-        for entry in block.entries() {
-            packer.pack(
-                entry.payload,
-                compact_size(entry.payload, entry.earlier),
-                out,
-            );
-        }
+        let entries = block.entries();
+        packer.pack(
+            entries.map(|it| (it.payload, compact_size(it.payload, it.earlier))),
+            out,
+        );
     }
     out.extend_from_slice(&batch.head().hash.0);
 }

@@ -7,6 +7,9 @@
 //! Unpacking gives back the very bytes that were packed, whatever they were. The receiver checks them
 //! against their batch's hash, so a fault here can close a connection but never change an entry.
 
+use std::hint::select_unpredictable;
+
+use mendlog_base::memory::{Line, prefetch};
 use mendlog_base::varint;
 
 use super::*;
@@ -16,6 +19,9 @@ use crate::codec::{HOLD, POST};
 const HOLDS: usize = 1 << 19;
 /// How many accounts it remembers. Two bytes name one.
 const ACCOUNTS: usize = 1 << 16;
+
+/// How many transfers are split, and their places in the tables prefetched, before any is packed.
+const LOOKAHEAD: usize = 16;
 
 /// The first byte of a packed payload is a *code*. Those below this one stand for an earlier shape.
 const NEW_SHAPE: u8 = 253;
@@ -52,7 +58,10 @@ impl Field {
     /// Takes a varint, if `is_present`. One of over eight bytes is cut short, which does no harm.
     #[inline(always)]
     fn take_number(fields: &mut Fields, is_present: bool) -> Self {
-        Self::take(fields, number_size(fields.peek()) * usize::from(is_present))
+        match is_present {
+            true => Self::take(fields, number_size(fields.peek())),
+            false => Self::default(),
+        }
     }
 }
 
@@ -66,13 +75,25 @@ fn number_size(word: u64) -> usize {
 fn account_size(head: u8, nth: usize, word: u64) -> usize {
     let short_size = (usize::from(word as u8 & ACCOUNT_SIZE) + 1).max(2);
     let is_short = head & [SHORT_DEBIT, SHORT_CREDIT][nth] != 0;
-    std::hint::select_unpredictable(is_short, short_size, 8)
+    select_unpredictable(is_short, short_size, 8)
+}
+
+/// Takes the `nth` account, its slot or nothing, as `flags` says.
+#[inline(always)]
+fn take_account(head: u8, flags: u8, nth: usize, fields: &mut Fields) -> Field {
+    let whole = account_size(head, nth, fields.peek());
+    let size = select_unpredictable(flags & ACCOUNT_BY_SLOT[nth] != 0, 2, whole);
+    Field::take(
+        fields,
+        size * usize::from(flags & ACCOUNT_OF_HOLD[nth] == 0),
+    )
 }
 
 /// An ID's last eight bytes, and the two or eight before them.
 type Id = [Field; 2];
 
 /// A compact transfer's fields as they are written, between its head and its reason or reference.
+#[derive(Clone, Copy)]
 struct Parts {
     more: Field,
     time: Field,
@@ -94,27 +115,24 @@ impl Parts {
         let id_size = |is_timed| if is_timed { ID_TAIL - 8 } else { 8 };
         let more = Field::take(fields, usize::from(head & MORE_FLAGS != 0));
         let time = Field::take_number(fields, head & TIMED_ID != 0);
-        let id = [id_size(time.size > 0), 8].map(|size| Field::take(fields, size));
-        let accounts = [0, 1].map(|nth| {
-            let mut size = account_size(head, nth, fields.peek());
-            size = if flags & ACCOUNT_BY_SLOT[nth] != 0 {
-                2
-            } else {
-                size
-            };
-            Field::take(
-                fields,
-                size * usize::from(flags & ACCOUNT_OF_HOLD[nth] == 0),
-            )
-        });
+        let id = [
+            Field::take(fields, id_size(time.size > 0)),
+            Field::take(fields, 8),
+        ];
+        let accounts = [
+            take_account(head, flags, 0, fields),
+            take_account(head, flags, 1, fields),
+        ];
         let amount = Field::take_number(fields, flags & AMOUNT_OF_HOLD == 0);
         let date = Field::take_number(fields, head & DATED != 0);
         let closes = head & KIND >= POST;
         let is_hold_timed = closes & (time.word & 1 == 1);
         let detail = Field::take_number(fields, (head & KIND == HOLD) | is_hold_timed);
         let hold_size = id_size(is_hold_timed);
-        let has_hold = usize::from(closes & (flags & KNOWN_HOLD == 0));
-        let hold = [hold_size, 8].map(|size| Field::take(fields, size * has_hold));
+        let hold = match closes && flags & KNOWN_HOLD == 0 {
+            true => [Field::take(fields, hold_size), Field::take(fields, 8)],
+            false => Id::default(),
+        };
         Self {
             more,
             time,
@@ -159,12 +177,12 @@ type Hold = [u64; 5];
 struct History {
     /// Accounts' words, by their hash.
     accounts: Vec<u64>,
-    /// The latest holds, by their number modulo [`HOLDS`].
+    /// A ring of the latest holds.
     holds: Vec<Hold>,
-    /// How many holds there have been.
-    count: u32,
-    /// The number of the hold after the last that was referred to.
-    next: u32,
+    /// Where in that ring the next hold goes.
+    end: usize,
+    /// The place after that of the last hold that was referred to.
+    next: usize,
     /// The shapes, by their codes.
     shapes: Vec<[u8; 2]>,
 }
@@ -174,7 +192,7 @@ impl Default for History {
         Self {
             accounts: vec![0; ACCOUNTS],
             holds: Vec::with_capacity(HOLDS),
-            count: 0,
+            end: 0,
             next: 0,
             shapes: Vec::new(),
         }
@@ -185,22 +203,37 @@ impl History {
     /// Remembers a transfer's accounts, and the transfer itself if it is a hold.
     #[inline(always)]
     fn learn(&mut self, head: u8, parts: &Parts) {
-        for account in parts.accounts {
-            // A word of two bytes is no longer than a slot, and would only push out a longer one.
-            let slot = hash(account.word, ACCOUNTS) * usize::from(account.size > 2);
-            self.accounts[slot] = account.word;
+        // A post's accounts were learned from its hold.
+        if head & KIND < POST {
+            for account in parts.accounts {
+                self.accounts[slot_of(account)] = account.word;
+            }
         }
         if head & KIND == HOLD {
             let ([start, end], [debit, credit]) = (parts.id, parts.accounts);
             // The ID is aligned at its end, so that its last ten bytes are the same whether it is timed or not.
             let start = start.word << (64 - 8 * start.size);
             let hold = [start, end.word, debit.word, credit.word, parts.amount.word];
-            match self.holds.get_mut(self.count as usize % HOLDS) {
+            match self.holds.get_mut(self.end) {
                 Some(oldest) => *oldest = hold,
                 None => self.holds.push(hold),
             }
-            self.count = self.count.wrapping_add(1);
+            self.end = (self.end + 1) % HOLDS;
+            self.prefetch_after(self.end);
         }
+    }
+
+    /// Returns the hold at `place`, and expects the one after it to be referred to next.
+    #[inline(always)]
+    fn refer_to(&mut self, place: usize) -> Option<Hold> {
+        self.next = (place + 1) % HOLDS;
+        self.prefetch_after(place);
+        self.holds.get(place).copied()
+    }
+
+    #[inline(always)]
+    fn prefetch_after(&self, place: usize) {
+        Line::of(self.holds.as_ptr().wrapping_add(place + 6)).fetch();
     }
 
     /// Gives a shape the next code, and returns that. When the codes run out, they all start again.
@@ -229,16 +262,30 @@ fn id_of(hold: &Hold, size: usize) -> Id {
     ]
 }
 
+/// An account's slot. Those that are no longer than a slot share one, so as to push out no others.
+#[inline(always)]
+fn slot_of(account: Field) -> usize {
+    hash(account.word, ACCOUNTS) * usize::from(account.size > 2)
+}
+
 #[inline(always)]
 fn hash(word: u64, slots: usize) -> usize {
     (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - slots.ilog2())) as usize
 }
 
+/// Where [`Packer::places`] has a hold with this ID, and the bits above its place that it has there.
+/// Those spare most look-ups of an unknown hold a miss of the processor's cache.
+#[inline(always)]
+fn hint_for(id: Id) -> (usize, u32) {
+    let bits = hash(id[1].word, 1 << 32);
+    (bits >> (32 - HOLDS.ilog2()), (bits as u32) << HOLDS.ilog2())
+}
+
 /// The sending end of one connection.
 pub struct Packer {
     history: History,
-    /// Holds' numbers, by the hash of their IDs. Like `codes`, it gives only hints.
-    numbers: Vec<u32>,
+    /// Holds' places in the ring, by [`hint_for`] their IDs. Like `codes`, it gives only hints.
+    places: Vec<u32>,
     /// Shapes' codes, by the shape as a number.
     codes: Vec<u8>,
     out: Output,
@@ -248,7 +295,7 @@ impl Default for Packer {
     fn default() -> Self {
         Self {
             history: History::default(),
-            numbers: vec![0; 2 * HOLDS],
+            places: vec![0; HOLDS],
             codes: vec![0; 1 << 16],
             out: Output::default(),
         }
@@ -256,44 +303,84 @@ impl Default for Packer {
 }
 
 impl Packer {
-    /// Appends the packed form of a payload, whose last `compact_size` bytes are a compact transfer.
-    #[inline]
-    pub fn pack(&mut self, payload: &[u8], compact_size: usize, out: &mut Vec<u8>) {
-        let (prefix, transfer) = payload.split_at(payload.len() - compact_size);
-        let Some((head, mut parts, rest)) = split(transfer) else {
-            return put_bytes(VERBATIM, payload, out);
-        };
+    /// Appends the packed forms of payloads. Each comes with how many of its last bytes are a compact
+    /// transfer, or 0.
+    pub fn pack<'a>(
+        &mut self,
+        mut payloads: impl Iterator<Item = (&'a [u8], usize)>,
+        out: &mut Vec<u8>,
+    ) {
+        let mut ahead = Vec::with_capacity(LOOKAHEAD);
+        loop {
+            for (payload, compact_size) in payloads.by_ref().take(LOOKAHEAD) {
+                let (prefix, transfer) = payload.split_at(payload.len() - compact_size);
+                let transfer = split(transfer);
+                if let Some((head, parts, _)) = &transfer {
+                    let id = select_unpredictable(head & KIND >= POST, parts.hold, parts.id);
+                    prefetch(&self.places[hint_for(id).0]);
+                    for account in parts.accounts {
+                        let slot = slot_of(account) * usize::from(head & KIND < POST);
+                        prefetch(&self.history.accounts[slot]);
+                    }
+                }
+                ahead.push((payload, prefix, transfer));
+            }
+            if ahead.is_empty() {
+                return;
+            }
+            for (payload, prefix, transfer) in &ahead {
+                match transfer {
+                    Some((head, parts, rest)) => {
+                        self.pack_transfer(prefix, *head, parts, rest, out)
+                    }
+                    None => put_bytes(VERBATIM, payload, out),
+                }
+            }
+            ahead.clear();
+        }
+    }
+
+    #[inline(always)]
+    fn pack_transfer(
+        &mut self,
+        prefix: &[u8],
+        head: u8,
+        whole: &Parts,
+        rest: &[u8],
+        out: &mut Vec<u8>,
+    ) {
         if !prefix.is_empty() {
             put_bytes(PREFIX, prefix, out);
         }
-        let whole = Parts { ..parts };
+        let mut parts = *whole;
         let expected = self.history.next;
         let mut flags = u8::from(!rest.is_empty()) * HAS_REST;
         let mut distance = None;
-        if let Some(number) = self.find_hold(head, &parts) {
-            flags |= self.leave_out_hold(number, &mut parts);
-            distance = (number != expected).then_some(self.history.count.wrapping_sub(number));
+        if let Some(place) = self.find_hold(head, &parts) {
+            flags |= self.leave_out_hold(place, &mut parts);
+            distance = (place != expected).then_some(self.history.end.wrapping_sub(place) % HOLDS);
             flags |= u8::from(distance.is_none()) * NEXT_HOLD;
         }
         for (account, flag) in parts.accounts.iter_mut().zip(ACCOUNT_BY_SLOT) {
-            let slot = hash(account.word, ACCOUNTS);
+            let slot = slot_of(*account);
             let is_known = (account.size > 2) & (self.history.accounts[slot] == account.word);
             let by_slot = Field {
                 word: slot as u64,
                 size: 2,
             };
-            *account = std::hint::select_unpredictable(is_known, by_slot, *account);
+            *account = select_unpredictable(is_known, by_slot, *account);
             flags |= u8::from(is_known) * flag;
         }
         if head & KIND == HOLD {
-            self.numbers[hash(parts.id[1].word, 2 * HOLDS)] = self.history.count;
+            let (hint, tag) = hint_for(parts.id);
+            self.places[hint] = tag | self.history.end as u32;
         }
-        self.history.learn(head, &whole);
+        self.history.learn(head, whole);
 
         self.out.length = 0;
         self.put_shape([head, flags]);
         if let Some(distance) = distance {
-            self.out.put_number(distance.into());
+            self.out.put_number(distance as u64);
         }
         parts.put(&mut self.out);
         self.out
@@ -304,26 +391,24 @@ impl Packer {
         }
     }
 
-    /// The number of the hold that a transfer closes, if it is remembered.
+    /// The place of the hold that a transfer closes, if it is remembered.
     #[inline(always)]
-    fn find_hold(&self, head: u8, parts: &Parts) -> Option<u32> {
-        let is_it = |&number: &u32| {
-            let hold = self.history.holds.get(number as usize % HOLDS);
-            hold.is_some_and(|it| id_of(it, parts.hold_size) == parts.hold)
-        };
+    fn find_hold(&self, head: u8, parts: &Parts) -> Option<usize> {
         if head & KIND < POST {
             return None;
         }
-        // A bank usually closes its holds in order, and that saves a miss of the processor's cache.
-        let by_hash = || Some(self.numbers[hash(parts.hold[1].word, 2 * HOLDS)]).filter(is_it);
-        Some(self.history.next).filter(is_it).or_else(by_hash)
+        let (hint, tag) = hint_for(parts.hold);
+        // A bank usually closes its holds in order, so a hold whose hint is gone may be the next.
+        let place = Some((self.places[hint] ^ tag) as usize).filter(|&it| it < HOLDS);
+        let place = place.unwrap_or(self.history.next);
+        let hold = self.history.holds.get(place)?;
+        (id_of(hold, parts.hold_size) == parts.hold).then_some(place)
     }
 
     /// Empties the fields that a remembered hold gives, and returns the flags that say so.
     #[inline(always)]
-    fn leave_out_hold(&mut self, number: u32, parts: &mut Parts) -> u8 {
-        let [_, _, debit, credit, amount] = self.history.holds[number as usize % HOLDS];
-        self.history.next = number.wrapping_add(1);
+    fn leave_out_hold(&mut self, place: usize, parts: &mut Parts) -> u8 {
+        let [_, _, debit, credit, amount] = self.history.refer_to(place).expect("it was found");
         parts.hold = Id::default();
         let [first, second] = &mut parts.accounts;
         let mut flags = KNOWN_HOLD;
@@ -402,44 +487,36 @@ impl Unpacker {
             code = history.add_shape(fields.array()?);
         }
         let [head, flags] = *history.shapes.get(usize::from(code))?;
-        let mut number = history.next;
+        let mut place = history.next;
         if flags & (KNOWN_HOLD | NEXT_HOLD) == KNOWN_HOLD {
-            number = history
-                .count
-                .wrapping_sub(fields.number()?.try_into().ok()?);
+            place = history.end.wrapping_sub(fields.number()? as usize) % HOLDS;
         }
         let mut parts = Parts::take(head, flags, fields);
         for (nth, account) in parts.accounts.iter_mut().enumerate() {
-            let word = history.accounts[usize::from(account.word as u16)];
+            let is_known = flags & ACCOUNT_BY_SLOT[nth] != 0;
+            let word = history.accounts[usize::from(account.word as u16 * u16::from(is_known))];
             let known = Field {
                 word,
                 size: account_size(head, nth, word),
             };
-            *account =
-                std::hint::select_unpredictable(flags & ACCOUNT_BY_SLOT[nth] != 0, known, *account);
+            *account = select_unpredictable(is_known, known, *account);
         }
         if flags & KNOWN_HOLD != 0 {
-            let hold = history.holds.get(number as usize % HOLDS)?;
-            history.next = number.wrapping_add(1);
-            parts.hold = id_of(hold, parts.hold_size);
+            let hold = history.refer_to(place)?;
+            parts.hold = id_of(&hold, parts.hold_size);
             for (nth, account) in parts.accounts.iter_mut().enumerate() {
                 let word = hold[2 + nth];
                 let known = Field {
                     word,
                     size: account_size(head, nth, word),
                 };
-                *account = std::hint::select_unpredictable(
-                    flags & ACCOUNT_OF_HOLD[nth] != 0,
-                    known,
-                    *account,
-                );
+                *account = select_unpredictable(flags & ACCOUNT_OF_HOLD[nth] != 0, known, *account);
             }
             let known = Field {
                 word: hold[4],
                 size: number_size(hold[4]),
             };
-            parts.amount =
-                std::hint::select_unpredictable(flags & AMOUNT_OF_HOLD != 0, known, parts.amount);
+            parts.amount = select_unpredictable(flags & AMOUNT_OF_HOLD != 0, known, parts.amount);
         }
         history.learn(head, &parts);
         let length = Field::take(fields, usize::from(flags & HAS_REST != 0)).word;
