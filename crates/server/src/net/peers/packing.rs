@@ -13,7 +13,7 @@ use super::{PACKED_MESSAGE, write_frame};
 pub struct Sender {
     cluster: ClusterId,
     wire: WireVersion,
-    /// It takes about 25 MB, so it is made only when it is first needed.
+    /// It grows to 23 MB, so it is made only when it is first needed.
     packer: Option<Packer>,
     buffer: Vec<u8>,
 }
