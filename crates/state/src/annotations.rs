@@ -6,13 +6,14 @@
 //! - A transfer that has a skip key (an index entry from which a [statement](crate::statement) can
 //!   start) is annotated with the account's balance. Statements compute their running balances from
 //!   these annotations.
-//! - A hold that closes within its own segment, as most do, is annotated with the position of the
-//!   entry that closed it. The annotation takes about four bytes, whereas an index key would take
+//! - A hold that closes soon, as most do, is annotated with the position of the entry that closed it,
+//!   in that entry's segment. The annotation takes two to four bytes, whereas an index key would take
 //!   twenty and be rewritten by every compaction.
 //!
 //! Annotations are stored in the segment's table, sorted by key and delta-encoded. From level 6 the
 //! closings' distances are delta-encoded too, since neighbouring holds tend to close together.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use mendlog_base::{Position, varint};
@@ -24,6 +25,11 @@ use crate::work::malformed;
 /// The most interpolation steps in a search for a key's leaf. If all of these steps miss, the keys
 /// are not spread evenly, and the search switches to bisection.
 const GUESSES: usize = 3;
+/// From level 6, a closing is an annotation if its hold is up to this many segments earlier in the same
+/// epoch. At the highest rates that is a few seconds. Below level 6 it must be in the same segment.
+pub(crate) const NEAR_SEGMENTS: u32 = 3;
+/// How many holds' places a page of [`SegmentAnnotations::distances`] has.
+const PAGE_HOLDS: u64 = 1024;
 
 /// Identifies an annotation. The high bits are an entry's position. The two low bits give the kind:
 /// 0 for the debit account's balance, 1 for the credit account's, and 2 for the closing of a hold.
@@ -54,19 +60,50 @@ pub(crate) struct Closing {
     pub closed_by: Position,
 }
 
-/// The annotations of a batch, or of a segment that is in memory. Both lists are in the order in
-/// which their entries were applied.
+/// The annotations of a batch. Both lists are in the order in which their entries were applied.
 #[derive(Default)]
 pub(crate) struct Annotations {
     pub balances: Vec<(AnnotationKey, i64)>,
     pub closings: Vec<Closing>,
 }
 
-impl Annotations {
-    /// Appends the annotations of the next batch.
-    pub fn extend(&mut self, later: &Self) {
+/// The annotations of a segment that is in memory.
+#[derive(Default)]
+pub(crate) struct SegmentAnnotations {
+    balances: Vec<(AnnotationKey, i64)>,
+    /// For each position, the distance to the entry that closed a hold there, or 0. A page is absent
+    /// if it would be all zeros.
+    distances: VecDeque<Option<Box<[u32; PAGE_HOLDS as usize]>>>,
+    first_page: u64,
+}
+
+impl SegmentAnnotations {
+    /// Adds the annotations of the next batch.
+    pub fn extend(&mut self, later: &Annotations) {
         self.balances.extend_from_slice(&later.balances);
-        self.closings.extend_from_slice(&later.closings);
+        for &Closing { hold, closed_by } in &later.closings {
+            let number = hold.0 / PAGE_HOLDS;
+            if number.wrapping_sub(self.first_page) >= self.distances.len() as u64 {
+                self.reach(number);
+            }
+            let page = &mut self.distances[(number - self.first_page) as usize];
+            let page = page.get_or_insert_with(|| Box::new([0; _]));
+            page[(hold.0 % PAGE_HOLDS) as usize] = (closed_by - hold) as u32;
+        }
+    }
+
+    /// Makes a place for the page with this number.
+    #[cold]
+    fn reach(&mut self, page: u64) {
+        if self.distances.is_empty() {
+            self.first_page = page;
+        }
+        while page < self.first_page {
+            self.distances.push_front(None);
+            self.first_page -= 1;
+        }
+        let count = (page - self.first_page) as usize + 1;
+        self.distances.resize(count.max(self.distances.len()), None);
     }
 
     /// Returns the balance after a transfer, if it is annotated.
@@ -76,30 +113,34 @@ impl Annotations {
         found.ok().map(|nth| self.balances[nth].1)
     }
 
-    /// Encodes the annotations of the segment with these positions as leaf bodies. The result is empty
-    /// if there are none.
-    pub fn encode(&self, positions: Range<Position>, is_packed: bool) -> Vec<Vec<u8>> {
-        // A hold closes once, so placing the closings by their holds sorts them.
-        let entries = (positions.end - positions.start) as usize;
-        let mut distances = vec![0_u32; if self.closings.is_empty() { 0 } else { entries }];
-        let mut holds = vec![0_u64; distances.len().div_ceil(64)];
-        for &Closing { hold, closed_by } in &self.closings {
-            let offset = (hold - positions.start) as usize;
-            distances[offset] = (closed_by - hold) as u32;
-            holds[offset / 64] |= 1 << (offset % 64);
-        }
+    /// Returns the position of the entry that closed a hold, if it is annotated.
+    pub fn closed_by(&self, hold: Position) -> Option<Position> {
+        let nth = (hold.0 / PAGE_HOLDS).checked_sub(self.first_page)?;
+        let page = self.distances.get(nth as usize)?.as_ref()?;
+        let distance = page[(hold.0 % PAGE_HOLDS) as usize];
+        (distance > 0).then(|| hold + u64::from(distance))
+    }
 
+    /// Encodes the annotations as leaf bodies. The result is empty if there are none.
+    pub fn encode(&self, is_packed: bool) -> Vec<Vec<u8>> {
         let mut writer = RowWriter::default();
         let mut balances = self.balances.iter().peekable();
-        for (index, mut word) in holds.into_iter().enumerate() {
-            while word != 0 {
-                let offset = 64 * index + word.trailing_zeros() as usize;
-                word &= word - 1;
-                let key = AnnotationKey::closing(positions.start + offset as u64);
-                while let Some(&(key, balance)) = balances.next_if(|it| it.0 < key) {
-                    writer.put(key, balance, false);
+        for (page, number) in self.distances.iter().zip(self.first_page..) {
+            let Some(page) = page else { continue };
+            let firsts = (number * PAGE_HOLDS..).step_by(32);
+            for (distances, first) in page.as_chunks::<32>().0.iter().zip(firsts) {
+                // A bitmap saves a branch on each entry.
+                let bit = |nth: usize| u32::from(distances[nth] > 0) << nth;
+                let mut holds = (0..32).fold(0, |bits, nth| bits | bit(nth));
+                while holds != 0 {
+                    let nth = holds.trailing_zeros();
+                    holds &= holds - 1;
+                    let key = AnnotationKey::closing(Position(first + u64::from(nth)));
+                    while let Some(&(key, balance)) = balances.next_if(|it| it.0 < key) {
+                        writer.put(key, balance, false);
+                    }
+                    writer.put(key, distances[nth as usize].into(), is_packed);
                 }
-                writer.put(key, distances[offset].into(), is_packed);
             }
         }
         balances.for_each(|&(key, balance)| writer.put(key, balance, false));
@@ -157,8 +198,7 @@ impl StoredAnnotations {
         self.find(store, AnnotationKey::balance(link))
     }
 
-    /// Returns the position of the entry that closed a hold, if that entry is in the same segment
-    /// as the hold.
+    /// Returns the position of the entry that closed a hold, if this segment has that annotation.
     pub fn closed_by(&self, store: &Store, hold: Position) -> Result<Option<Position>, Damage> {
         let Some(distance) = self.find(store, AnnotationKey::closing(hold))? else {
             return Ok(None);
@@ -176,7 +216,8 @@ impl StoredAnnotations {
         AnnotationKey(wanted): AnnotationKey,
     ) -> Result<Option<i64>, Damage> {
         let mut leaves = self.leaves.clone();
-        let mut keys = self.positions.start.0 << 2..self.positions.end.0 << 2;
+        // For a hold of an earlier segment, the first guess is the first leaf, which usually rules it out.
+        let mut keys = wanted.min(self.positions.start.0 << 2)..self.positions.end.0 << 2;
         let mut guesses = 0;
         while !leaves.is_empty() && keys.contains(&wanted) {
             let count = leaves.end - leaves.start;
@@ -252,8 +293,15 @@ mod tests {
                 closed_by: position + rng.u64(1..100_000),
             });
         }
+        for hold in (1..1000).step_by(3).map(Position) {
+            let closed_by = Position(rng.u64(1001..5000));
+            annotations.closings.push(Closing { hold, closed_by });
+        }
+        annotations.closings.reverse();
+        let mut in_memory = SegmentAnnotations::default();
+        in_memory.extend(&annotations);
         let positions = Position(1001)..Position(1_000_000);
-        let leaves = annotations.encode(positions.clone(), is_packed);
+        let leaves = in_memory.encode(is_packed);
         assert!(leaves.len() > 15);
 
         let disk = Arc::new(MemoryDisk::default());
@@ -272,12 +320,16 @@ mod tests {
             assert_eq!(stored.closed_by(&store, hold), Ok(Some(closed_by)));
             assert_eq!(stored.balance(&store, link(hold, Side::Debit)), Ok(None));
             let credit = link(hold, Side::Credit);
-            assert!(annotations.balance(credit).is_some());
+            assert_eq!(in_memory.closed_by(hold), Some(closed_by));
+            assert_eq!(in_memory.balance(credit).is_some(), hold.0 > 1000);
             assert_eq!(
                 stored.balance(&store, credit),
-                Ok(annotations.balance(credit))
+                Ok(in_memory.balance(credit))
             );
         }
-        assert_eq!(stored.closed_by(&store, Position(999_999)), Ok(None));
+        for hold in [0, 2, 7000, 999_999].map(Position) {
+            assert_eq!(stored.closed_by(&store, hold), Ok(None));
+            assert_eq!(in_memory.closed_by(hold), None);
+        }
     }
 }

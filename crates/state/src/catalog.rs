@@ -11,6 +11,7 @@ use mendlog_base::{Head, Level, Position, Timestamp};
 use mendlog_ledger::{Caller, Ledger, SpentNames};
 use mendlog_store::{Damage, Geometry, Store, Table};
 
+use crate::annotations::NEAR_SEGMENTS;
 use crate::client_table::ClientTables;
 use crate::index::{self, Directories, KeptKeys, Key, Run};
 use crate::kept_ids::KeptIds;
@@ -252,6 +253,18 @@ impl Catalog {
         self.open_segments
             .last()
             .expect("one segment is always open")
+    }
+
+    /// The position after which a hold's closing in the open segment is an annotation, and no key.
+    pub fn annotates_holds_after(&self) -> Position {
+        let open = self.open();
+        let reach = if open.is_packed { NEAR_SEGMENTS } else { 0 };
+        let first = open.number - reach.min(open.number % self.geometry.epoch_segments());
+        let start = match first.checked_sub(self.written()) {
+            Some(nth) => self.open_segments[nth as usize].start,
+            None => self.segments_in(first..first + 1)[0].start,
+        };
+        start.position
     }
 
     /// Returns the segments that are finished but not yet written, and so are still in memory.

@@ -31,8 +31,8 @@ pub(crate) struct Memo {
     pub attachments: Facts<Position, Vec<u8>>,
     /// The annotated balances, by position and by whether the account is on the debit side.
     pub balances: Facts<(Position, bool), Option<i64>>,
-    /// For each hold, the entry in its own segment that closed it.
-    pub closings: Facts<Position, Option<Position>>,
+    /// For a hold and a position in some segment, the entry there that closed the hold.
+    pub closings: Facts<(Position, Position), Option<Position>>,
     /// Whether each entry is in a bank's feed.
     pub in_feed: Facts<(BankId, Position), bool>,
     /// Pruned segments, by their last positions.

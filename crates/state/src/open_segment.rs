@@ -13,7 +13,7 @@ use mendlog_receipt::TreeHash;
 use mendlog_store::{BODY_SIZE, Batch, BlockRef, Geometry, Store, TableWriter};
 use parking_lot::{Mutex, RwLock};
 
-use crate::annotations::Annotations;
+use crate::annotations::{Annotations, SegmentAnnotations};
 use crate::bank_index::{BankIndexBuilder, BankKey, Recipients};
 use crate::cycles::ClosedCycles;
 use crate::early_claims::{Claims, EarlyClaims};
@@ -61,7 +61,7 @@ struct Contents {
     /// For each entry, the banks whose feeds include it. They are stored in chunks of the same size
     /// as `records`.
     recipients: Vec<Vec<Recipients>>,
-    annotations: Annotations,
+    annotations: SegmentAnnotations,
     cycles: ClosedCycles,
 }
 
@@ -98,7 +98,7 @@ impl OpenSegment {
             rows: Vec::new(),
             records: Vec::new(),
             recipients: Vec::new(),
-            annotations: Annotations::default(),
+            annotations: SegmentAnnotations::default(),
             cycles: ClosedCycles::new(cycle),
         });
         Self {
@@ -148,18 +148,9 @@ impl OpenSegment {
         self.contents.read().annotations.balance(link)
     }
 
-    /// Returns the position of the entry that closed a hold, if both are in this segment.
+    /// Returns the position of the entry that closed a hold, if this segment has that annotation.
     pub fn closed_by(&self, hold: Position) -> Option<Position> {
-        let contents = self.contents.read();
-        let closings = &contents.annotations.closings;
-        let later = closings.partition_point(|it| it.closed_by < hold)..closings.len();
-        drop(contents);
-        later.clone().step_by(ENTRIES_PER_TURN).find_map(|start| {
-            let closings = &self.contents.read().annotations.closings;
-            let turn = &closings[start..later.end.min(start + ENTRIES_PER_TURN)];
-            let closing = turn.iter().find(|it| it.hold == hold)?;
-            Some(closing.closed_by)
-        })
+        self.contents.read().annotations.closed_by(hold)
     }
 
     /// Appends the settlement cycles that the last batch closed.
@@ -399,14 +390,13 @@ impl OpenSegment {
     /// Encodes the leaves that follow the block map in the segment's table.
     fn encode_last_leaves(&self) -> LastLeaves {
         let count = |leaves: usize| u16::try_from(leaves).expect("a segment is not that long");
-        let positions = self.start.position + 1..self.end().position + 1;
         let mut leaves = self.encode_outcomes();
         let outcome_leaves = if self.is_packed {
             leaves.len() as u32
         } else {
             0
         };
-        let annotations = (self.contents.read().annotations).encode(positions, self.is_packed);
+        let annotations = self.contents.read().annotations.encode(self.is_packed);
         let annotation_leaves = count(annotations.len());
         leaves.extend(annotations);
         leaves.extend(self.contents.read().bank_index().encode(self.is_packed));

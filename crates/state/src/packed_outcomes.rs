@@ -178,12 +178,17 @@ impl PackedOutcomes {
         guess.saturating_sub(reach).max(all.start)..all.end.min(guess + reach + 1)
     }
 
-    /// The leaf that has an entry's record, and the index there of the record's group.
-    pub fn place_of(&self, store: &Store, position: Position) -> Result<(u64, usize), Damage> {
+    /// The leaf that has an entry's record, and the index there of the record's group. `read`
+    /// gives a leaf of the directory.
+    pub fn place_of(
+        &self,
+        position: Position,
+        read: impl Fn(u64) -> Result<Block, Damage>,
+    ) -> Result<(u64, usize), Damage> {
         let mut group = (position - self.positions.start) as usize / GROUP_RECORDS;
         let mut leaf = self.directory().end;
         for index in self.directory() {
-            for counts in self.table.directory_block(store, index)?.body().chunks(64) {
+            for counts in read(index)?.body().chunks(64) {
                 let sum = usize::from(counts.iter().map(|&it| u16::from(it)).sum::<u16>());
                 if sum <= group {
                     group -= sum;
@@ -226,9 +231,10 @@ impl PackedOutcomes {
         if wanted.is_empty() {
             return Ok(records);
         }
-        let (mut leaf, mut group) = self.place_of(store, wanted.start)?;
+        let read = |index| self.table.directory_block(store, index);
+        let (mut leaf, mut group) = self.place_of(wanted.start, read)?;
         if store.is_read_through() {
-            let (last, _) = self.place_of(store, Position(wanted.end.0 - 1))?;
+            let (last, _) = self.place_of(Position(wanted.end.0 - 1), read)?;
             self.table.prefetch(store, &Vec::from_iter(leaf..=last));
         }
         while !wanted.is_empty() {

@@ -12,13 +12,14 @@ use mendlog_receipt::TreeHash;
 use mendlog_store::{Block, BlockRef, Damage, Flaw, LogBlock, Store, Table};
 
 use self::attachments::continued_from;
+use crate::annotations::NEAR_SEGMENTS;
 use crate::catalog::Catalog;
 use crate::index::{self, AnyBankKey, Key};
 use crate::memo::{Facts, Memo};
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
 use crate::payload::{Payload, payloads};
-use crate::segment_index::LastLeaf;
+use crate::segment_index::{LastLeaf, LastOutcomes};
 use crate::work::STEP_BLOCKS;
 use crate::{Entry, Epoch, SegmentIndex};
 
@@ -29,7 +30,7 @@ pub(crate) struct LogReader<'a> {
     pub catalog: &'a Catalog,
     pub position: Position,
     last_table: LastLeaf,
-    last_records: LastLeaf,
+    last_records: LastOutcomes,
     /// The segment list of the pruned epoch that was read most recently. It is kept to avoid
     /// fetching the list from the archive again.
     last_epoch: RefCell<Vec<SegmentIndex>>,
@@ -67,7 +68,7 @@ impl<'a> LogReader<'a> {
             catalog,
             position,
             last_table: LastLeaf::default(),
-            last_records: LastLeaf::default(),
+            last_records: LastOutcomes::default(),
             last_epoch: RefCell::default(),
             memo: None,
         }
@@ -326,13 +327,27 @@ impl<'a> LogReader<'a> {
         self.memoized(link.position, |memo| &memo.balances, key, read)
     }
 
-    /// Returns the position of the entry that closed a hold, if the two are in one segment.
-    pub fn closed_in_segment(&self, hold: Position) -> Result<Option<Position>, Damage> {
-        let read = || match self.source(hold)? {
-            Source::Disk(segment) => segment.annotations().closed_by(self.store, hold),
-            Source::Memory(open_segment) => Ok(open_segment.closed_by(hold)),
-        };
-        self.memoized(hold, |memo| &memo.closings, hold, read)
+    /// Returns the position of the entry that closed a hold, if it was soon enough to be annotated.
+    pub fn closed_soon(&self, hold: Position) -> Result<Option<Position>, Damage> {
+        let mut within = hold;
+        for _ in 0..=NEAR_SEGMENTS {
+            let source = self.source(within)?;
+            let read = || match source {
+                Source::Disk(segment) => segment.annotations().closed_by(self.store, hold),
+                Source::Memory(open_segment) => Ok(open_segment.closed_by(hold)),
+            };
+            let found = self.memoized(within, |memo| &memo.closings, (hold, within), read)?;
+            let (number, end, is_packed) = match source {
+                Source::Disk(it) => (it.number(), it.end, it.keys.is_some()),
+                Source::Memory(it) => (it.number, it.end(), it.is_packed),
+            };
+            let ends_epoch = (number + 1).is_multiple_of(self.catalog.geometry.epoch_segments());
+            if found.is_some() || !is_packed || ends_epoch || end.position >= self.position {
+                return Ok(found);
+            }
+            within = end.position + 1;
+        }
+        Ok(None)
     }
 
     /// Returns the last position that was logged at or before `time`, or 0. Times never decrease

@@ -68,6 +68,13 @@ impl Row {
 #[derive(Default)]
 pub(crate) struct LastLeaf(Cell<Option<Block>>);
 
+/// The leaves that one reader used last for outcomes.
+#[derive(Default)]
+pub(crate) struct LastOutcomes {
+    directory: LastLeaf,
+    records: LastLeaf,
+}
+
 impl LastLeaf {
     /// The leaf's index, if it is in `table`'s block map and its rows surround `position`.
     fn with_row_of(&self, table: Table, position: Position) -> Option<u64> {
@@ -221,14 +228,14 @@ impl SegmentIndex {
         &self,
         store: &Store,
         position: Position,
-        last: &LastLeaf,
+        last: &LastOutcomes,
     ) -> Result<OutcomeRecord, Damage> {
         if let Some(outcomes) = self.packed_outcomes() {
             return self.packed_record(store, &outcomes, position, last);
         }
         let offset = position - (self.start.position + 1);
         let leaf = self.table_leaves() + offset / RECORDS_PER_LEAF as u64;
-        let block = last.get_or_read(self.table, leaf, || {
+        let block = last.records.get_or_read(self.table, leaf, || {
             if !self.table.is_name_cached(store, leaf) {
                 self.table
                     .prefetch(store, &self.leaves_for(store, position));
@@ -250,15 +257,26 @@ impl SegmentIndex {
         store: &Store,
         outcomes: &PackedOutcomes,
         position: Position,
-        last: &LastLeaf,
+        last: &LastOutcomes,
     ) -> Result<OutcomeRecord, Damage> {
         let likely = outcomes.likely_leaves(position, 0).start;
-        if !self.table.is_name_cached(store, likely) {
-            self.table
-                .prefetch(store, &self.leaves_for(store, position));
-        }
-        let (leaf, group) = outcomes.place_of(store, position)?;
-        let block = last.get_or_read(self.table, leaf, || self.table.block(store, leaf))?;
+        let prefetch = || {
+            if !self.table.is_name_cached(store, likely) {
+                (self.table).prefetch(store, &self.leaves_for(store, position));
+            }
+        };
+        let (leaf, group) = outcomes.place_of(position, |index| {
+            last.directory.get_or_read(self.table, index, || {
+                prefetch();
+                self.table.directory_block(store, index)
+            })
+        })?;
+        let block = (last.records).get_or_read(self.table, leaf, || {
+            if !self.table.is_name_cached(store, leaf) {
+                self.table.prefetch(store, &[leaf]);
+            }
+            self.table.block(store, leaf)
+        })?;
         let mut record = None;
         let wanted = &mut (position..position + 1);
         outcomes.unpack(&block, group, wanted, |it| record = Some(it))?;

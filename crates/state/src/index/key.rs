@@ -167,7 +167,7 @@ impl Key {
     }
 
     /// Returns the key that maps the hold at position `hold` to the entry that closed it. The key
-    /// is indexed only if the closing entry is in a later segment than the hold. It cannot collide
+    /// is indexed only if the closing entry has no annotation for it. It cannot collide
     /// with a skip key, because no account has the number 0.
     pub fn closing(hold: Position) -> Self {
         Self::scrambled(2, 0, hold.0).stamped(Stamp::of_closing(hold))

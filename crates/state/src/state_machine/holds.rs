@@ -2,8 +2,8 @@
 //! [`Query::Holds`](crate::Query).
 //!
 //! The ledger knows which holds are open. For a closed hold, the closing entry's position is
-//! recorded in one of two places: in an [annotation](crate::annotations) if the closing entry is in
-//! the hold's own segment, and otherwise under a [key](Key::closing) in the index. Both are
+//! recorded in one of two places: in an [annotation](crate::annotations) if the closing entry comes
+//! soon after the hold, and otherwise under a [key](Key::closing) in the index. Both are
 //! archived with the log, so a hold of any age can be queried.
 
 use std::collections::BTreeMap;
@@ -115,7 +115,7 @@ fn closing_entries(
     for (hold, in_window) in holds.iter().zip(reader.look_up(&keys)?) {
         let mut found = in_window;
         if found.is_none() {
-            found = reader.closed_in_segment(hold.position)?;
+            found = reader.closed_soon(hold.position)?;
         }
         if found.is_none() {
             found = look_up_forgotten(

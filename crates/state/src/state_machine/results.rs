@@ -46,15 +46,15 @@ pub(super) struct Results {
     pub records: Vec<OutcomeRecord>,
     pub recipients: Vec<Recipients>,
     /// The keys to add to the ID index, other than transfer IDs. There are three kinds: the skip
-    /// keys at which a page of a statement can start, the keys of entries that close holds from
-    /// earlier segments, and the IDs of requests that a retry could not find through their first
+    /// keys at which a page of a statement can start, the keys of entries that close
+    /// older holds, and the IDs of requests that a retry could not find through their first
     /// transfer's ID.
     pub keys: Vec<(Key, Position)>,
     /// The entries that own their transfer IDs for good.
     pub kept: Vec<Position>,
     pub annotations: Annotations,
-    /// The last position before the open segment.
-    segment_start: Position,
+    /// See [`Catalog::annotates_holds_after`].
+    annotates_holds_after: Position,
     /// The position of the batch's first entry.
     first: Position,
     skip_key_gap: u64,
@@ -74,7 +74,7 @@ impl Results {
                 closings: Vec::with_capacity(decoded.entries()),
             },
             first: decoded.batch.stamp().first,
-            segment_start: catalog.open().start.position,
+            annotates_holds_after: catalog.annotates_holds_after(),
             skip_key_gap: catalog.geometry.skip_key_gap.into(),
         }
     }
@@ -100,10 +100,12 @@ impl Results {
         }
         prefetch_beyond(&self.annotations.closings);
         match posting.closed_hold {
-            Some(hold) if hold > self.segment_start => self.annotations.closings.push(Closing {
-                hold,
-                closed_by: position,
-            }),
+            Some(hold) if hold > self.annotates_holds_after => {
+                self.annotations.closings.push(Closing {
+                    hold,
+                    closed_by: position,
+                })
+            }
             Some(hold) => self.keys.push((Key::closing(hold), position)),
             None => {}
         }

@@ -1,6 +1,6 @@
 //! The state of holds, lists of holds and accounts, reads by time, and running balances.
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Transfer, TransferId, TransferKind};
 use mendlog_state::feed::Cursor;
 use mendlog_state::{Found, Query};
@@ -88,6 +88,28 @@ fn enquiries_match_the_model_in_memory_and_on_disk() {
             check_enquiries(&rig, traffic);
             rig.finish_maintenance();
             check_enquiries(&rig, traffic);
+        }
+    }
+}
+
+#[test]
+fn a_holds_closing_is_found_however_many_segments_later_it_comes() {
+    for level in [Level::EVIDENCE, Level::V6] {
+        let mut rig = Rig::at_level(TINY, level);
+        rig.commit(&[request(1, 1, [account(1), account(2)])]);
+        // Each batch places 12 holds, and posts one from each of the 12 batches before it.
+        let id = |batch: u64, nth: u64| u128::from(100 * batch + nth);
+        for batch in 2..50 {
+            let holds = (1..=12).map(|delay| hold(id(batch, delay), 3600));
+            let delays = (1..=12).filter(|delay| delay + 2 <= batch);
+            let posts = delays.map(|delay| post(id(batch, 50 + delay), id(batch - delay, delay)));
+            rig.commit(&[request(1, batch, holds.chain(posts))]);
+            if batch % 5 == 0 {
+                rig.finish_maintenance();
+            }
+            let everything = (1..=rig.head().position.0).map(Position).collect();
+            rig.check_query(Caller::Operator, &Query::Holds(everything))
+                .unwrap();
         }
     }
 }
