@@ -137,9 +137,9 @@ pub const MAX_UPLOAD_CACHE_BLOCKS: usize = 12_288;
 /// least this long, plus one gossip period, before doing so.
 pub const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);
 
-/// The most log uploads in flight to one bucket. If each upload takes 100 ms, this many move 120 MB
-/// a second, four times the log's highest rate.
-pub const MAX_LOG_UPLOADS: usize = 3;
+/// The most log uploads in flight to one bucket. If a put and its read-back take 200 ms, this many move
+/// 125 MB a second, which is the log of two million entries.
+pub const MAX_LOG_UPLOADS: usize = 6;
 
 /// How many replicas must read an epoch back from a bucket before the epoch counts as verified. A
 /// single-replica cluster needs only one reader.

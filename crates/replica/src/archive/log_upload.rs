@@ -5,7 +5,9 @@
 //! stops growing, the next replica in the order starts uploading too, and then the next. A backlog,
 //! after an outage or on a ledger that had no archive, is uploaded in the same way.
 //!
-//! Objects are put in order, each while those before it are being read back.
+//! Objects are put in order, each while those before it are being read back, so that a store never has
+//! a hole. The exception is a log that grows faster than that can carry it. Puts then overlap, since a
+//! hole among the last few objects costs a restore far less than a lag without a bound would.
 //!
 //! The uploader reads each object back at once, and remembers which blocks those were. It is also
 //! one of each epoch's two readers, and need not download them a second time for that.
@@ -29,6 +31,9 @@ use crate::message::LogEnd;
 /// The most ranges that [`LogUpload`] remembers having read back. Each takeover may add one.
 const MAX_READ_BACK_RANGES: usize = 1024;
 
+/// Puts overlap once this many in a row have succeeded, and have each been outrun by the log.
+const OUTRUN_PUTS: u32 = 3;
+
 /// The state of one bucket's log, and this replica's uploads to it.
 #[derive(Default)]
 pub(super) struct LogUpload {
@@ -40,6 +45,10 @@ pub(super) struct LogUpload {
     /// An estimate of how long an upload takes. It is set to the duration of this replica's last
     /// upload, and is halved at each later probe of the bucket so that an old measurement fades.
     latency: Duration,
+    /// During how many puts in a row the log has grown by nearly a part, which is all that one can carry.
+    outrun_puts: u32,
+    /// The length of the committed log, at the last look.
+    committed: u64,
     /// When this replica may make its first upload, or `None` until the first audit has ended.
     begins_at: Option<Instant>,
     /// The blocks that this replica has uploaded to this bucket and read back, as ranges that do
@@ -50,6 +59,8 @@ pub(super) struct LogUpload {
 struct Put {
     blocks: Range<u64>,
     started_at: Instant,
+    /// The length of the committed log at that time.
+    committed_then: u64,
     /// Whether the bucket has taken the object, which may not have been read back yet.
     is_stored: bool,
     finished: Option<LogEnd>,
@@ -159,6 +170,7 @@ impl LogUpload {
         running: usize,
     ) -> Option<Upload> {
         let commit = backlog.commit();
+        self.committed = commit.blocks;
         let rank = bucket_peers.rank(LOG_TURN, ReplicaSet::NONE);
         let stalled_since = self
             .advanced_at
@@ -178,7 +190,8 @@ impl LogUpload {
         }
         let upload = Upload::find(replica, free.start..limit.min(commit.blocks))?;
         let blocks = upload.blocks();
-        if self.may_leave_a_hole(&blocks) {
+        let may_overlap = self.outrun_puts >= OUTRUN_PUTS && commit.blocks - blocks.end >= part;
+        if self.may_leave_a_hole(&blocks) && !may_overlap {
             return None;
         }
         let is_catching_up = commit.blocks - blocks.end > part * MAX_LOG_UPLOADS as u64;
@@ -188,6 +201,7 @@ impl LogUpload {
         self.puts.push(Put {
             blocks,
             started_at: cx.now,
+            committed_then: commit.blocks,
             is_stored: false,
             finished: None,
         });
@@ -216,9 +230,16 @@ impl LogUpload {
     }
 
     /// Records that the bucket has taken the object that begins at block `first`.
-    pub fn on_stored(&mut self, first: u64) {
+    pub fn on_stored(&mut self, cx: &Context, first: u64) {
+        let part = mendlog_archive::part_blocks(cx.store.geometry());
         for put in self.puts.iter_mut().filter(|it| it.blocks.start == first) {
             put.is_stored = true;
+            let was_outrun = self.committed.saturating_sub(put.committed_then) >= part * 3 / 4;
+            self.outrun_puts = if was_outrun {
+                self.outrun_puts.saturating_add(1)
+            } else {
+                0
+            };
         }
     }
 
@@ -230,6 +251,7 @@ impl LogUpload {
         };
         if end.is_none() {
             self.puts.remove(nth);
+            self.outrun_puts = 0;
             return;
         }
         self.latency = now - self.puts[nth].started_at;

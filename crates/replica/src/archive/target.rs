@@ -682,7 +682,7 @@ impl Target {
 
     fn on_stored(&mut self, cx: &mut Context, id: BucketId, first: u64, stored: Stored) {
         if self.id == Some(id) {
-            self.log.on_stored(first);
+            self.log.on_stored(cx, first);
         }
         self.spawn(cx, "read log back", move |_, archive| Outcome::Uploaded {
             id,
