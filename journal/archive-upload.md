@@ -78,3 +78,19 @@ In the simulator, a test holds payments to within a tenth of their usual time wh
 
 - Splicing an entry from damaged copies in two buckets. It came later, with [B65](bugs/B65.md).
 - Recomputing a pruned table that both buckets have lost. It is reported, and writes go on.
+
+## A log that outruns its puts
+
+[W103](bugs/W103.md) made puts serial, so that a store never has a hole. That carries 4 MiB for each put: 27 MB/s if puts take 150 ms, against a log of 57 at a million entries a second.
+In a production run of 140 s the archive ended 124 s behind, where two seconds are promised. The lagging uploader also read the whole log back from its disk.
+
+| Option | Why, or why not |
+|---|---|
+| Always overlap | W103 again, for ledgers that gain nothing by it |
+| Larger objects | A block's directory follows from the size of a part, so every reader would need two sizes. A put of 16 MiB on one connection is also not four times as quick |
+| A multipart upload for each object, completed in order | The completions are serial round trips too |
+| Mark in its key an object that was put ahead of another, so that readers take a hole before it for the log's end | The right end state: it is exactly as strong as serial puts. It changes the restore's search and the checker, and was not built |
+| **Overlap only while the log outruns the puts** | Chosen. A restore keeps all that precedes a hole, which is at least what serial puts would have stored. The price is a report of a hole, where serial puts would have shown only a lag |
+
+A backlog after an outage does not count, since serial puts clear it unless the log itself is too fast. One failure ends the overlap.
+In the simulator, with a log of three objects for each put, the lag stays at 0.27 s. With an archive, the cache now grows to hold a second of the log, so the uploader reads nothing back.

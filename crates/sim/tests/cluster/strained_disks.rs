@@ -100,7 +100,6 @@ fn a_log_that_outruns_one_put_at_a_time_is_archived_promptly_and_not_read_back_f
 
     let read = traffic.cluster.world.drive(ReplicaId(A)).blocks_read - read_before;
     let lag = traffic.cluster.status(A).archive.unwrap().buckets[0].lag;
-    eprintln!("{lag:?} {read}");
     assert!(lag < seconds(1) && read < 300, "{lag:?}, {read} blocks");
     traffic.finish();
     assert_eq!(traffic.cluster.assert_archived().verify_archive(0), []);
