@@ -11,7 +11,7 @@ use crate::fixtures::*;
 /// Sends about half a block of payments in each millisecond.
 fn load(cluster: &mut Cluster, milliseconds: u64) {
     for _ in 0..milliseconds {
-        let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 50]);
+        let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 72]);
         cluster.call(A, Call::Write(request));
         cluster.run_for(millis(1));
     }
