@@ -44,7 +44,10 @@ pub async fn forget(cluster: &Cluster) {
     let marker = Transfer::new(AccountId(3), AccountId(4), 1);
     let start = client.pay(marker.clone()).await.unwrap();
     eventually(async || {
-        let filling = (0..10_000).map(|_| Transfer::new(AccountId(3), AccountId(4), 1));
+        // An epoch is counted in blocks. With its reference, a compact transfer takes 46 bytes.
+        let payment =
+            |_| Transfer::new(AccountId(3), AccountId(4), 1).with_reference("f".repeat(21));
+        let filling = (0..10_000).map(payment);
         let position = cluster.replica(0).status().await.unwrap().commit_position;
         // Stop sending in bulk after about four epochs of entries. From then on the ID window only
         // needs time to pass.
