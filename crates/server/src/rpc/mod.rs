@@ -22,7 +22,6 @@ mod enquiries;
 mod feed;
 mod first_answer;
 mod forgotten_ids;
-mod frames;
 mod grpc_stream;
 mod health;
 mod http;
