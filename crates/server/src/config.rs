@@ -246,7 +246,7 @@ pub const STREAM_WINDOW: u32 = 2 << 20;
 /// The HTTP/2 receive window of a connection, in bytes.
 pub const CONNECTION_WINDOW: u32 = 8 << 20;
 
-/// The largest HTTP/2 frame from a bank, in bytes. The HTTP/2 library buffers whole frames, so to
+/// The largest HTTP/2 frame from a bank, in bytes. A frame other than `DATA` is buffered whole, so to
 /// save memory this is the lowest limit that the protocol allows. It is also the size of a TLS
 /// record.
 pub const BANK_MAX_FRAME: u32 = 16 << 10;
@@ -682,3 +682,9 @@ pub const FEED_MAX_SLOWDOWN: f64 = 2.0;
 /// The period over which the log's rate is measured for [`FEED_BUSY_RATE`]. One large request does
 /// not make the log busy.
 pub const FEED_RATE_PERIOD: Duration = Duration::from_millis(200);
+
+/// The backlog of old entries is freed once no follower has had any loaded for this long.
+pub const BACKLOG_KEPT_TIME: Duration = Duration::from_secs(5);
+
+/// The longest that a follower waits for its next entry to be loaded into the backlog.
+pub const BACKLOG_MAX_WAIT: Duration = Duration::from_secs(1);

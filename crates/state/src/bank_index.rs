@@ -9,10 +9,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
-use mendlog_base::{radix, varint};
+use mendlog_base::{Position, radix, varint};
 use mendlog_ledger::{Applied, BankId};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
+use parking_lot::Mutex;
 
 use crate::work::malformed;
 
@@ -50,6 +52,13 @@ impl Recipients {
         Self([number(first), number(second)])
     }
 
+    /// Adds a bank, and returns false if there are two already.
+    #[inline]
+    pub fn add(&mut self, bank: BankId) -> bool {
+        let free = self.0.iter_mut().find(|it| it.is_none());
+        free.map(|it| *it = NonZeroU32::new(bank.0)).is_some()
+    }
+
     /// Iterates over the recipient banks, without repeats.
     pub fn banks(self) -> impl Iterator<Item = BankId> {
         self.0.into_iter().flatten().map(|bank| BankId(bank.get()))
@@ -61,6 +70,29 @@ impl Recipients {
     }
 }
 
+/// The recipients of the last two segments that were read from the disk for all banks at once. A
+/// segment is read in many chunks, and each would otherwise read its whole bank index.
+#[derive(Default)]
+pub(crate) struct RecipientsCache(Mutex<Vec<(Position, Arc<Vec<Recipients>>)>>);
+
+impl RecipientsCache {
+    /// Returns the recipients in the segment that starts after `start`, which `read` can fetch.
+    pub fn get(
+        &self,
+        start: Position,
+        read: impl FnOnce() -> Result<Vec<Recipients>, Damage>,
+    ) -> Result<Arc<Vec<Recipients>>, Damage> {
+        if let Some((_, known)) = self.0.lock().iter().find(|it| it.0 == start) {
+            return Ok(known.clone());
+        }
+        let recipients = Arc::new(read()?);
+        let mut cached = self.0.lock();
+        cached.insert(0, (start, recipients.clone()));
+        cached.truncate(2);
+        Ok(recipients)
+    }
+}
+
 /// One entry of one bank's feed, packed so that keys sort by bank and then in log order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BankKey(u64);
@@ -69,6 +101,9 @@ impl BankKey {
     /// The highest offset of an entry that fits in a key. It is ample, since a segment has under a
     /// million entries.
     pub const MAX_OFFSET: u64 = (1 << 31) - 1;
+
+    /// A range that holds the keys of every bank.
+    pub const ALL: Range<Self> = Self(0)..Self(u64::MAX);
 
     /// Creates a key. `offset` counts entries from the start of the segment or chunk. The key also
     /// records whether the entry was `accepted`. Nearly all entries are accepted, so a reader

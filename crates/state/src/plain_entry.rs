@@ -28,6 +28,28 @@ pub(crate) trait EntrySink {
     /// Takes any entry, which may also be a plain one.
     fn other(&mut self, entry: Entry);
 
+    /// Takes an entry that has been decoded from the log.
+    #[inline]
+    fn whole(&mut self, entry: Entry) {
+        match &entry.result {
+            Some((Operation::Transfer(transfer), outcome))
+                if is_plain(&transfer.kind)
+                    && entry.author.is_none()
+                    && entry.annex.bytes() == 0 =>
+            {
+                self.plain(PlainEntry {
+                    position: entry.position,
+                    time: entry.time,
+                    request: entry.request,
+                    outcome: *outcome,
+                    transfer: &transfer.into(),
+                    reference: transfer.reference.as_str().as_bytes(),
+                });
+            }
+            _ => self.other(entry),
+        }
+    }
+
     /// Takes an entry of an applied batch.
     #[inline(always)]
     fn applied(&mut self, entry: EntryView) {

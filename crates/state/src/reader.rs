@@ -13,6 +13,7 @@ use mendlog_store::{Block, BlockRef, Damage, Flaw, LogBlock, Store, Table};
 
 use self::attachments::continued_from;
 use crate::annotations::NEAR_SEGMENTS;
+use crate::bank_index::{BankKey, RecipientsCache};
 use crate::catalog::Catalog;
 use crate::index::{self, AnyBankKey, Key};
 use crate::memo::{Facts, Memo};
@@ -307,6 +308,29 @@ impl<'a> LogReader<'a> {
         }
     }
 
+    /// Returns the keys of every bank for a [stretch](Self::stretch), in log order. Their offsets count
+    /// from its start. A segment on the disk is read through `cache`.
+    pub fn bank_keys(
+        &self,
+        stretch: Range<Position>,
+        cache: &RecipientsCache,
+    ) -> Result<Vec<BankKey>, Damage> {
+        match self.source(stretch.start)? {
+            Source::Memory(open_segment) => Ok(open_segment.bank_keys(stretch)),
+            Source::Disk(segment) => {
+                let all = cache.get(segment.start.position, || segment.recipients(self.store))?;
+                let offset = |position| (position - (segment.start.position + 1)) as usize;
+                let recipients = all[offset(stretch.start)..offset(stretch.end)]
+                    .iter()
+                    .zip(0..);
+                let keys = recipients.flat_map(|(it, nth)| {
+                    it.banks().map(move |bank| BankKey::lower_bound(bank, nth))
+                });
+                Ok(keys.collect())
+            }
+        }
+    }
+
     /// Whether the entry at `position` names an account that `bank` owned when it was logged.
     pub fn is_in_feed(&self, bank: BankId, position: Position) -> Result<bool, Damage> {
         let read = || {
@@ -588,7 +612,7 @@ impl<'a> LogReader<'a> {
 
     /// The epoch that holds a position, if that epoch has been pruned and the catalog therefore no
     /// longer lists its segments.
-    fn pruned_epoch(&self, position: Position) -> Option<&Epoch> {
+    pub fn pruned_epoch(&self, position: Position) -> Option<&Epoch> {
         let epochs = &self.catalog.epochs;
         let epoch = epochs.get(epochs.partition_point(|epoch| epoch.end.position < position));
         epoch.filter(|_| position <= self.first_listed())

@@ -17,7 +17,7 @@ use mendlog_store::{
 };
 
 use crate::annotations::StoredAnnotations;
-use crate::bank_index::{self, BankKey};
+use crate::bank_index::{self, BankKey, Recipients};
 use crate::cycles::CycleSpan;
 use crate::outcome::OutcomeRecord;
 use crate::packed_outcomes::PackedOutcomes;
@@ -386,6 +386,25 @@ impl SegmentIndex {
             bound(positions.start)..bound(positions.end),
             |key| visit(first + key.offset(), key.is_accepted()),
         )
+    }
+
+    /// Returns the recipients of each of the segment's entries. This reads the whole bank index.
+    pub(crate) fn recipients(&self, store: &Store) -> Result<Vec<Recipients>, Damage> {
+        let mut all = vec![Recipients::NONE; (self.end.position - self.start.position) as usize];
+        let leaves = self.annotations().leaves.end..self.first_tree_leaf();
+        let scanned = bank_index::scan(store, self.table, leaves, BankKey::ALL, |key| {
+            match all
+                .get_mut(key.offset() as usize)
+                .map(|it| it.add(key.bank()))
+            {
+                Some(true) => ControlFlow::Continue(()),
+                _ => ControlFlow::Break(()),
+            }
+        })?;
+        scanned
+            .continue_value()
+            .map(|()| all)
+            .ok_or_else(|| malformed(self.table))
     }
 
     /// The part of the table that holds the annotations.

@@ -1,7 +1,8 @@
 //! Reads the newest applied entries for this replica's feed subscribers. The subscribers share the
 //! result through a [`Tail`](mendlog_state::feed::Tail).
 //!
-//! The server makes only one such call at a time, however many subscribers there are. So the call
+//! The server makes at most two such calls at a time, however many subscribers there are: one for the
+//! tail, and one for the [`Backlog`](mendlog_state::feed::Backlog) of those that are behind it. So a call
 //! gets its own job, and never queues behind clients' reads. The call needs no read index, since a
 //! feed is allowed to lag and every applied entry is committed.
 

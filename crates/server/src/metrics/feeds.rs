@@ -27,6 +27,8 @@ pub enum PageSource {
     Tail,
     /// An ordinary query of the stored log.
     History,
+    /// Older entries that followers share while they catch up.
+    Backlog,
 }
 
 /// The metrics of all of a replica's feeds.
@@ -42,7 +44,7 @@ pub struct FeedMetrics {
     entries: Counters,
     /// The members of `pages` and `entries`, indexed by [`PageSource`], so that a page needs no
     /// label look-up.
-    by_source: [(Counter, Counter); 2],
+    by_source: [(Counter, Counter); 3],
     log_limiter: Mutex<LogRateLimiter<&'static str>>,
 }
 
@@ -58,7 +60,7 @@ impl Default for FeedMetrics {
                 cut_offs.get_or_create_owned(&[("reason", refusal.reason())]);
             }
         }
-        let by_source = ["tail", "history"].map(|source| {
+        let by_source = ["tail", "history", "backlog"].map(|source| {
             let label = [("source", source)];
             (
                 pages.get_or_create_owned(&label),
@@ -86,7 +88,7 @@ impl FeedMetrics {
         let (pages, entries) = &self.by_source[source as usize];
         pages.inc();
         entries.inc_by(page.entries as u64);
-        if (previous, source) == (PageSource::Tail, PageSource::History) {
+        if previous == PageSource::Tail && source != PageSource::Tail {
             self.fallbacks.inc();
         }
         if let (PageSource::Tail, Some(oldest)) = (source, page.oldest) {

@@ -353,14 +353,13 @@ impl Feed {
     /// retried.
     async fn read_page(&mut self) -> Result<EncodedPage, Rejection> {
         let mut cursor = self.cursor.clone();
-        let subscription = self.subscription.as_ref();
-        let from_tail = (self.format()).encode(|encoder| subscription?.read(&mut cursor, encoder));
+        let shared = self.read_shared(&mut cursor).await;
         let charge = |bytes| {
             let charge = self.caller_context.quota.charge(bytes);
             charge.ok_or(Rejection::Overloaded(Overload::Memory))
         };
-        let (charge, page, source) = match from_tail {
-            Some(page) => (charge(page.bytes.len())?, page, PageSource::Tail),
+        let (charge, page, source) = match shared {
+            Some((page, source)) => (charge(page.bytes.len())?, page, source),
             None => {
                 let page = self.read_history(&mut cursor).await?;
                 let charge = charge(page.bytes())?;
@@ -375,6 +374,18 @@ impl Feed {
             .sent(page.summary, source, self.last_source);
         self.last_source = source;
         Ok(page)
+    }
+
+    /// Reads a follower's next page from the tail or the backlog, if one of them has it.
+    async fn read_shared(&self, cursor: &mut Cursor) -> Option<(EncodedPage, PageSource)> {
+        let subscription = self.subscription.as_ref()?;
+        let format = self.format();
+        if let Some(page) = format.encode(|encoder| subscription.read(cursor, encoder)) {
+            return Some((page, PageSource::Tail));
+        }
+        let log_end = subscription.prepare_backlog(cursor).await?;
+        let page = format.encode(|encoder| subscription.read_backlog(cursor, log_end, encoder))?;
+        Some((page, PageSource::Backlog))
     }
 
     async fn read_history(&self, cursor: &mut Cursor) -> Result<Page, Rejection> {

@@ -10,6 +10,7 @@
 
 mod answer_queue;
 mod approvals;
+mod catch_up;
 mod coalesce;
 mod connections;
 mod controls;

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::CallerContext;
 use crate::config::{FEED_HEALTH_CHECK_PERIOD, MAX_BANK_SUBSCRIPTIONS, TAIL_RETRY_PAUSE};
 
+use super::catch_up::CatchUp;
 use super::dispatch::Dispatcher;
 use super::shared_scan::SharedScan;
 use super::wake_queue::WakeQueue;
@@ -44,6 +45,7 @@ pub struct Subscribers {
     /// runs.
     pub restores: OnceLock<Arc<Restores>>,
     tail: RwLock<Tail>,
+    catch_up: Arc<CatchUp>,
     feeds: Mutex<Feeds>,
     subscribed: Notify,
 }
@@ -92,6 +94,11 @@ impl Subscribers {
         };
         let subscribers = Arc::new(Self {
             shared_scan: SharedScan::new(meter("feed_catch_up")),
+            catch_up: CatchUp::start(
+                dispatcher.clone(),
+                CallerContext::internal(&metrics),
+                runtime,
+            ),
             metrics,
             tail: RwLock::default(),
             restores: OnceLock::new(),
@@ -160,7 +167,7 @@ impl Subscribers {
     /// Keeps the tail up to date, and never returns.
     async fn read_tail(&self, dispatcher: &Dispatcher, caller_context: &CallerContext) {
         loop {
-            let after = self.tail.read().through();
+            let after = self.tail.read().next_after();
             let pause = match self
                 .keep_waking(dispatcher.call(caller_context, Call::Tail(after)))
                 .await
@@ -176,10 +183,8 @@ impl Subscribers {
                     Some(TAIL_RETRY_PAUSE)
                 }
             };
-            self.metrics
-                .feeds
-                .tail_bytes
-                .set(self.tail.read().bytes() as i64);
+            let bytes = self.tail.read().bytes() + self.catch_up.backlog.read().bytes();
+            self.metrics.feeds.tail_bytes.set(bytes as i64);
             self.feeds.lock().wake_due();
             if let Some(pause) = pause {
                 sleep(pause).await;
@@ -307,6 +312,26 @@ impl Subscription {
     /// Encodes the cursor's next page, if the tail has it.
     pub fn read(&self, cursor: &mut Cursor, encoder: &mut PageEncoder) -> Option<PageSummary> {
         cursor.encode_tail(&self.subscribers.tail.read(), encoder)
+    }
+
+    /// If the cursor is behind the tail, has its next page loaded into the backlog if that is
+    /// worthwhile, and returns where the tail ends.
+    pub async fn prepare_backlog(&self, cursor: &Cursor) -> Option<Position> {
+        let Subscribers { tail, catch_up, .. } = &*self.subscribers;
+        cursor.opened_at()?;
+        tail.read().start().filter(|&it| it > cursor.position())?;
+        catch_up.prepare(cursor).await;
+        tail.read().through()
+    }
+
+    /// Encodes the cursor's next page, if the backlog has it.
+    pub fn read_backlog(
+        &self,
+        cursor: &mut Cursor,
+        log_end: Position,
+        encoder: &mut PageEncoder,
+    ) -> Option<PageSummary> {
+        cursor.encode_backlog(&self.subscribers.catch_up.backlog.read(), log_end, encoder)
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Caller;
 use mendlog_replica::{Call, CallToken, Reply};
-use mendlog_state::feed::{Cursor, Page, Tail};
+use mendlog_state::feed::{Backlog, Cursor, Page, Tail};
 
 use super::Cluster;
 use crate::check::{Guarantee, ensure};
@@ -46,6 +46,7 @@ pub(crate) struct FeedSubscribers {
 
 struct ReplicaTail {
     tail: Tail,
+    backlog: Backlog,
     next: Next,
 }
 
@@ -125,11 +126,12 @@ impl FeedSubscribers {
         for subscriber in &mut self.subscribers {
             let new = || ReplicaTail {
                 tail: Tail::with_capacity(self.tail_capacity),
+                backlog: Backlog::new(200 * self.tail_capacity, 64),
                 next: Next::Time(world.now()),
             };
             let shared = self.tails.entry(subscriber.replica).or_insert_with(new);
             shared.act(world, subscriber.replica, &mut self.rng);
-            subscriber.act(world, &shared.tail, &mut self.rng);
+            subscriber.act(world, shared, &mut self.rng);
         }
     }
 }
@@ -137,7 +139,7 @@ impl FeedSubscribers {
 impl ReplicaTail {
     fn act(&mut self, world: &mut World, replica: ReplicaId, rng: &mut Rng) {
         if matches!(self.next, Next::Time(time) if time <= world.now()) {
-            self.next = Next::Response(world.call(replica, Call::Tail(self.tail.through())));
+            self.next = Next::Response(world.call(replica, Call::Tail(self.tail.next_after())));
         }
         let Next::Response(token) = self.next else {
             return;
@@ -160,7 +162,8 @@ impl ReplicaTail {
 }
 
 impl Subscriber {
-    fn act(&mut self, world: &mut World, tail: &Tail, rng: &mut Rng) {
+    fn act(&mut self, world: &mut World, shared: &mut ReplicaTail, rng: &mut Rng) {
+        let ReplicaTail { tail, backlog, .. } = shared;
         if matches!(self.next, Next::Time(time) if time <= world.now()) {
             if let Some(page) = self.cursor.read_tail(tail) {
                 if !page.entries.is_empty() {
@@ -172,11 +175,19 @@ impl Subscriber {
             if std::mem::take(&mut self.was_in_tail) {
                 world.coverage.reach(Mark::FeedFellBack);
             }
+            if let Some(page) = self.cursor.read_backlog(backlog, tail) {
+                return self.receive(world, page, rng);
+            }
+            let position = self.cursor.position();
+            let missing = backlog.missing(position).filter(|_| {
+                tail.start() > Some(position) && self.cursor.opened_at().is_some() && rng.one_in(2)
+            });
+            let call = match missing {
+                Some(start) => Call::Tail(Some(start)),
+                None => Call::Read(self.spec.feed, self.cursor.query()),
+            };
             self.asked_at = world.now();
-            self.next = Next::Response(world.call(
-                self.replica,
-                Call::Read(self.spec.feed, self.cursor.query()),
-            ));
+            self.next = Next::Response(world.call(self.replica, call));
         }
         let Next::Response(token) = self.next else {
             return;
@@ -188,6 +199,10 @@ impl Subscriber {
                 self.cursor
                     .fit_to_deadline(world.now() - self.asked_at, world.setup.tuning.call_timeout);
                 self.receive(world, page, rng);
+            }
+            Some(Ok(Reply::Tail(Some(chunk)))) => {
+                backlog.insert(chunk);
+                self.next = Next::Time(world.now() + millis(1));
             }
             Some(_) => {
                 self.reconnect(world, rng);

@@ -111,7 +111,7 @@ fn subscribers_that_start_far_behind_read_history_in_small_pages() {
 }
 
 #[test]
-fn a_tail_that_was_overtaken_by_the_segments_starts_again_and_skips_nothing() {
+fn a_tail_that_was_overtaken_by_the_segments_skips_nothing() {
     let mut cluster = with_three_banks(Setup::of(6).tiny());
     follow_all(cluster.keep_in_tails(1000), millis(100), None);
     pay(&mut cluster, 60);

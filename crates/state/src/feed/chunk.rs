@@ -10,16 +10,19 @@ use mendlog_store::Damage;
 
 use crate::applied_batch::AppliedBatch;
 use crate::bank_index::{self, BankKey};
-use crate::feed_pages::{self, annex_bytes};
+use crate::feed_pages;
 use crate::plain_entry::{EntrySink, FlatTransfer, PlainEntry};
 use crate::work::STEP_BLOCKS;
 use crate::{Entry, StateMachine};
 
-/// The most entries in a chunk that is read from the log. This keeps its job to a few milliseconds.
-const CHUNK_ENTRIES: usize = 16_384;
+/// The most entries in a chunk that is read from the log. Its job takes a few milliseconds.
+pub(super) const CHUNK_ENTRIES: u64 = 1 << 15;
 
-/// The most entries that a tail keeps. They take about 450 MB.
-pub(super) const MAX_ENTRIES: usize = 1 << 22;
+/// Such a chunk ends once its attachments and long references have this many bytes.
+const CHUNK_ANNEX_BYTES: usize = 4 << 20;
+
+/// How many of its entries are decoded at a time. They fit in the processor's cache.
+const DECODED_ENTRIES: u64 = 2048;
 
 /// How far ahead of a bank's entry the next ones are fetched from memory.
 const PREFETCHED_ENTRIES: usize = 6;
@@ -37,7 +40,8 @@ pub struct TailChunk {
     keys: Vec<BankKey>,
     time: Timestamp,
     annex_bytes: usize,
-    reaches_end: bool,
+    /// How many later entries had been applied when the chunk was read.
+    behind: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +86,7 @@ impl EntrySink for TailChunk {
 
     fn other(&mut self, entry: Entry) {
         self.slots.push(Slot::Other(self.others.len()));
+        self.annex_bytes += entry.annex.bytes();
         self.others.push(entry);
     }
 }
@@ -97,7 +102,7 @@ impl TailChunk {
             keys: Vec::new(),
             time: Timestamp(0),
             annex_bytes: 0,
-            reaches_end: true,
+            behind: 0,
         }
     }
 
@@ -131,8 +136,7 @@ impl TailChunk {
         self.runs.shrink_to_fit();
         self.references.shrink_to_fit();
         self.others.shrink_to_fit();
-        self.annex_bytes = annex_bytes(&self.others);
-        self.reaches_end = self.through() == applied;
+        self.behind = applied - self.through();
         self
     }
 
@@ -154,7 +158,12 @@ impl TailChunk {
     /// Returns whether the chunk ends at the last entry that had been applied when the chunk was
     /// read.
     pub fn reaches_end(&self) -> bool {
-        self.reaches_end
+        self.behind == 0
+    }
+
+    /// How many later entries had been applied when the chunk was read.
+    pub(super) fn behind(&self) -> u64 {
+        self.behind
     }
 
     /// Iterates over the banks that have entries in the chunk, without repeats.
@@ -238,14 +247,11 @@ impl TailChunk {
 impl StateMachine {
     /// Reads the next chunk for the tail: the applied entries that follow position `after`.
     ///
-    /// This reads only what is in memory, and goes no further back than a tail can. If `after` is too
-    /// old for that, or is `None`, the result is an empty chunk at the applied position, and the tail
-    /// restarts from there.
+    /// If `after` is `None`, or only the archive has those entries, the result is an empty chunk at the
+    /// applied position, and the tail restarts from there.
     pub fn read_tail(&self, after: Option<Position>) -> Result<TailChunk, Damage> {
         let applied = self.position();
-        let is_recent =
-            |&after: &Position| after < applied && applied - after <= MAX_ENTRIES as u64;
-        let after = after.filter(is_recent);
+        let after = after.filter(|&after| after < applied);
         let mut batches = self.shared.recent_batches.after(after.unwrap_or(applied));
         let Some(after) = after else {
             return Ok(TailChunk::empty(applied));
@@ -262,29 +268,39 @@ impl StateMachine {
         };
         let chunk = match missing {
             0 => TailChunk::of_batches(after, &batches),
-            _ => self.read_chunk(after, missing.min(CHUNK_ENTRIES as u64) as usize, applied)?,
+            _ => self.read_chunk(after, missing.min(CHUNK_ENTRIES), applied)?,
         };
         Ok(chunk.finish(applied))
     }
 
-    /// Decodes a chunk from the log's blocks, for entries that were applied while nobody was reading.
+    /// Decodes a chunk of at most `limit` entries from the log's blocks.
     fn read_chunk(
         &self,
         after: Position,
-        limit: usize,
+        limit: u64,
         applied: Position,
     ) -> Result<TailChunk, Damage> {
         self.read(applied, |reader| {
-            let Some(open_segment) = reader.open_segment(after + 1) else {
+            if reader.pruned_epoch(after + 1).is_some() {
                 return Ok(TailChunk::empty(applied));
-            };
-            let page = feed_pages::whole_page(reader, after, limit)?;
-            let mut chunk = TailChunk::empty(after);
-            chunk.keys = open_segment.bank_keys(after + 1..page.through + 1);
-            for entry in page.entries {
-                chunk.time = entry.time;
-                chunk.other(entry);
             }
+            let end = reader.stretch(after + 1, limit)?.end;
+            let mut chunk = TailChunk::empty(after);
+            chunk.slots.reserve_exact((end - (after + 1)) as usize);
+            while chunk.through() + 1 < end && chunk.annex_bytes < CHUNK_ANNEX_BYTES {
+                let count = DECODED_ENTRIES.min(end - (chunk.through() + 1));
+                let page = feed_pages::whole_page(reader, chunk.through(), count as usize)?;
+                let Some(last) = page.entries.last() else {
+                    break;
+                };
+                chunk.time = last.time;
+                page.entries
+                    .into_iter()
+                    .for_each(|entry| chunk.whole(entry));
+            }
+            chunk.slots.shrink_to_fit();
+            chunk.keys =
+                reader.bank_keys(after + 1..chunk.through() + 1, &self.shared.old_recipients)?;
             Ok(chunk)
         })
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::Caller;
 
-use super::{Page, PageEncoder, Tail};
+use super::{Backlog, Page, PageEncoder, Tail, TailChunk, tail};
 use crate::plain_entry::{EntrySink, PlainEntry};
 use crate::{Answer, Entry, Found, Query};
 
@@ -27,6 +27,10 @@ const MIN_PAGE: usize = 256;
 /// so on a slow disk a larger page could miss the call's deadline. The consumer would then reopen
 /// the feed again and again without making progress.
 const FIRST_BANK_PAGE: usize = 24;
+
+/// A feed is dense if it has one in this many of the log's entries. An entry that is read through the
+/// bank index costs about as much as this many in a chunk.
+const DENSE_SHARE: u64 = 20;
 
 /// A consumer's position in a feed, and the limits on how far to read.
 ///
@@ -52,6 +56,7 @@ pub struct Cursor {
     page_size: usize,
     /// The size limit that applied to the last page.
     last_page_size: usize,
+    is_dense: bool,
 }
 
 impl Cursor {
@@ -75,6 +80,7 @@ impl Cursor {
             behind: None,
             page_size,
             last_page_size: page_size,
+            is_dense: false,
         }
     }
 
@@ -144,12 +150,48 @@ impl Cursor {
         self.read_tail_into(tail, encoder)
     }
 
+    /// Like [`read_tail`](Self::read_tail), for a cursor that is behind `tail`.
+    pub fn read_backlog(&mut self, backlog: &Backlog, tail: &Tail) -> Option<Page> {
+        let mut entries = Vec::new();
+        let chunks = backlog.chunks_after(self.after)?;
+        let through = self
+            .read_chunks(chunks, tail.through()?, &mut entries)?
+            .through;
+        Some(Page { entries, through })
+    }
+
+    /// Like [`read_backlog`](Self::read_backlog), but appends the page's entries to `encoder`.
+    /// `log_end` is where the tail ends.
+    pub fn encode_backlog(
+        &mut self,
+        backlog: &Backlog,
+        log_end: Position,
+        encoder: &mut PageEncoder,
+    ) -> Option<PageSummary> {
+        self.read_chunks(backlog.chunks_after(self.after)?, log_end, encoder)
+    }
+
     fn read_tail_into(&mut self, tail: &Tail, sink: &mut impl EntrySink) -> Option<PageSummary> {
+        self.read_chunks(tail.chunks_after(self.after)?, tail.through()?, sink)
+    }
+
+    fn read_chunks<'a>(
+        &mut self,
+        chunks: impl Iterator<Item = &'a TailChunk>,
+        log_end: Position,
+        sink: &mut impl EntrySink,
+    ) -> Option<PageSummary> {
         self.opened_at?;
         let limit = self.page_size.min(self.remaining);
         let mut wanted = self.wanted(sink);
-        let through = tail.read(self.feed, self.after, limit, &mut wanted)?;
-        Some(self.advance(wanted, through, tail.through()?))
+        let through = tail::read(chunks, self.feed, self.after, limit, &mut wanted);
+        Some(self.advance(wanted, through, log_end))
+    }
+
+    /// Whether the last page had so large a share of the log that decoding all of the log is cheaper
+    /// than reading this feed's entries one by one.
+    pub fn is_dense(&self) -> bool {
+        self.is_dense
     }
 
     /// The query for the next page of history.
@@ -212,7 +254,10 @@ impl Cursor {
         self.last_page_size = self.page_size;
         self.page_size = (page.count * 4).clamp(MIN_PAGE, MAX_PAGE);
         self.remaining -= page.count;
-        self.after = through.min(page.end).max(self.after);
+        let through = through.min(page.end).max(self.after);
+        self.is_dense = page.count >= FIRST_BANK_PAGE
+            && page.count as u64 * DENSE_SHARE >= through - self.after;
+        self.after = through;
         self.behind = Some(log_end.0.saturating_sub(self.after.0));
         PageSummary {
             entries: page.count,

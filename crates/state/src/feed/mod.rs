@@ -8,17 +8,20 @@
 //!   through that index.
 //! - [`Tail`] holds the newest entries, decoded and indexed by bank, for all of a replica's feed
 //!   subscribers to share.
+//! - [`Backlog`] holds older entries in the same form, while subscribers are catching up.
 //! - [`Cursor`] is one consumer's position. It reads each page from either the tail or history,
 //!   without gaps between pages.
 //! - [`PageEncoder`] writes a page for the API.
 //!
 //! `docs/design/feeds.md` describes the design.
 
+mod backlog;
 mod chunk;
 mod cursor;
 mod encoder;
 mod tail;
 
+pub use backlog::Backlog;
 pub use chunk::TailChunk;
 pub use cursor::{Cursor, PageSummary};
 pub use encoder::PageEncoder;

@@ -11,13 +11,16 @@ use std::time::Duration;
 use mendlog_base::Position;
 use mendlog_ledger::Caller;
 
-use super::chunk::{MAX_ENTRIES, Stored, TailChunk};
+use super::chunk::{Stored, TailChunk};
 use crate::feed_pages::AnnexBudget;
 use crate::plain_entry::EntrySink;
 
 /// How much of the log a tail keeps beyond its capacity. A follower whose replica fails must find
 /// its position in another replica's tail, since history is read at several times the cost.
 const KEPT_TIME: Duration = Duration::from_secs(4);
+
+/// The most entries that a tail keeps for [`KEPT_TIME`]. They take about 450 MB.
+const MAX_ENTRIES: usize = 1 << 22;
 
 /// The most bytes of attachments and long references in a tail.
 const MAX_ANNEX_BYTES: usize = 64 << 20;
@@ -71,6 +74,18 @@ impl Tail {
         self.chunks.back().map(TailChunk::through)
     }
 
+    /// The position before the tail's first entry. `None` until the tail has been given a chunk.
+    pub fn start(&self) -> Option<Position> {
+        self.chunks.front().map(TailChunk::after)
+    }
+
+    /// What to give [`read_tail`](crate::StateMachine::read_tail) for the next chunk. A tail that is
+    /// further behind than it can hold starts again at the end of the log.
+    pub fn next_after(&self) -> Option<Position> {
+        let last = self.chunks.back()?;
+        (last.behind() <= self.max_entries as u64).then(|| last.through())
+    }
+
     /// Appends a chunk, and evicts the oldest chunks to make room. If the new chunk does not
     /// directly follow the previous chunk, it evicts them all. The caller must then wake every
     /// waiting feed subscriber, so that each can read the missed entries from history.
@@ -115,59 +130,66 @@ impl Tail {
         self.annex_bytes = 0;
     }
 
-    /// Gives `sink` a feed's entries after `after`, as the feed's reader may see them. It looks at up
-    /// to `limit` entries, and returns the position through which it has read. `None` if the tail
-    /// does not go back that far.
-    #[inline]
-    pub(super) fn read(
-        &self,
-        feed: Caller,
-        after: Position,
-        limit: usize,
-        sink: &mut impl EntrySink,
-    ) -> Option<Position> {
+    /// The chunks that have entries after `after`. `None` if the tail does not go back that far.
+    pub(super) fn chunks_after(&self, after: Position) -> Option<impl Iterator<Item = &TailChunk>> {
         if after < self.chunks.front()?.after() {
             return None;
-        }
-        if limit == 0 {
-            return Some(after);
         }
         let first = self
             .chunks
             .partition_point(|chunk| chunk.through() <= after);
-        let mut room = limit;
-        let mut budget = AnnexBudget::default();
-        for chunk in self.chunks.range(first..) {
-            let read = chunk.visit(
-                feed,
-                after,
-                #[inline(always)]
-                |stored| {
-                    let position = match stored {
-                        Stored::Plain(mut entry) => {
-                            entry.redact_for(feed);
-                            sink.plain(entry);
-                            entry.position
-                        }
-                        Stored::Other(entry) => {
-                            budget.admits(entry);
-                            if let Some(shown) = entry.shown_to(feed) {
-                                sink.other(shown);
-                            }
-                            entry.position
-                        }
-                    };
-                    room -= 1;
-                    match room > 0 && budget.has_room() {
-                        true => ControlFlow::Continue(()),
-                        false => ControlFlow::Break(position),
-                    }
-                },
-            );
-            if let ControlFlow::Break(last) = read {
-                return Some(last);
-            }
-        }
-        Some(after.max(self.through()?))
+        Some(self.chunks.range(first..))
     }
+}
+
+/// Gives `sink` a feed's entries after `after`, as the feed's reader may see them. `chunks` must be
+/// consecutive, and the first must have the entry that follows `after`. It looks at up to `limit`
+/// entries, and returns the position through which it has read.
+#[inline]
+pub(super) fn read<'a>(
+    chunks: impl Iterator<Item = &'a TailChunk>,
+    feed: Caller,
+    after: Position,
+    limit: usize,
+    sink: &mut impl EntrySink,
+) -> Position {
+    if limit == 0 {
+        return after;
+    }
+    let mut through = after;
+    let mut room = limit;
+    let mut budget = AnnexBudget::default();
+    for chunk in chunks {
+        let read = chunk.visit(
+            feed,
+            after,
+            #[inline(always)]
+            |stored| {
+                let position = match stored {
+                    Stored::Plain(mut entry) => {
+                        entry.redact_for(feed);
+                        sink.plain(entry);
+                        entry.position
+                    }
+                    Stored::Other(entry) => {
+                        budget.admits(entry);
+                        if let Some(shown) = entry.shown_to(feed) {
+                            sink.other(shown);
+                        }
+                        entry.position
+                    }
+                };
+                room -= 1;
+                match room > 0 && budget.has_room() {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(position),
+                }
+            },
+        );
+        if let ControlFlow::Break(last) = read {
+            return last;
+        }
+        through = chunk.through();
+    }
+    through
 }

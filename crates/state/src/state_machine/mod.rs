@@ -114,6 +114,7 @@ pub(crate) struct Shared {
     pub counts: Mutex<BankCounts>,
     pub statement_index: Arc<StatementIndex>,
     pub recent_batches: crate::recent_batches::RecentBatches,
+    pub old_recipients: crate::bank_index::RecipientsCache,
     /// The newest tree heads that a majority has signed, by position.
     pub signed_heads: Mutex<BTreeMap<Position, Arc<SignedHead>>>,
 }

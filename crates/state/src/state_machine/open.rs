@@ -244,6 +244,7 @@ impl Handles {
             change_trackers: ChangeTrackers::default(),
             known_duplicates: Mutex::default(),
             recent_batches: Default::default(),
+            old_recipients: Default::default(),
             signed_heads: Mutex::default(),
             store,
             seed,

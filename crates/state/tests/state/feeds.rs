@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use mendlog_base::Position;
 use mendlog_ledger::{Account, AccountId, BankId, Caller, Currency, Operation};
-use mendlog_state::feed::{Cursor, Page, Tail};
+use mendlog_state::feed::{Backlog, Cursor, Page, Tail};
 use mendlog_state::{Manifest, StateMachine};
 use mendlog_store::{Disk, Geometry, LedgerId, Store};
 
@@ -22,7 +22,11 @@ fn bank(number: u64) -> Caller {
 
 /// Creates a rig in which bank N owns account N.
 fn rig_with_banks() -> Rig {
-    let mut rig = Rig::new(Geometry::default());
+    rig_with_banks_in(Geometry::default())
+}
+
+fn rig_with_banks_in(geometry: Geometry) -> Rig {
+    let mut rig = Rig::new(geometry);
     let open = |id| Account {
         id: AccountId(id),
         bank: BankId(id as u32),
@@ -64,7 +68,7 @@ fn read_history(state_machine: &StateMachine, cursor: &mut Cursor) -> Page {
 }
 
 fn fill(tail: &mut Tail, state_machine: &StateMachine) -> bool {
-    tail.push(state_machine.read_tail(tail.through()).unwrap())
+    tail.push(state_machine.read_tail(tail.next_after()).unwrap())
         .follows
 }
 
@@ -192,6 +196,92 @@ fn a_tail_keeps_the_last_seconds_of_a_busy_log_and_then_shrinks() {
     }
     assert_eq!(stalled.read_tail(&tail), None);
     assert!(tail.bytes() < 32 << 20);
+}
+
+/// Logs 400,000 transfers, most of which are then in segments on the disk.
+fn pay_through_several_segments(rig: &mut Rig) {
+    (0..40).for_each(|_| pay(rig, 10_000));
+    assert!(rig.head().blocks > u64::from(SHORT_SEGMENTS.segment_blocks) * 3);
+}
+
+const SHORT_SEGMENTS: Geometry = Geometry {
+    segment_blocks: 512,
+    ..Geometry::STANDARD
+};
+
+#[test]
+fn a_tail_that_was_not_read_while_segments_were_written_keeps_its_followers() {
+    let mut rig = rig_with_banks_in(SHORT_SEGMENTS);
+    let mut tail = Tail::default();
+    fill(&mut tail, &rig.state_machine);
+    let mut cursor = Cursor::new(bank(QUIET_BANK), Position(0), None, true);
+    read_history(&rig.state_machine, &mut cursor);
+    pay_through_several_segments(&mut rig);
+
+    let mut entries = 0;
+    while tail.through() < Some(rig.head().position) {
+        assert!(fill(&mut tail, &rig.state_machine));
+        entries += cursor.read_tail(&tail).unwrap().entries.len();
+    }
+    assert_eq!(entries, 40);
+}
+
+#[test]
+fn a_tail_that_falls_too_far_behind_starts_again_and_skips_nothing() {
+    let mut rig = rig_with_banks_in(SHORT_SEGMENTS);
+    let mut tail = Tail::with_capacity(300_000);
+    fill(&mut tail, &rig.state_machine);
+    let mut cursor = Cursor::new(bank(QUIET_BANK), Position(0), None, true);
+    read_history(&rig.state_machine, &mut cursor);
+    pay_through_several_segments(&mut rig);
+
+    assert!(fill(&mut tail, &rig.state_machine));
+    assert_eq!(tail.next_after(), None);
+    // Whatever the reason for a gap, nothing from before it stays.
+    let mut roomy = Tail::default();
+    roomy.push(
+        rig.state_machine
+            .read_tail(Some(cursor.position()))
+            .unwrap(),
+    );
+    assert!(
+        !roomy
+            .push(rig.state_machine.read_tail(None).unwrap())
+            .follows
+    );
+    assert_eq!(cursor.read_tail(&roomy), None);
+}
+
+#[test]
+fn followers_behind_the_tail_share_chunks_and_get_what_history_gives() {
+    let mut rig = rig_with_banks_in(SHORT_SEGMENTS);
+    pay_through_several_segments(&mut rig);
+    let machine = &rig.state_machine;
+    let mut tail = Tail::default();
+    fill(&mut tail, machine);
+    let mut backlog = Backlog::default();
+    let mut loads = 0;
+
+    // The first follower leaves a gap in the backlog for the others.
+    for (feed, after) in [(bank(3), 300_001), (bank(QUIET_BANK), 5), (bank(9), 70_000)] {
+        let mut cursor = Cursor::new(feed, Position(after), None, true);
+        read_history(machine, &mut cursor);
+        let mut alone = cursor.clone();
+        let mut expected = Vec::new();
+        while !alone.is_caught_up() {
+            expected.extend(read_history(machine, &mut alone).entries);
+        }
+        let mut entries = Vec::new();
+        while !cursor.is_caught_up() {
+            while let Some(start) = backlog.missing(cursor.position()) {
+                backlog.insert(machine.read_tail(Some(start)).unwrap());
+                loads += 1;
+            }
+            entries.extend(cursor.read_backlog(&backlog, &tail).unwrap().entries);
+        }
+        assert!(entries.len() > 10 && entries == expected);
+    }
+    assert!(loads < 30, "{loads}");
 }
 
 #[test]
