@@ -3,31 +3,18 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 
 use mendlog_base::{
     Instant, Level, MachineId, Machines, MemberId, MemberSet, ReplicaId, ReplicaSet, Roster,
 };
 use mendlog_ledger::KeySeed;
-use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
 use mendlog_vsr::{BootId, Membership, Quorums};
 
 use crate::job::{Finished, Purpose};
 use crate::levels::Levels;
-use crate::message::{Body, Division, Stamp};
+use crate::message::{Body, Stamp};
 use crate::{Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Tuning, Write};
-
-/// The room that is kept for each bank while the ID window is nearly full. `WindowRoom` decides it.
-#[derive(Default)]
-pub struct WindowReservations {
-    /// It has no banks unless the window is tight.
-    pub division: Division,
-    /// How many of their reserved entries the banks have yet to send, in all.
-    pub unused: u64,
-    /// The measurement of the window from which `unused` was computed.
-    pub as_of: Arc<WindowUse>,
-}
 
 /// The state that all modules of a replica share.
 pub struct Context {
@@ -53,12 +40,6 @@ pub struct Context {
     /// The sizes of its quorums.
     pub quorums: Quorums,
     pub tuning: Tuning,
-    /// How many entries each peer last said that it has memory for in the ID window. That of a peer
-    /// which is down still counts, since it must be able to come back.
-    pub window_capacities: [Option<u64>; ReplicaId::LIMIT as usize],
-    /// The free space on the disk, when it was last measured.
-    pub free_bytes: Option<u64>,
-    pub window_reservations: WindowReservations,
     /// How long even the smallest batch may take, because the cluster needs a very slow disk. It is
     /// usually zero.
     pub disk_delay: std::time::Duration,

@@ -49,7 +49,6 @@ impl Health {
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
         self.free_bytes = free_bytes.ok().or(self.free_bytes);
-        cx.free_bytes = self.free_bytes;
         self.free_space_probe.running_since = None;
         self.free_space_probe.next_at = cx.now + cx.tuning.free_space_probe_period();
         match (was_full, self.is_full(cx)) {

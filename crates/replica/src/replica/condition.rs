@@ -23,7 +23,7 @@ impl Replica {
             .unwrap_or_default();
         let id_budget = checkpoints
             .state_machine()
-            .and_then(|it| Some(crate::request::IdRoom::of(it, &self.cx)?.budget));
+            .and_then(|it| Some(self.requests.id_space().undated_room(it, &self.cx)?.budget));
         let pruned = checkpoints
             .epochs()
             .iter()

@@ -285,7 +285,8 @@ impl Replica {
                 requests.on_applied(cx, &support.permits, applied);
             }
             Finished::FreeSpace(_) | Finished::NoteWritten(NoteKind::Time, _) => {
-                support.cluster.on_finished(cx, finished)
+                support.cluster.on_finished(cx, finished);
+                requests.on_free_bytes(support.cluster.health().free_bytes());
             }
             Finished::Served(_)
             | Finished::Examined(_)

@@ -10,7 +10,7 @@ use super::life_cycle::Stage;
 use super::stalemate;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
-use crate::request::{IdRoom, WindowRoom, budget_notice, undated_ids_notice, unverifiable_notice};
+use crate::request::{budget_notice, undated_ids_notice, unverifiable_notice};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -147,7 +147,7 @@ impl Replica {
             .clocks()
             .lead_warning(&self.cx, reachable, logged);
         let state_machine = self.support.apply.state_machine();
-        let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx));
+        let room = state_machine.and_then(|it| self.requests.id_space().window_room(it, &self.cx));
         let id_window = room.and_then(|room| room.warning());
         let senders = self
             .support
@@ -157,7 +157,8 @@ impl Replica {
         let is_level_6 = levels.in_force() >= Level::V6;
         let has_archived = state_machine.is_some_and(|it| it.has_archived());
         let undated = undated_ids_notice(&senders, is_level_6 || has_archived);
-        let id_room = state_machine.and_then(|it| IdRoom::of(it, &self.cx));
+        let id_room =
+            state_machine.and_then(|it| self.requests.id_space().undated_room(it, &self.cx));
         let budget = id_room.and_then(|room| budget_notice(&room, logged));
         let unverifiable = state_machine
             .filter(|_| has_archived && levels.claim().offered >= Level::V6)

@@ -11,7 +11,7 @@ use mendlog_base::Position;
 use mendlog_state::StateMachine;
 use mendlog_store::NoteKind;
 
-use super::WindowRoom;
+use super::IdSpace;
 use crate::Lane;
 use crate::context::Context;
 use crate::message::Division;
@@ -61,6 +61,7 @@ impl DivisionNote {
         &mut self,
         cx: &mut Context,
         state_machine: &StateMachine,
+        id_space: &mut IdSpace,
         applied: Position,
         commit: Position,
     ) {
@@ -72,9 +73,9 @@ impl DivisionNote {
                 return;
             }
             let entries = state_machine.window_use().entries;
-            WindowRoom::adopt(state_machine, cx, entries, recalled.division.clone());
+            id_space.adopt(state_machine, cx, entries, recalled.division.clone());
         }
-        let division = &cx.window_reservations.division;
+        let division = id_space.division();
         let has_aged = applied.0.abs_diff(self.contents.position) > self.contents.reach() / 8;
         if !division.by_bank.is_empty() && (*division != self.contents.division || has_aged) {
             self.contents = Contents {

@@ -36,9 +36,13 @@ pub(crate) enum Shortage {
 
 impl IdRoom {
     /// Returns `None` below level 6.
-    pub fn of(state_machine: &StateMachine, cx: &Context) -> Option<Self> {
+    pub(super) fn of(
+        state_machine: &StateMachine,
+        cx: &Context,
+        free_bytes: Option<u64>,
+    ) -> Option<Self> {
         let mut budget = state_machine.id_budget()?;
-        let (capacity, scarcest) = capacity(state_machine, cx, budget.used);
+        let (capacity, scarcest) = capacity(state_machine, cx, free_bytes, budget.used);
         let shortage = (capacity < budget.limit).then_some(scarcest);
         budget.limit = budget.limit.min(capacity);
         Some(Self { budget, shortage })
@@ -46,18 +50,19 @@ impl IdRoom {
 
     /// Why a request may not be logged, if it has an undated ID for which this machine has no room.
     /// That holds for a bank's reserve too.
-    pub fn rejection(
+    pub(super) fn rejection(
         state_machine: &StateMachine,
         cx: &Context,
+        free_bytes: Option<u64>,
         request: &Request,
     ) -> Option<Rejection> {
         let used = state_machine.id_budget()?.used;
         let count = request.count() as u64;
         let is_memory_ample = used + count <= LEAST_IN_MEMORY;
-        if is_memory_ample && used + count <= disk_capacity(state_machine, cx) {
+        if is_memory_ample && used + count <= disk_capacity(state_machine, cx, free_bytes) {
             return None;
         }
-        let (capacity, scarcest) = capacity(state_machine, cx, used);
+        let (capacity, scarcest) = capacity(state_machine, cx, free_bytes, used);
         if used + count <= capacity {
             return None;
         }
@@ -73,9 +78,14 @@ impl IdRoom {
 }
 
 /// How many undated IDs this machine can hold, when it has `used`, and what it would run out of.
-fn capacity(state_machine: &StateMachine, cx: &Context, used: u64) -> (u64, Shortage) {
+fn capacity(
+    state_machine: &StateMachine,
+    cx: &Context,
+    free_bytes: Option<u64>,
+    used: u64,
+) -> (u64, Shortage) {
     let memory = (memory_capacity(state_machine, cx, used), Shortage::Memory);
-    memory.min((disk_capacity(state_machine, cx), Shortage::Disk))
+    memory.min((disk_capacity(state_machine, cx, free_bytes), Shortage::Disk))
 }
 
 fn memory_capacity(state_machine: &StateMachine, cx: &Context, used: u64) -> u64 {
@@ -93,10 +103,8 @@ fn memory_capacity(state_machine: &StateMachine, cx: &Context, used: u64) -> u64
 
 /// Without an archive no ID is forgotten, so undated ones take no more of the disk than others. A disk
 /// that is full already is left to the rules for full disks, which consider the other replicas too.
-fn disk_capacity(state_machine: &StateMachine, cx: &Context) -> u64 {
-    let spare = cx
-        .free_bytes
-        .and_then(|it| it.checked_sub(cx.tuning.reserve_bytes));
+fn disk_capacity(state_machine: &StateMachine, cx: &Context, free_bytes: Option<u64>) -> u64 {
+    let spare = free_bytes.and_then(|it| it.checked_sub(cx.tuning.reserve_bytes));
     spare
         .filter(|_| state_machine.has_archived())
         .map_or(u64::MAX, |it| it / FREE_DISK_PER_ID)

@@ -15,7 +15,7 @@ use mendlog_base::{Instant, Rate, TokenBucket};
 use mendlog_ledger::{BankId, Caller, ClientId, Limit, Outcome, Request};
 use mendlog_state::StateMachine;
 
-use super::{IdRoom, WindowRoom};
+use super::IdSpace;
 use crate::Rejection;
 use crate::context::Context;
 
@@ -71,12 +71,13 @@ impl RateLimits {
         &mut self,
         cx: &mut Context,
         state_machine: Option<&StateMachine>,
+        id_space: &mut IdSpace,
         request: &Request,
     ) -> Result<u64, OverLimit> {
         let now = cx.now;
         let id = request.id();
         if let Some(state_machine) = state_machine
-            && let Some(rejection) = IdRoom::rejection(state_machine, cx, request)
+            && let Some(rejection) = id_space.undated_rejection(state_machine, cx, request)
         {
             return Err(OverLimit {
                 rejection,
@@ -122,8 +123,8 @@ impl RateLimits {
         self.sampled += 1;
         let first = sampler.tag([self.sampled]) as usize % stride;
         let id_reads = state_machine.estimate_id_reads(request, first, stride) as u64;
-        WindowRoom::reserve_if_changed(state_machine, cx);
-        let room = WindowRoom::of(state_machine, cx);
+        id_space.reserve_if_changed(state_machine, cx);
+        let room = id_space.window_room(state_machine, cx);
 
         let message_bytes = request.message_bytes() as u64;
         let allows_messages = message_bytes == 0 || {

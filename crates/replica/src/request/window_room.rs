@@ -13,12 +13,10 @@
 
 use std::sync::Arc;
 
-use mendlog_base::Level;
 use mendlog_ledger::BankId;
 use mendlog_state::{StateMachine, WindowUse};
 
 use crate::Tuning;
-use crate::context::{Context, WindowReservations};
 use crate::message::Division;
 
 /// How many entries a bank may have in the window, for each entry that the window has room for.
@@ -28,6 +26,17 @@ const SHARE_PER_FREE_ENTRY: u64 = 8;
 /// small and new banks, which may need many times what they have.
 const RESERVED_PERCENT: u64 = 75;
 
+/// The room that is kept for each bank while the ID window is nearly full.
+#[derive(Default)]
+pub(super) struct WindowReservations {
+    /// It has no banks unless the window is tight.
+    pub division: Division,
+    /// How many of their reserved entries the banks have yet to send, in all.
+    unused: u64,
+    /// The measurement of the window from which `unused` was computed.
+    pub as_of: Arc<WindowUse>,
+}
+
 /// The ID window's contents, and its capacity.
 pub(crate) struct WindowRoom<'a> {
     used: Arc<WindowUse>,
@@ -36,19 +45,17 @@ pub(crate) struct WindowRoom<'a> {
 }
 
 impl<'a> WindowRoom<'a> {
-    /// Returns `None` below level 3, where banks' entries are not counted. Every replica holds the
-    /// whole window, so the lowest of their capacities applies.
-    pub fn of(state_machine: &StateMachine, cx: &'a Context) -> Option<Self> {
-        let own = Self::own_capacity(state_machine, &cx.tuning);
-        (state_machine.stats().level >= Level::SAFEGUARDS).then(|| Self {
-            used: state_machine.window_use(),
-            reserved: &cx.window_reservations,
-            capacity: cx
-                .window_capacities
-                .into_iter()
-                .flatten()
-                .fold(own, u64::min),
-        })
+    /// The room in a window that has `used` of its `capacity`.
+    pub(super) fn new(
+        used: Arc<WindowUse>,
+        capacity: u64,
+        reserved: &'a WindowReservations,
+    ) -> Self {
+        Self {
+            used,
+            capacity,
+            reserved,
+        }
     }
 
     /// The most entries that this replica has memory for.
@@ -62,35 +69,20 @@ impl<'a> WindowRoom<'a> {
         )
     }
 
-    /// Brings the reservations up to date. Backups do so too, so that they outlast a failover.
-    pub fn reserve(state_machine: &StateMachine, cx: &mut Context) {
-        if let Some(room) = WindowRoom::of(state_machine, cx) {
-            cx.window_reservations = room.next_reservations();
-        }
+    /// The reservations of a peer's division, if it should replace a later one of this replica's.
+    /// Otherwise each restart would give a flooding bank more, and leave the busiest bank less. The
+    /// peer's window must have as many `entries`, since one that is far behind may have that of an
+    /// earlier flood.
+    pub(super) fn adopted(&self, entries: u64, division: Division) -> Option<WindowReservations> {
+        let should_replace = self.is_tight()
+            && entries == self.used.entries
+            && division.free > self.reserved.division.free
+            && self.fits(&division);
+        should_replace.then(|| self.reservations(division))
     }
 
-    /// Like [`Self::reserve`], but does nothing unless the window has been measured again.
-    pub fn reserve_if_changed(state_machine: &StateMachine, cx: &mut Context) {
-        if !Arc::ptr_eq(&state_machine.window_use(), &cx.window_reservations.as_of) {
-            Self::reserve(state_machine, cx);
-        }
-    }
-
-    /// Takes a peer's division in place of a later one of this replica's. Otherwise each restart
-    /// would give a flooding bank more, and leave the busiest bank less. The peer's window must
-    /// have as many `entries`, since one that is far behind may have that of an earlier flood.
-    pub fn adopt(state_machine: &StateMachine, cx: &mut Context, entries: u64, division: Division) {
-        if let Some(room) = WindowRoom::of(state_machine, cx)
-            && room.is_tight()
-            && entries == room.used.entries
-            && division.free > room.reserved.division.free
-            && room.fits(&division)
-        {
-            cx.window_reservations = room.reservations(division);
-        }
-    }
-
-    fn next_reservations(&self) -> WindowReservations {
+    /// The reservations, brought up to date.
+    pub(super) fn next_reservations(&self) -> WindowReservations {
         let kept = &self.reserved.division;
         self.reservations(if !self.is_tight() {
             Division::default()

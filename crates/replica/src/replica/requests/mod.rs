@@ -1,7 +1,8 @@
-//! [`Requests`], the owner of clients' calls from their arrival to their replies. `writes` has the
-//! primary's part, and `reads` has queries and feeds.
+//! [`Requests`], the owner of clients' calls from their arrival to their replies. `writes` and
+//! `sealing` have the primary's part, and `reads` has queries and feeds.
 
 mod reads;
+mod sealing;
 mod writes;
 
 use std::sync::Arc;
@@ -24,8 +25,8 @@ use crate::job::Finished;
 use crate::message::Body;
 use crate::permits::Permits;
 use crate::request::{
-    CallSource, Claim, DivisionNote, Frontend, NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
-    WindowRoom,
+    CallSource, Claim, DivisionNote, Frontend, IdSpace, NO_ARCHIVE, QueryScheduler, Sequencer,
+    TailReader,
 };
 use crate::request::{DenialFreshness, denial_guard};
 use crate::{Call, FlowStatus, Unavailability};
@@ -37,6 +38,7 @@ pub(super) struct Requests {
     sequencer: Option<Sequencer>,
     queries: QueryScheduler,
     tail_reader: TailReader,
+    id_space: IdSpace,
     division_note: DivisionNote,
     /// The shortest length, in blocks, that the primary's log has had while this process might answer
     /// reads. It covers every entry that was answered before the process started.
@@ -54,6 +56,7 @@ impl Requests {
             sequencer: None,
             queries: QueryScheduler::default(),
             tail_reader: TailReader::default(),
+            id_space: IdSpace::default(),
             division_note: DivisionNote::open(cx),
             first_served: None,
             enforced: None,
@@ -74,6 +77,16 @@ impl Requests {
     /// Whether [`Self::denials`] has every denial that was answered until a few seconds ago.
     pub fn has_fresh_denials(&self, cx: &Context) -> bool {
         self.has_caught_up_with_denials() && self.denial_freshness.is_fresh(cx)
+    }
+
+    /// What this replica knows about the room for more transfer IDs.
+    pub fn id_space(&self) -> &IdSpace {
+        &self.id_space
+    }
+
+    /// Notes the free space on this replica's disk.
+    pub fn on_free_bytes(&mut self, free_bytes: Option<u64>) {
+        self.id_space.on_free_bytes(free_bytes);
     }
 
     /// Whether no call is waiting here.
@@ -232,10 +245,10 @@ impl Requests {
                 head,
                 slots,
             } if frontend == cx.boot => self.frontend.on_batch_slots(head, slots),
-            Body::WindowCapacity { entries } => cx.window_capacities[from.index()] = Some(entries),
+            Body::WindowCapacity { entries } => self.id_space.on_window_capacity(from, entries),
             Body::WindowDivision { entries, division } => {
                 if let Some(state_machine) = support.apply.state_machine() {
-                    WindowRoom::adopt(state_machine, cx, entries, division);
+                    self.id_space.adopt(state_machine, cx, entries, division);
                 }
             }
             // These are addressed to this replica's previous process.

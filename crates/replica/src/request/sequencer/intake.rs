@@ -15,6 +15,7 @@ use super::PrimaryState;
 use crate::QueueStatus;
 use crate::config::{LOGGED_ENTRY_OVERHEAD, NEAR_STALL_SHARES};
 use crate::context::Context;
+use crate::request::IdSpace;
 use crate::request::Origin;
 use crate::request::fair_queue::{FairQueue, SMALL_ITEMS, Tenant};
 use crate::request::rate_limits::{OverLimit, RateLimits};
@@ -46,8 +47,10 @@ impl Intake {
         origin: Origin,
         request: &Request,
         state_machine: Option<&StateMachine>,
+        id_space: &mut IdSpace,
     ) -> Result<(), OverLimit> {
-        if self.rate_limits.charge(cx, state_machine, request)? >= MIN_SCREENED_READS {
+        let reads = (self.rate_limits).charge(cx, state_machine, id_space, request)?;
+        if reads >= MIN_SCREENED_READS {
             self.screening.push(cx.now, origin, request.clone());
         } else {
             self.enqueue(cx, origin, request.clone());

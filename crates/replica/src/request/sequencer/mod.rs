@@ -159,6 +159,7 @@ impl Sequencer {
         frontend: BootId,
         requests: Vec<(CallId, Request)>,
         state_machine: Option<&StateMachine>,
+        id_space: &mut super::IdSpace,
     ) -> Vec<Lookup> {
         let mut answers = Answers::default();
         let mut lookups = Vec::new();
@@ -184,7 +185,10 @@ impl Sequencer {
             if self.answerer.absorb(origin, &request) {
                 continue;
             }
-            match self.intake.admit(cx, origin, &request, state_machine) {
+            match self
+                .intake
+                .admit(cx, origin, &request, state_machine, id_space)
+            {
                 Ok(()) => self.answerer.expect(cx, &request),
                 Err(over) if over.may_have_run => {
                     lookups.push(Lookup::OverLimit(origin, request, over.rejection))
@@ -206,6 +210,7 @@ impl Sequencer {
         reachable: ReplicaSet,
         logged: Timestamp,
         state_machine: Option<&StateMachine>,
+        id_space: &mut super::IdSpace,
     ) -> Vec<Lookup> {
         let mut lookups = Vec::new();
         self.hold_gate.shed(cx);
@@ -215,7 +220,14 @@ impl Sequencer {
             while let Some((ready, stamp)) = self.hold_gate.pop_ready(cx, clocks, reachable, time) {
                 self.stamper.advance(stamp);
                 let from = ready.arrival.from;
-                lookups.extend(self.admit(cx, from, ready.frontend, ready.requests, state_machine));
+                lookups.extend(self.admit(
+                    cx,
+                    from,
+                    ready.frontend,
+                    ready.requests,
+                    state_machine,
+                    id_space,
+                ));
             }
             while let Some(rejection) = self.stamper.refusal()
                 && let Some(holds) = self.hold_gate.pop_doubted(time)
