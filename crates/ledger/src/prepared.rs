@@ -265,7 +265,7 @@ impl PreparedBatch {
 
     /// Decodes a [compact] transfer and appends it, with no [`Operation`] in between. Returns
     /// whether it was well-formed.
-    #[inline]
+    #[inline(always)]
     pub fn push_compact(&mut self, bytes: &[u8], around: Surroundings) -> bool {
         let Some((transfer, reference)) = compact::decode_apart(bytes, around) else {
             return false;

@@ -108,6 +108,7 @@ impl Restores {
 
     /// Whether the ledger has been restored and the operator has not opened it yet. While the
     /// ledger is closed, the primary logs only controls.
+    #[inline]
     pub fn is_closed(&self) -> bool {
         self.closed
     }

@@ -40,112 +40,123 @@ pub(crate) struct Group {
     pub operations: Range<usize>,
 }
 
+/// A batch that is being decoded.
+struct Decoder {
+    decoded: Decoded,
+    /// The request that is being decoded, if all its entries so far are valid.
+    group: Option<Group>,
+    /// The label that the next entry must have.
+    expected: Option<Label>,
+}
+
+impl Decoder {
+    #[inline(always)]
+    fn add(&mut self, payload: &Payload) {
+        let decoded = &mut self.decoded;
+        if let Some(&seed) = payload.key_seed {
+            decoded.key_seed.get_or_insert(KeySeed(seed));
+        }
+        let label = payload.label;
+        if label.is_none_or(|label| label.index == 0) {
+            let start = decoded.prepared.operations().len();
+            self.group = Some(Group {
+                request: label.map(|label| label.request),
+                first: payload.position,
+                operations: start..start,
+            });
+        } else if label != self.expected {
+            self.group = None;
+        }
+        self.expected = label.and_then(Label::next);
+        // Nearly every entry is a compact transfer of a bank's request, with no annex.
+        if let (Some(group), Some((bytes, around))) = (&mut self.group, payload.compact())
+            && label.is_some()
+            && payload.author.is_empty()
+            && payload.long_reference.len() + payload.piece.end() == 0
+            && decoded.prepared.push_compact(bytes, around)
+        {
+            group.operations.end += 1;
+        } else {
+            // A copy, so that the usual entry need not be put in memory for this call.
+            self.add_any(*payload);
+        }
+        if self.expected.is_none() {
+            self.decoded.groups.extend(self.group.take());
+        }
+    }
+
+    #[inline(never)]
+    fn add_any(&mut self, payload: Payload) {
+        let decoded = &mut self.decoded;
+        // An entry that raises the ledger to a level that this build does not implement can be
+        // decoded, but must be treated as an entry of an unknown kind.
+        let operation = payload.decode();
+        let operation = operation
+            .as_ref()
+            .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST))
+            .filter(|it| is_cluster_written(it) == payload.label.is_none());
+        let (Some(group), Some(operation)) = (&mut self.group, operation) else {
+            self.group = None;
+            let unknown = payload.is_of_unknown_kind().then_some(payload.position);
+            decoded.unknown_entry = decoded.unknown_entry.or(unknown);
+            return;
+        };
+        let has_author = !payload.author.is_empty();
+        let is_transfer = operation.as_transfer().is_some();
+        if has_author && payload.position == group.first && is_transfer {
+            decoded.authored.insert(group.first);
+        }
+        if has_author
+            && add_joint(&mut decoded.joint, group, &payload).is_some_and(JointRequest::is_proposal)
+        {
+            decoded.prepared.push_proposed();
+        } else {
+            decoded.prepared.push(operation);
+        }
+        group.operations.end += 1;
+        if !is_transfer || has_author || payload.long_reference.len() + payload.piece.end() > 0 {
+            decoded.unusual.push(payload.position);
+        }
+    }
+}
+
 impl Decoded {
+    /// Decodes a batch, and looks its transfers' accounts up.
     pub fn new(batch: Batch, accounts: &AccountIndex) -> Self {
         let entries = (batch.head().position - batch.stamp().first + 1) as usize;
-        let mut groups = Vec::<Group>::new();
-        let mut prepared = PreparedBatch::with_capacity(entries);
-        // `group` is the request being decoded, if all its entries so far are valid. `expected` is
-        // the label that the next entry must have.
-        let mut group = None::<Group>;
-        let mut expected = None::<Label>;
-        let mut unknown_entry = None;
-        let mut key_seed = None;
-        let mut authored = BTreeSet::new();
-        let mut joint = BTreeMap::new();
-        let mut unusual = Vec::new();
-        prefetched(batch.blocks())
-            .flat_map(payloads)
-            .for_each(|payload| {
-                if let Some(&seed) = payload.key_seed {
-                    key_seed.get_or_insert(KeySeed(seed));
-                }
-                let label = payload.label;
-                if label.is_none_or(|label| label.index == 0) {
-                    let request = label.map(|label| label.request);
-                    let start = prepared.operations().len();
-                    group = Some(Group {
-                        request,
-                        first: payload.position,
-                        operations: start..start,
-                    });
-                } else if label != expected {
-                    group = None;
-                }
-                expected = label.and_then(Label::next);
-                // Nearly every entry is a compact transfer of a bank's request, with no annex.
-                if let (Some(open), Some((bytes, around))) = (&mut group, payload.compact())
-                    && label.is_some()
-                    && payload.author.is_empty()
-                    && payload.long_reference.len() + payload.piece.end() == 0
-                    && prepared.push_compact(bytes, around)
-                {
-                    open.operations.end += 1;
-                    if expected.is_none() {
-                        groups.extend(group.take());
-                    }
-                    return;
-                }
-                // An entry that raises the ledger to a level that this build does not implement can be
-                // decoded, but must be treated as an entry of an unknown kind.
-                let decoded = payload.decode();
-                let operation = decoded
-                    .as_ref()
-                    .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
-                match (&mut group, operation) {
-                    (Some(group), Some(operation))
-                        if is_cluster_written(operation) == label.is_none() =>
-                    {
-                        if !payload.author.is_empty()
-                            && payload.position == group.first
-                            && operation.as_transfer().is_some()
-                        {
-                            authored.insert(group.first);
-                        }
-                        if !payload.author.is_empty()
-                            && add_joint(&mut joint, group, &payload)
-                                .is_some_and(JointRequest::is_proposal)
-                        {
-                            prepared.push_proposed();
-                        } else {
-                            prepared.push(operation);
-                        }
-                        group.operations.end += 1;
-                        if operation.as_transfer().is_none()
-                            || !payload.author.is_empty()
-                            || !payload.long_reference.is_empty()
-                            || payload.piece.end() > 0
-                        {
-                            unusual.push(payload.position);
-                        }
-                    }
-                    _ => {
-                        group = None;
-                        unknown_entry = unknown_entry
-                            .or(payload.is_of_unknown_kind().then_some(payload.position));
-                    }
-                }
-                if expected.is_none() {
-                    groups.extend(group.take());
-                }
-            });
-        if !joint.is_empty() {
-            add_annexes(&mut joint, &groups, &batch);
+        let mut decoder = Decoder {
+            decoded: Self {
+                batch: batch.clone(),
+                groups: Vec::new(),
+                prepared: PreparedBatch::with_capacity(entries),
+                unknown_entry: None,
+                key_seed: None,
+                joint: BTreeMap::new(),
+                authored: BTreeSet::new(),
+                unusual: Vec::new(),
+            },
+            group: None,
+            expected: None,
+        };
+        for block in prefetched(batch.blocks()) {
+            payloads(block).for_each(
+                #[inline(always)]
+                |payload| decoder.add(&payload),
+            );
         }
-        for group in groups.iter().filter(|it| authored.contains(&it.first)) {
-            prepared.note_author(group.operations.clone());
+        let mut decoded = decoder.decoded;
+        if !decoded.joint.is_empty() {
+            add_annexes(&mut decoded.joint, &decoded.groups, &batch);
         }
-        accounts.find_slots(&mut prepared);
-        Self {
-            batch,
-            groups,
-            prepared,
-            unknown_entry,
-            key_seed,
-            joint,
-            authored,
-            unusual,
+        for group in decoded
+            .groups
+            .iter()
+            .filter(|it| decoded.authored.contains(&it.first))
+        {
+            decoded.prepared.note_author(group.operations.clone());
         }
+        accounts.find_slots(&mut decoded.prepared);
+        decoded
     }
 
     /// Whether no entry is malformed, so that an entry's offset is the index of its operation.

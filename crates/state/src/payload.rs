@@ -116,6 +116,7 @@ pub fn is_cut_from(cut: &LogBlock, whole: &LogBlock) -> bool {
 }
 
 /// A parsed entry, with its operation still encoded.
+#[derive(Clone, Copy)]
 pub(crate) struct Payload<'a> {
     pub position: Position,
     pub time: Timestamp,

@@ -302,7 +302,7 @@ pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
 /// the operation's position.
 fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
     let mut claims = Vec::with_capacity(decoded.prepared.operations().len());
-    let mut unhashed = UnhashedIds::default();
+    let mut unhashed = UnhashedIds::NONE;
     for (group, &is_repeated) in decoded.groups.iter().zip(repeated) {
         let Some(request) = group.request.filter(|_| !is_repeated) else {
             continue;
@@ -314,7 +314,7 @@ fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
             let Some(id) = operation.as_transfer().map(|it| it.id) else {
                 continue;
             };
-            if unhashed.ids.len() == LANES || request.caller == Caller::Operator {
+            if unhashed.len == LANES || request.caller == Caller::Operator {
                 unhashed.hash_into(&mut claims);
             }
             match request.caller {
@@ -322,8 +322,9 @@ fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
                     claims.push((Key::transfer(Caller::Operator, id), group.first + nth))
                 }
                 Caller::Bank(bank) => {
-                    unhashed.ids.push(id);
-                    unhashed.entries.push((bank, group.first + nth));
+                    unhashed.ids[unhashed.len] = id;
+                    unhashed.entries[unhashed.len] = (bank, group.first + nth);
+                    unhashed.len += 1;
                 }
             }
         }
@@ -333,22 +334,28 @@ fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
 }
 
 /// Banks' transfer IDs that wait to be hashed together.
-#[derive(Default)]
 struct UnhashedIds {
-    ids: Vec<TransferId>,
-    entries: Vec<(BankId, Position)>,
+    ids: [TransferId; LANES],
+    entries: [(BankId, Position); LANES],
+    len: usize,
 }
 
 impl UnhashedIds {
-    #[inline]
+    const NONE: Self = Self {
+        ids: [TransferId::NIL; LANES],
+        entries: [(BankId(0), Position(0)); LANES],
+        len: 0,
+    };
+
+    #[inline(always)]
     fn hash_into(&mut self, claims: &mut Vec<(Key, Position)>) {
-        if self.ids.is_empty() {
+        if self.len == 0 {
             return;
         }
-        let hashes = hash_ids(&self.ids);
-        let waiting = self.entries.drain(..).zip(self.ids.drain(..)).zip(hashes);
-        claims.extend(waiting.map(|(((bank, position), id), hash)| {
-            (Key::bank_transfer_with_hash(bank, id, hash), position)
-        }));
+        let ids = &self.ids[..std::mem::take(&mut self.len)];
+        let hashes = hash_ids(ids);
+        for ((&id, &(bank, position)), &hash) in ids.iter().zip(&self.entries).zip(&hashes) {
+            claims.push((Key::bank_transfer_with_hash(bank, id, hash), position));
+        }
     }
 }
