@@ -375,6 +375,30 @@ mod tests {
     }
 
     #[test]
+    fn searches_for_many_tags_agree_with_single_ones() {
+        let hasher = Hasher::new(1);
+        // A third of the tags crowd into one bucket, and so overflow from it.
+        let tag = |slot: Slot| hasher.tag([slot.into()]) >> [0, 0, BUCKET_BITS][slot as usize % 3];
+        let mut index = Index::new(Pages::Small);
+        (0..3000)
+            .step_by(2)
+            .for_each(|it| index.insert(tag(it), it));
+        let mut ruled_out = 0;
+        for tags in Vec::from_iter((0..3000).map(tag)).chunks(64) {
+            let mut slots = [0; 64];
+            index.find_each(tags, &mut slots);
+            let may_have = index.may_have_each(tags);
+            for (nth, &tag) in tags.iter().enumerate() {
+                let found = index.find(tag, |_| true);
+                assert_eq!(slots[nth], found.unwrap_or(Slot::MAX));
+                assert!(found.is_none() || may_have >> nth & 1 == 1);
+                ruled_out += 1 - (may_have >> nth & 1);
+            }
+        }
+        assert!(ruled_out > 500);
+    }
+
+    #[test]
     fn full_buckets_may_spill_over_the_end_of_a_page() {
         insert_all_then_remove_a_third(300, |slot| {
             (slot % 7).wrapping_sub(4) << (Tag::BITS - BUCKET_BITS)

@@ -8,6 +8,7 @@ mod firm;
 mod id_window;
 mod limits;
 mod model;
+mod recent_holds;
 mod rules;
 mod scheme;
 mod snapshots;
