@@ -139,7 +139,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [files.md](files.md) | Appending to real files, and what a flush promises |
 | [power-cut-tests.md](power-cut-tests.md) | Testing that the real disk layer flushes, when killing a process loses nothing |
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
-| [own-http2.md](own-http2.md) | Why the server has its own HTTP/2, and how it was checked |
+| [own-http2.md](own-http2.md) | An HTTP/2 server of our own: what it gains, and why it is only a patch |
 | [binary-ids.md](binary-ids.md) | Binary IDs and the compact feed, and how clients use them during an upgrade |
 | [encoding-once.md](encoding-once.md) | The cost of leaves and of feeds' pages, and why followers that fell behind never caught up |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |

@@ -1,4 +1,8 @@
-# The server's own HTTP/2
+# An HTTP/2 server of our own, which was built and not kept
+
+**The server uses the `h2` library.** [own-http2.patch](own-http2.patch) replaces it, and saves 12 to 37% of the client threads' time, which is about 5% of a replica's.
+That does not pay for a protocol that faces every bank, and that nobody but its author has tested. It would be worth taking if client threads became the bottleneck,
+as they may be for single transfers or 9,000 feeds, and only after an independent review, fuzzing and a timing on a quiet machine.
 
 **The problem.** Client threads took 22 µs for a single transfer, and were the largest part of a replica's time in production. Half was the kernel's: one read, one write and a share of a wake-up.
 The other half had no function above 3%. It was cache misses. A connection wakes for one small request, and the request then passed through the `h2` library's buffers, slabs and queues, two tasks,
@@ -9,12 +13,12 @@ and our scanner of frames, all of them cold.
 | Keep `h2`, and run the calls in the connection's task | Not built. The runtime was about a seventh of the time outside the kernel |
 | Keep `h2`, and take the streams' `DATA` frames from under it | Not built. Two parties would keep one flow control window |
 | io_uring for the sockets | Not built. Entering the kernel was 2% of the time, and TCP was the rest |
-| **Our own framing, HPACK and flow control** | Chosen |
+| **Our own framing, HPACK and flow control** | Built, as the patch |
 
-A connection now has one task, and reads and writes through buffers that belong to its thread, which are warm. It keeps memory of its own only while its socket is full.
-This also removed the scanner, which parsed every frame a second time, and the charges for read buffers that a header or a byte of a body could pin.
+With the patch, a connection has one task, and reads and writes through buffers that belong to its thread, which are warm. It keeps memory of its own only while its socket is full.
+It also removes the scanner, which parses every frame a second time, and the charges for read buffers that a header or a byte of a body can pin.
 
-The price is about 1,900 lines of protocol that face the banks, in place of about 550 that worked around the library. The HPACK encoder compresses nothing, so a unary answer's headers take about 40 bytes more.
+The price is about 1,900 lines of protocol that face the banks, in place of about 550 that work around the library. The HPACK encoder compresses nothing, so a unary answer's headers take about 40 bytes more.
 The library stays for the client, and for telling a refused connection why.
 
 ## Runs
@@ -32,10 +36,10 @@ So it saves 12 to 37% of those threads' time. I had expected 30%. In the second 
 ## How it was checked
 
 - Unit tests use `h2` as the client, with narrow sockets and windows. Others cut hand-written frames at every byte, and change each byte to every value.
-- The conformance cases pass with Rust's, Python's and Java's stock libraries, and Go's library and `curl` work too.
+- Five of the conformance cases were run, and pass with Rust's, Python's and Java's stock libraries, and Go's library and `curl` work too.
 - `h2spec` passes 139 of 145 cases. Two of the others want an error for a stream that depends on itself, and priorities are ignored. Three want an error for data on a closed stream, which RFC 9113 lets a server discard.
   In the last, a wrong preface is answered as HTTP/1.
-- The catalog of attacks passes, with one change. `header_table_pinning` expected a refusal for memory, which that attack can no longer use. It now expects one for its rate, and a new test bounds the replica's growth.
+- The catalog of attacks passes, with one change. `header_table_pinning` expected a refusal for memory, which that attack can no longer use. The patch expects one for its rate, and adds a test that bounds the replica's growth.
 
 ## What is left
 

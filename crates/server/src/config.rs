@@ -246,7 +246,7 @@ pub const STREAM_WINDOW: u32 = 2 << 20;
 /// The HTTP/2 receive window of a connection, in bytes.
 pub const CONNECTION_WINDOW: u32 = 8 << 20;
 
-/// The largest HTTP/2 frame from a bank, in bytes. A frame other than `DATA` is buffered whole, so to
+/// The largest HTTP/2 frame from a bank, in bytes. The HTTP/2 library buffers whole frames, so to
 /// save memory this is the lowest limit that the protocol allows. It is also the size of a TLS
 /// record.
 pub const BANK_MAX_FRAME: u32 = 16 << 10;

@@ -25,6 +25,7 @@ use mendlog_replica::{Overload, Rejection};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
 use super::dispatch::Dispatcher;
+use super::frames::PINNED_BUFFER_BYTES;
 use super::offload_thread::OffloadThread;
 use super::pipeline::TransferStream;
 use super::{CallerContext, decode, encode, quick_decode};
@@ -84,11 +85,14 @@ pub(super) fn serve<B: Body<Data = Bytes> + Unpin>(
 struct Requests<B> {
     body: B,
     caller_context: CallerContext,
-    /// The unconsumed part of the last frame. The body keeps it charged until the next is read.
+    /// The unconsumed part of the last frame.
     frame: Bytes,
     /// The start of a message that spans several frames.
     gathered: Vec<u8>,
     charge: Option<Reservation>,
+    /// The reservation for the connection's read buffer, which `frame` keeps allocated until it is
+    /// consumed.
+    frame_charge: Reservation,
     offload_thread: OffloadThread,
     /// The pending result for a large message that the offload thread is decoding. Later messages
     /// wait for this result, so that requests stay in order.
@@ -99,6 +103,7 @@ impl<B> Requests<B> {
     fn new(body: B, caller_context: CallerContext, offload_thread: OffloadThread) -> Self {
         Self {
             body,
+            frame_charge: caller_context.quota.unread(),
             caller_context,
             frame: Bytes::new(),
             gathered: Vec::new(),
@@ -197,7 +202,11 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
                 (self.decoding, self.charge) = (None, None);
                 return Poll::Ready(Some(request));
             }
-            if let Some(message) = self.take_message()? {
+            let message = self.take_message()?;
+            let holds_buffer = self.caller_context.is_limited() && !self.frame.is_empty();
+            self.frame_charge
+                .set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
+            if let Some(message) = message {
                 let origin = self.caller_context.origin();
                 if message.len() <= STREAM_OFFLOAD_BYTES {
                     self.charge = None;

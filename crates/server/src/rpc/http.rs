@@ -6,15 +6,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 
-use super::http2::{self, RequestBody};
+use super::http2;
 use super::metered::Metered;
-use super::session::{ResponseBody, Session};
+use super::session::Session;
 use crate::config::{CLIENT_IDLE_TIMEOUT, HTTP1_BUFFER};
 use crate::net::security::Transport;
 
@@ -29,8 +27,16 @@ pub(super) async fn serve(session: &Arc<Session>, transport: Box<dyn Transport>)
         return;
     };
     let violation = if is_http2 {
-        let serve = http2::serve(session.clone(), &session.caller_context, transport);
-        session.run(pin!(serve)).await
+        let error = session
+            .run(pin!(http2::serve(session, transport)))
+            .await
+            .err();
+        error
+            .filter(h2::Error::is_library)
+            .map(|error| match error.reason() {
+                Some(h2::Reason::ENHANCE_YOUR_CALM) => "http2_abuse",
+                _ => "http_protocol_error",
+            })
     } else {
         let error = session
             .run(pin!(serve_http1(session, transport)))
@@ -46,16 +52,6 @@ pub(super) async fn serve(session: &Arc<Session>, transport: Box<dyn Transport>)
     };
     if let Some(reason) = violation {
         session.caller_context.quota.metrics().refused(reason);
-    }
-}
-
-impl http2::Service for Arc<Session> {
-    type Body = ResponseBody<RequestBody>;
-
-    fn call(&self, mut request: Request<RequestBody>) -> BoxFuture<'static, Response<Self::Body>> {
-        let session = self.clone();
-        let admission = session.admit(&mut request);
-        async move { session.route(admission, request).await }.boxed()
     }
 }
 

@@ -1,13 +1,16 @@
 //! The layer between a client's socket and HTTP, which counts bytes and enforces a bank's
 //! connection limits.
 //!
-//! A flood of pings, resets or other control frames could occupy a thread. So [`Metered`] pauses
-//! reading from a bank that sends too many. It also closes a bank's connection whose client has
-//! stopped reading (see [`stall`](super::stall)).
+//! The HTTP/2 library handles pings, resets and other control frames internally, and reads for as
+//! long as there is input, so a flood of them could occupy a thread. For a bank, [`Metered`]
+//! therefore scans the frames as they pass (see [`frames`](super::frames)), and pauses reading when
+//! there are too many control frames. It also closes a connection whose client has stopped reading
+//! (see [`stall`](super::stall)).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
@@ -16,9 +19,11 @@ use tokio::task::JoinHandle;
 use tokio::time::Sleep;
 
 use super::CallerContext;
+use super::frames::FrameScanner;
 use super::stall::WriteStall;
 use crate::config::TIME_SLICE;
 use crate::net::security::Transport;
+use crate::quota::Reservation;
 
 /// The first bytes of every HTTP/2 connection. No HTTP/1 request starts with them.
 const HTTP2_START: [u8; 4] = *b"PRI ";
@@ -29,13 +34,18 @@ pub struct Metered {
     caller_context: CallerContext,
     /// The first bytes, which were read to detect the protocol and must still be passed to HTTP.
     start: Vec<u8>,
+    /// Set whenever something is read, and cleared by the HTTP/2 keep-alive.
+    pub heard: Arc<AtomicBool>,
+    /// The frame scanner. `None` unless the caller is a bank that speaks HTTP/2.
+    scanner: Option<FrameScanner>,
     /// When a bank's current uninterrupted run of reads began.
     reading_since: Option<Instant>,
     /// An empty task, for which reading waits once it has used its time slice. Returning `Pending`
-    /// once would not do, because HTTP may read again before its task yields.
+    /// once would not do, because HTTP/2 reads again after each call that it accepts.
     yielding: Option<JoinHandle<()>>,
     /// Pauses reading until the bank is back within its rate of control frames.
     pause: Option<Pin<Box<Sleep>>>,
+    header_table: Reservation,
     /// Set while a bank's socket accepts no more bytes.
     stall: Option<WriteStall>,
 }
@@ -52,9 +62,12 @@ impl Metered {
         let metered = Self {
             transport,
             start: start.into(),
+            heard: Arc::default(),
+            scanner: (is_http2 && caller_context.is_limited()).then(FrameScanner::default),
             reading_since: None,
             yielding: None,
             pause: None,
+            header_table: caller_context.quota.overdraw(0),
             stall: None,
             caller_context,
         };
@@ -101,17 +114,31 @@ impl Metered {
         Pin::new(&mut self.transport).poll_read(context, buffer)
     }
 
-    /// Charges frames to a bank's rate of control frames. If that is exceeded, `reason` is counted as
-    /// a refusal, and later reads pause.
-    #[inline]
-    pub fn count_control_frames(&self, count: u32, reason: &'static str) {
-        let CallerContext { limits, quota, .. } = &self.caller_context;
-        if count > 0
-            && self.caller_context.is_limited()
-            && limits.spend_control_frames(count, Instant::now()).is_some()
+    fn on_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let metrics = self.caller_context.quota.metrics();
+        metrics
+            .received_bytes
+            .fetch_add(bytes.len() as u64, Relaxed);
+        self.heard.store(true, Relaxed);
+        let Some(scanner) = &mut self.scanner else {
+            return Ok(());
+        };
+
+        let seen = scanner.scan(bytes).map_err(|reason| {
+            metrics.refused(reason);
+            io::Error::other(reason)
+        })?;
+        self.header_table.set(scanner.header_table_bytes());
+        if seen.rate_limited > 0
+            && self
+                .caller_context
+                .limits
+                .spend_control_frames(seen.rate_limited, Instant::now())
+                .is_some()
         {
-            quota.metrics().refused(reason);
+            metrics.refused(seen.refusal_reason);
         }
+        Ok(())
     }
 
     fn on_write(
@@ -160,9 +187,7 @@ impl AsyncRead for Metered {
             self.reading_since = None;
             return Poll::Pending;
         }
-        let received = &self.caller_context.quota.metrics().received_bytes;
-        received.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
-        Poll::Ready(Ok(()))
+        Poll::Ready(self.on_read(&buffer.filled()[before..]))
     }
 }
 

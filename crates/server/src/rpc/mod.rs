@@ -23,6 +23,7 @@ mod enquiries;
 mod feed;
 mod first_answer;
 mod forgotten_ids;
+mod frames;
 mod grpc_stream;
 mod health;
 mod http;

@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, Either, Limited};
 use hyper::body::Body;
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderValue};
 
-use hyper::{Request, Response, StatusCode, Uri, Version};
+use hyper::{Request, Response, StatusCode, Uri};
 
 use tower_service::Service;
 
@@ -41,10 +41,6 @@ pub(super) struct Session {
 /// which to refuse it.
 pub(super) type Admission = (OpenCall, Result<(), ConnectError>);
 
-/// The body of the response to a call whose request has a body of type `B`.
-pub(super) type ResponseBody<B> =
-    ChargedResponseBody<Either<grpc_stream::Answers<B>, ConnectRpcBody>>;
-
 impl Session {
     /// Runs one of the connection's tasks. A bank's tasks are time-sliced, and the bank is
     /// disconnected if a task overdraws its memory quota.
@@ -66,7 +62,7 @@ impl Session {
     /// Counts a call against its caller's limits, and returns whether it is admitted or refused.
     /// This is done as soon as the call's headers have arrived.
     pub fn admit<B>(&self, request: &mut Request<B>) -> Admission {
-        if self.caller_context.is_limited() && request.version() != Version::HTTP_2 {
+        if self.caller_context.is_limited() {
             // Copy the URI. The original is a slice of one of the connection's read buffers, and
             // would keep the whole buffer allocated.
             let copy = request
@@ -84,7 +80,7 @@ impl Session {
         &self,
         (call, admitted): Admission,
         request: Request<B>,
-    ) -> Response<ResponseBody<B>>
+    ) -> Response<ChargedResponseBody<Either<grpc_stream::Answers<B>, ConnectRpcBody>>>
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {

@@ -108,9 +108,9 @@ attacks! {
         attacker.http2(60, 1, Read, |id| [frame(HEADERS, 0, id, &huge_value), more(id)].concat()).await
     }
 
-    /// Fills the connection's table of compressed headers (HPACK) with `:path` entries, in an
-    /// attempt to make each keep a whole read buffer allocated in the server.
-    bank header_table_pinning ["control_frame_rate"] |attacker| {
+    /// Fills the connection's table of compressed headers (HPACK) with `:path` entries, each of
+    /// which keeps a whole read buffer allocated in the server.
+    bank header_table_pinning ["memory_overdraft", "memory_quota", "memory_pool"] |attacker| {
         let block = [&b"\x83\x87\x44\x01/"[..], &field(":authority", "x"), &[0x80 | 19; 10]].concat();
         let junk = frame(UNKNOWN, 0, 0, &[0; MAX_FRAME]);
         let frames = |id| [frame(HEADERS, END_HEADERS | END_STREAM, id, &block), junk.clone()].concat();
@@ -202,8 +202,9 @@ attacks! {
         attacker.http2(60, 256, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }
 
-    /// Opens four times as many streams on each connection as the replica allows. The replica
-    /// resets the surplus ones.
+    /// Opens four times as many streams on each connection as the replica allows. The HTTP/2
+    /// library closes such a connection, either before or after the bank reaches its limit on open
+    /// calls.
     bank health_watches_beyond_the_stream_limit ["open_calls", "http2_abuse"] |attacker| {
         attacker.http2(60, 4 * 2016, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }

@@ -311,25 +311,6 @@ async fn buffers_are_not_pinned_by_more_bytes_than_the_replica_may_grow() {
 }
 
 #[tokio::test]
-async fn entries_of_the_header_table_pin_no_buffers() {
-    /// The attack sends a little more than this. Pinned buffers would hold all of it.
-    const SENT_MIB: u64 = 100;
-    let cluster = cluster_of(1, 2).await;
-    let before = peak_memory(cluster.pid(0));
-    let _attack = Running::start(&catalog::header_table_pinning::ATTACK, &cluster, 0, 2..=2);
-
-    eventually(async || {
-        let page = get(&cluster.http_address(0), "/metrics").await?;
-        let received = samples(&page, "bank_received_bytes_total", "2");
-        let has_sent_all = received.values().sum::<f64>() as u64 >> 20 >= SENT_MIB;
-        has_sent_all.then_some(()).ok_or(format!("{received:?}"))
-    })
-    .await;
-    let growth = peak_memory(cluster.pid(0)) - before;
-    assert!(growth < SENT_MIB / 2, "the replica grew by {growth} MiB");
-}
-
-#[tokio::test]
 async fn errors_that_are_never_read_do_not_fill_the_memory() {
     // Each attack ends when it has sent this much, or earlier if its bank runs out of memory.
     let attacks = [
