@@ -17,10 +17,11 @@ The earlier claim that *nothing* tells these apart was too strong. The archive d
 | Keep every ID for good | That is the memory which dates in IDs exist to save |
 | Have the primary search the archive, and log what it found | A real fix. But an outcome would depend on a store being up, and each late retry would cost a search, for a sender whose IDs are no UUIDs |
 | Record the earliest date ever forgotten, and keep IDs with earlier dates for good | Safe, and leaves one in 570,000 for each year of the ledger's age, where there is one in 10,000 now. It needs a level, and the sender still meets the fault |
+| Let `id_checked` exempt such an ID, and keep it for good | A real fix, for a sender who first asks the archive. It adds a case to the rules on IDs, for a sender whose IDs are no UUIDs |
 | A new `created_at` | A retry may have one too |
 | A flag that says "this ID is random" | A sender who knows to set it can as well set the six bits of version 4 |
 
-The refusal moves no money, and every UUID library avoids it, so none was built.
+The refusal moves no money, and every UUID library avoids it, so none was built. This one is therefore a limit that was chosen: the answer can be known.
 
 ## A receipt that only retired keys have signed
 

@@ -69,4 +69,4 @@ Each of these has two histories that look the same to whatever must decide, and 
 | [K27](bugs/K27.md) | A command from before level 3 sends an altered line | A program sends a new payment with a version 8 ID | Nothing in the write: the ID is a hash that does not reveal its name. The headers can, and now do |
 | K27, `--never-imported` | The word is true | It is false | The statements, which the flag skips only once they have proved too long to read |
 | [W1](bugs/W1.md) | A payee finds a new payment under a random ID | It finds a penny that hides an old payment | Only the archive. Stopping early would bring back [N3](bugs/N3.md), a wrong answer |
-| [K41](bugs/K41.md) | A version 7 ID was paid and forgotten | The same 128 bits were drawn at random | Nothing. A new `created_at` cannot, since a retry may have one |
+| [K41](bugs/K41.md) | A version 7 ID was paid and forgotten | The same 128 bits were drawn at random | Only the archive, which the state machine cannot read. A new `created_at` cannot, since a retry may have one |

@@ -451,7 +451,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K38](K38.md) | `DATA_LOSS` shows while the only copy's replica waits for its superblock | fixed |
 | [K39](K39.md) | `archive verify` calls sound log blocks damaged if their index is lost | fixed |
 | [K40](K40.md) | An older replica says that a posted hold is not found | fixed |
-| [K41](K41.md) | An ID of 128 random bits can be refused as too old | a limit of the design |
+| [K41](K41.md) | An ID of 128 random bits can be refused as too old | a limit that was chosen |
 | [K42](K42.md) | Just after a raise from level 3, an operator's transfer has no author | fixed |
 | [K43](K43.md) | Retired members' keys can sign a false receipt | fixed |
 | [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | fixed |

@@ -15,7 +15,9 @@
 
 mod incarnation;
 
+use std::collections::BTreeMap;
 use std::error::Error as StdError;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -376,12 +378,36 @@ impl Services {
     }
 }
 
+/// Puts a different one of a name's `hosts` first each time. One name may stand for every replica, and a
+/// replica that hangs still accepts connections, so the first would otherwise be tried for ever.
+fn take_turns(name: &str, hosts: &mut [SocketAddr]) {
+    static TURNS: Mutex<BTreeMap<String, usize>> = Mutex::new(BTreeMap::new());
+    // The resolver has put first the IP version that is likelier to work.
+    let preferred = hosts
+        .iter()
+        .take_while(|it| it.is_ipv4() == hosts[0].is_ipv4())
+        .count();
+    let hosts = &mut hosts[..preferred];
+    if hosts.len() > 1 {
+        // The resolver's own order may change between calls, and could cancel the turn.
+        hosts.sort_unstable();
+        let mut turns = TURNS.lock();
+        let turn = turns
+            .entry(name.to_owned())
+            .or_insert_with(|| fastrand::usize(..));
+        *turn = turn.wrapping_add(1);
+        hosts.rotate_left(*turn % hosts.len());
+    }
+}
+
 /// Connects to a replica. With TLS, also returns its certificate.
 async fn connect(
     address: &Address,
     tls: Option<&Tls>,
 ) -> Result<(Transport, Option<Vec<u8>>), Box<dyn StdError + Send + Sync>> {
-    let socket = TcpStream::connect(address.as_str()).await?;
+    let mut hosts = Vec::from_iter(tokio::net::lookup_host(address.as_str()).await?);
+    take_turns(address.as_str(), &mut hosts);
+    let socket = TcpStream::connect(&hosts[..]).await?;
     socket.set_nodelay(true)?;
     let Some(tls) = tls else {
         return Ok((Transport::over(socket).await?, None));
@@ -429,5 +455,23 @@ impl ClientTransport for Transport {
         request: hyper::Request<ClientBody>,
     ) -> BoxFuture<'static, hyper::Result<hyper::Response<Incoming>>> {
         Box::pin(self.0.clone().send_request(request))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_host_of_a_name_is_tried_first_in_turn() {
+        let hosts = [1, 2, 3].map(|it| SocketAddr::from(([10, 0, 0, it], 7400)));
+        let mut firsts = [0, 1, 2].map(|shift| {
+            let mut resolved = hosts;
+            resolved.rotate_left(shift);
+            take_turns("ledger:7400", &mut resolved);
+            resolved[0]
+        });
+        firsts.sort_unstable();
+        assert_eq!(firsts, hosts);
     }
 }
