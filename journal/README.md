@@ -70,6 +70,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [the-slowest-hundredth.md](the-slowest-hundredth.md) | The target's floor of two round trips, and what its slowest requests wait for beyond that |
 | [early-claims.md](early-claims.md) | Claiming IDs on another thread, as a guess that applying checks |
 | [apply-pipeline.md](apply-pipeline.md) | Taking work off the applying thread, and hiding its cache misses |
+| [the-centre-of-the-pipeline.md](the-centre-of-the-pipeline.md) | One decoding, the ring of recent holds, and cheaper rules and checkpoints |
 | [prefetching.md](prefetching.md) | Which cache to prefetch into |
 | [expiry-queues.md](expiry-queues.md) | Closing a hold without a search, and expiring millions between distant sites |
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
