@@ -48,7 +48,7 @@ The last three are still open, and none needs the key tables to change.
 
 ## Segment indexes
 
-Bytes for each entry, in the mix of the example `state_machine`. The parts are counted, and the totals are measured.
+Bytes for each entry, in the mix of the example `state_machine`. The parts are estimates, and the totals are measured.
 
 | Part | Before | After | What it must say |
 |---|--:|--:|---|
@@ -61,6 +61,52 @@ Bytes for each entry, in the mix of the example `state_machine`. The parts are c
 
 Records of varying size need a directory, which is one leaf for a segment. A fixed width would not, but on an old ledger most distances are long and a few are very long. Groups of 32 keep a single record's decoding short.
 
+## Closings
+
+A hold that closed in a later segment took a key of the index. At the target a segment lasts about a second, so posts that come seconds after their holds would add 43% to the keys: 13 bytes an entry by the second merge (counted).
+A closing is now an annotation of its own segment if its hold is up to three segments back in the same epoch. A look-up of a closed hold then tries up to four segments, and usually rules each out with one leaf.
+
+With posts 2 million entries after their holds, the segment index grew from 7.9 to 8.7 bytes, as it should. **The saving in keys was not measured by itself.** All tables together fell only from 51.1 to 49.7,
+but those two builds also differed in the log's format, and so in how many merges and snapshots fell within the run.
+
+## What each change gains
+
+These are quick profiles on a shared and fully loaded machine. **Bytes are exact. Times moved by a third between runs,** and are probably about twice a quiet core's, so only pairs that ran together or back to back are compared.
+
+The example `state_machine`, with a million accounts and 16 million entries named by their dates. One build ran at both levels, twice:
+
+| For each entry | Level 5 | Level 6 |
+|---|--:|--:|
+| Bytes of all tables, with snapshots | 68.0 | 37.1 |
+| Of those, the segment index | 17.4 | 8.4 |
+| ns for flushes | 249; 186 | 246; 187 |
+| ns for compactions | 104; 80 | 53; 41 |
+| ns for resolving, with 1% of duplicates | 505; 392 | 561; 438 |
+
+So packing costs as much time as writing fewer bytes saves. Resolving is slower: a duplicate reads two leaves, and level 6 has other new rules for duplicates too. Those two causes were not separated.
+
+In the example `id_index`, a merge of the second tier read 4.4 bytes for each key and wrote about 7.3, and one of the first tier read nothing. At level 5 each read about 20. **No epoch of the standard size has been merged,** so the third merge is counted.
+
+The changes that alter no byte, in ns an entry, from one profile of each build:
+
+| | Before | After | What changed |
+|---|--:|--:|---|
+| Dividing the memtable into pieces | 32 | 17 | It prefetches each piece's end, keeps its bounds in registers, and searches the set of kept keys only after a bitmap |
+| The bank index | 28 | 18 | One pass gathers the keys by bank, in place of a list and a radix sort |
+| Summaries | 18 | 14 | A fingerprint is one shift and one push |
+| Sorting hints | 11 | 9 | The pairs' bucket sort, in place of the library's merge sort |
+| Probing two directories, with all prefetches of resolving | 147 | 123 | A whole line is compared, with no branch on the bucket's length |
+
+A directory's offsets also moved to the start of their array, since only its end may be in small pages. That was not measured by itself.
+
+## What stands in the way
+
+The aim was 100 ns an entry for both indexes. On that machine they take about 480: 30 to hash an ID, 110 to probe, 50 to claim, 170 to flush, 55 to merge, and 65 for 1% of duplicates. Flushes and merges include the disk in memory.
+
+- **Probes** are two dependent misses for each tier, and wait for page walks. Only fewer tiers would change that, and tiers of 16 and 32 would also save 12 bytes.
+- **A flush** is a dozen passes of 5 to 17 ns, none of which stands out, and the copying and hashing of its 26 bytes.
+- **False matches** of the directories read 8 to 14 bytes an entry with a full window (counted). Halving that takes one more bit of memory for each ID.
+
 ## What it costs
 
 - **A checkpoint is no smaller.** But only 2.3 of its 24 bytes for each ID are needed to rule out a new one. A rebuilt replica could vote once it has those, and fetch a key table's leaf when a duplicate needs it. That was not built.
@@ -70,5 +116,7 @@ Records of varying size need a directory, which is one leaf for a segment. A fix
 
 ## Wrong guesses
 
+- **That the bucket sort would be far quicker than a merge of eight sorted lists.** It gained 2 ns.
+- **That the directory of outcomes would always be cached.** With no cache a statement read it again for each line, which a test of fairness caught. A reader now keeps the last one.
 - **That collisions could be made as common as we liked.** With hints of four bits, every look-up read every key table, and a simulated cluster with slow disks never finished its clients' work.
   Random seeds now use 12 or 14 bits, and only scripted tests use six.
