@@ -85,3 +85,4 @@ Followers can still fall behind, so that state must also end by itself.
 A segment's bank index is sorted by bank, so a chunk would read all of it. The recipients of the last two segments are therefore cached, at 14 MB each.
 The loader rests for as long as it works, and so slows down on a busy disk. Catching up needs the disk to read the log faster than it is written, which no design avoids.
 **The rate of catching up has not been measured,** at any size. I estimate 150 ns an entry for the loader, and so 3 million entries a second.
+One run of a debug build checked only the answers: 100 followers stayed away for 6 s at 60,000 entries a second. Each got exactly its entries, 688,000 from the backlog and 4,000 from history.
