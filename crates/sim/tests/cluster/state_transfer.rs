@@ -330,8 +330,13 @@ fn a_rebuild_asks_for_many_blocks_at_a_time_and_shows_its_progress() {
     setup.geometry.segment_blocks = 200;
     setup.tuning.window_blocks = 200;
     let mut cluster = Cluster::led_by(A, setup);
+    // With its reference each transfer takes 42 bytes, so each batch has 105 blocks.
+    let payment = mendlog_ledger::Transfer {
+        reference: mendlog_ledger::Reference::new("thirteen long").unwrap(),
+        ..transfer(1, 2, 1)
+    };
     for _ in 0..5 {
-        cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
+        cluster.commit_all(vec![Operation::Transfer(payment); 10_000]);
     }
     cluster
         .run_for(millis(200))
