@@ -832,6 +832,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S142](S142.md) | A plan asks for `--gone` for a cluster that an earlier plan found sealed | fixed |
 | [S143](S143.md) | `verify` calls a torn superblock damaged if it is longer than a sector | fixed |
 | [S144](S144.md) | The simulated operator overlooks an anchor whose last record was garbled | fixed |
+| [S145](S145.md) | A start offers to drop the only store that the log records, and then waits on | fixed |
 | [S123](S123.md) | The runbook lets a successor have the dead member's address | fixed |
 | [S180](S180.md) | A backup on a slow link flooded it a second time with repeated pulls | fixed |
 | [S200](S200.md) | The commands report as final a refusal that the ledger would later pay | fixed |

@@ -206,6 +206,20 @@ revive() {
     wait $!
 }
 
+pay_aside() { "$MENDLOG" pay --from 9030009 --to 9040009 --amount 1 --addresses "$addresses" --deadline 60s "$@" 2>&1; }
+
+# Pays as a sender that has not reconciled since a restore. A random ID may be a queued retry, so it is fenced until it
+# names the incarnation, and is then paid. A new version 7 ID needs nothing.
+meets_fence() {
+    local id=$(cat /proc/sys/kernel/random/uuid) said account
+    for account in 9030009 9040009; do
+        "$MENDLOG" account create $account --bank ${account::3} --currency XTS --overdraft-limit 1000 --addresses "$addresses" --deadline 60s
+    done >/dev/null 2>&1
+    said=$(pay_aside --id "$id")
+    [[ $said =~ "nothing ran: the ledger is in incarnation "([0-9]+) ]] && said=$(pay_aside --id "$id" --incarnation "${BASH_REMATCH[1]}") &&
+        [[ $said = paid* ]] && said=$(pay_aside) || { echo "$said" && false; }
+}
+
 # restore "0 2 5" [COMMAND]: cuts the power of all six, and restores the ledger from the archive and those replicas'
 # disks. It runs the command before it starts the new cluster.
 restore() {
@@ -214,11 +228,16 @@ restore() {
     each "$all" cut_power
     for replica in $all; do mv "$home/disk-$replica"/{data,lost}; done
     for replica in $1; do salvage+=("$home/disk-$replica/lost"); done
-    restore_one() { "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" "${@:2}" </dev/null; }
+    restore_one() {
+        "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" \
+            ${TLS:+--founding-file "$home/certs/replica-$1.founding"} "${@:2}" </dev/null
+    }
     token=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/^TOKEN/ { print $2 }')
     { restore_one 0 --confirm "$token" --gone 0,1,2,3,4,5 && each "1 2 3 4 5" restore_one --confirm "$token"; } >>"$home/restores" 2>&1 &&
         ${2:-true} && rm -rf "$home"/disk-?/lost && seat_founders && each "0 1 2 3 4 5" act start && sleep 1 &&
-        "$MENDLOG" open --addresses "$addresses" --deadline 60s && open_membership && each "$standbys" tell behind
+        "$MENDLOG" open --addresses "$addresses" --deadline 60s && open_membership && each "$standbys" tell behind || return
+    (sleep 3 && judge fenced meets_fence || touch "$home/errors") &
+    work+=($!)
 }
 
 primary() {

@@ -16,7 +16,7 @@ import mendlog
 DEADLINE = 2.0
 THREADS = 8
 PAYER, PAYEE = 9_030_001, 9_040_001
-NOT_RUN = (mendlog.Refused, mendlog.Invalid, mendlog.Denied, mendlog.Unavailable)
+NOT_RUN = (mendlog.Refused, mendlog.Invalid, mendlog.Denied, mendlog.Unavailable, mendlog.Precondition)
 numbers = itertools.count()
 
 

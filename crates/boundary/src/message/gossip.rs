@@ -183,11 +183,6 @@ impl StoreIds {
         other.urls.iter().any(|url| !self.urls.contains(url))
     }
 
-    /// Whether `other` has a further store, whatever the unidentified ones turn out to be.
-    pub fn lacks_one_of(&self, other: &Self) -> bool {
-        other.configured > self.configured || self.unmatched_in(other) > self.unidentified()
-    }
-
     fn unmatched_in(&self, other: &Self) -> usize {
         let theirs = other.known.iter();
         theirs.filter(|id| !self.known.contains(id)).count()

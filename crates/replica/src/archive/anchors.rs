@@ -239,6 +239,7 @@ impl Anchors {
         let own_stores = slots.iter().filter(|it| it.is_store);
         let unread = own_stores.clone().filter(|it| it.answer(cx.now).is_none());
         let answers = slots.iter().filter_map(|it| it.answer(cx.now));
+        let required = Vec::from_iter(stores.iter().flat_map(|it| it.required()));
         let mut facts = AnchorFacts {
             incarnation: cx.founding.map_or(0, |it| it.incarnation),
             register: self.register(cx),
@@ -247,7 +248,8 @@ impl Anchors {
             unread: unread.map(|it| it.url().to_owned()).collect(),
             outages: slots.iter().filter_map(failure).collect(),
             level_5_moves: answers.map(|it| it.1).max().unwrap_or(0),
-            may_drop_any: is_serving || stores.is_some_and(|it| it.required().count() == 0),
+            may_drop_any: is_serving || stores.is_some() && required.is_empty(),
+            sole_store: (required.len() == 1).then(|| required[0].name),
             lost: Vec::new(),
             recorded_start: self.recorded_start,
             write_failure: self.failure.clone(),

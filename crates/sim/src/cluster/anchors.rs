@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use mendlog_archive::{BucketId, Identity, Reading, Register};
 use mendlog_base::Level;
+use mendlog_ledger::StoreName;
 use mendlog_replica::{Call, Decision, Event, Reply, Wait, WaitKind};
 
 use super::Cluster;
@@ -35,13 +36,22 @@ impl World {
         urls.filter(|it| register.anchor_at(it).is_some()).collect()
     }
 
-    /// Whether every other bucket is a sound anchor, so that a cold start needs no plan without this one.
+    /// Whether every other bucket is a sound anchor, and the log records each other store, so that a cold start needs no plan without this one.
     pub(crate) fn can_spare_anchor(&self, bucket: &SimulatedBucket) -> bool {
         let anchors = self.anchors();
+        let statuses = self.machines.iter().filter_map(|it| it.status());
+        let recorded = Vec::from_iter(
+            statuses
+                .filter_map(|it| it.archive)
+                .flat_map(|it| it.recorded),
+        );
+        let is_recorded = |url: &str| recorded.iter().any(|it| it.name == StoreName::of(url));
+        let mut stores = self.buckets.iter();
         let mut all = self.buckets.iter().chain(&self.anchor);
-        all.all(|it| {
-            it.name == bucket.name || anchors.contains(&it.name) && !it.service().is_harmed
-        })
+        (stores.all(|it| it.name == bucket.name || is_recorded(&it.name)))
+            && all.all(|it| {
+                it.name == bucket.name || anchors.contains(&it.name) && !it.service().is_harmed
+            })
     }
 }
 

@@ -251,6 +251,30 @@ fn one_of_two_anchors_can_be_dropped_during_a_start_and_rejoins_when_it_answers(
     }
 }
 
+/// Bug S145.
+#[test]
+fn the_only_store_that_the_log_records_is_not_dropped_and_a_recovery_does_without_it() {
+    let mut cluster = with_anchors(1, Level::NEWEST);
+    let paid = cluster.commit(transfer(1, 2, 9));
+    cluster.add_bucket().reboot(ALL);
+    cluster.run_until("the set grows", |it| it.world.anchors().len() == 2);
+    assert_eq!(cluster.status(A).archive.unwrap().recorded.len(), 1);
+    FAULTS[3](&cluster.crash(ALL).bucket(0));
+
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+
+    assert!(!cluster.try_drop_anchor("sim://0"));
+    assert!(!cluster.status(A).trouble.contains("anchor drop"));
+    let mut sources = cluster.crash(ALL).recovery_sources(ALL).unwrap();
+    sources.gone.push("sim://0".into());
+    let plan = cluster.recover_from(&sources, None);
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .assert_holds(paid);
+}
+
 /// Old disks, and two stores of which only the second has the later payment.
 fn with_old_disks(count: usize) -> Cluster {
     let [mut cluster, mut later] = [(); 2].map(|()| with_anchors(count, Level::NEWEST));

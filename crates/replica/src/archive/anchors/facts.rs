@@ -40,6 +40,8 @@ pub(crate) struct AnchorFacts {
     pub(super) level_5_moves: u32,
     /// Whether no anchor is needed as evidence: the cluster is serving, or its log records no store.
     pub(super) may_drop_any: bool,
+    /// The store that the log records, if it records just one.
+    pub(super) sole_store: Option<StoreName>,
     /// The [names](StoreName) of the anchors that have been declared lost.
     pub lost: Vec<String>,
     /// The cold start that this process has last recorded.
@@ -81,7 +83,7 @@ impl AnchorFacts {
 
     /// Whether the operator's word is enough to go on without the anchor with this URL or name.
     ///
-    /// A cold start must keep half of the set, and a store. It then still meets any plan that has not
+    /// A cold start must keep half of the set, and a store that the log records. It then still meets any plan that has not
     /// made the opposite declaration.
     pub fn may_drop(&self, url: &str) -> bool {
         let is_it = |it: &String| StoreName::of(it) == StoreName::of(url);
@@ -94,7 +96,8 @@ impl AnchorFacts {
         // A drop that left no majority would only use up the operator's one word.
         let would_help = answering.count() * 2 > kept.len();
         let keeps_enough = kept.len() * 2 >= self.set.len() && kept.iter().any(|it| it.is_store);
-        self.may_drop_any || keeps_enough && would_help
+        let is_sole_store = self.sole_store == Some(StoreName::of(url));
+        self.may_drop_any || keeps_enough && would_help && !is_sole_store
     }
 
     /// Whether the anchor or store with this URL or name gives no answer that counts.
