@@ -5,6 +5,9 @@ So a row may stay only with two histories that give the replicas or the plan the
 
 [One machine for each member](one-machine.md#what-nothing-can-tell-apart) has images and clusters with no founding files. [K14](bugs/K14.md) has a false `--gone`, and [K15](bugs/K15.md) two plans with no store in common.
 
+An independent test, by a model that had written none of this, ran K110 and K19 on real processes, and confirmed that no rule on the same inputs does better. In its run of K19, 188 of 207 payments were restored, and the plan warned.
+It confirmed [W89](bugs/W89.md) by reasoning, and refuted that [K41](bugs/K41.md) has no fix. It did not examine the anchor that is put back.
+
 ## Old disks that nothing remembers (K110)
 
 Five replicas have no founding files. Replicas 3 and 4 are killed, and the disks of 0 and 1 are snapshotted.
@@ -18,7 +21,7 @@ The four disks, and the stores if there are any, have the same bytes. The first 
 
 | Could this tell them apart? | |
 |---|---|
-| A file off the data disk | Yes, and that is the watermark, which TLS always has and `--founding-file` gives. It lags a payment by up to a heartbeat and a write: a first version of the test stopped the backups within 40 ms of the answer, and lost the payment with founding files too. A snapshot of the whole machine takes it back. [It cannot be the default](known-by-addresses.md) without TLS |
+| A file off the data disk | Yes, and that is the watermark, which TLS always has and `--founding-file` gives. It lags a payment by up to a heartbeat and a write: a first version of the test stopped the backups within 40 ms of the answer, and lost the payment with founding files too. A snapshot of the whole machine takes it back. Without TLS [it is not the default](known-by-addresses.md), which is a choice and no impossibility |
 | A store | Yes, once the payment has reached it |
 | The files' birth times or inode numbers | Only for a rollback by `cp`. A volume's snapshot keeps both, and a lawful move of a data directory changes both |
 | A client that remembers the position | It could notice afterwards, but the replicas cannot ask it before they serve another |

@@ -396,16 +396,32 @@ fn apply(
         ..sources.without_unused_stores().map_err(explain)?
     };
 
+    // A disk that will need no anchor must be bound to some machine, so it keeps the one that it had.
+    let former = |directory: &Directory| {
+        let member = directory.assignment.replica;
+        let mut surveys = [directory].into_iter().chain(&directories);
+        let id = surveys.find_map(|it| it.survey.machine_of(member))?;
+        plan.can_start_unseen().then_some(restore::Installer {
+            id,
+            has_had_a_disk: false,
+        })
+    };
+    let installers = Vec::from_iter(
+        directories
+            .iter()
+            .map(|it| installer.or_else(|| former(it))),
+    );
+
     // A survey holds its directory's lock, so it must go before that is opened for writing.
     sources.surveys.retain(Survey::is_saved);
     let mut paths = Vec::new();
     let mut members = Vec::new();
-    for Directory {
-        path,
-        assignment,
-        survey,
-    } in directories
-    {
+    for (directory, installer) in directories.into_iter().zip(installers) {
+        let Directory {
+            path,
+            assignment,
+            survey,
+        } = directory;
         drop(survey);
         let disk = FileDisk::open(&path).map_err(|error| unusable(&path, error))?;
         let disk = Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY));

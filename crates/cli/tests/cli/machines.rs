@@ -113,6 +113,23 @@ async fn a_copy_that_is_given_the_real_store_displaces_nobody() {
 }
 
 #[tokio::test]
+async fn disks_that_are_recovered_together_with_no_archive_keep_their_machines() {
+    let mut cluster = bound(3).await;
+    fs::remove_dir_all(cluster.stop(0..3).data(2)).unwrap();
+    fs::create_dir(cluster.data(2)).unwrap();
+    let recover = "recover --data 0 1 2 --replica 0,1,2 --gone 0,1,2";
+    let confirmed = crate::restore::confirmed(&cluster, recover);
+    cluster.run(&confirmed).assert_ok();
+
+    let copy = copy_of(&cluster, 0..3);
+
+    for member in 0..3 {
+        assert_stops(&copy, member).await;
+    }
+    cluster.start(0..3).settle().await;
+}
+
+#[tokio::test]
 async fn a_copy_does_not_run_without_its_founding_file_either() {
     let mut original = bound(1).await;
     let copy = Cluster::unformatted(1, &[]);

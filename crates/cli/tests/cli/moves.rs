@@ -13,6 +13,8 @@ use crate::recover::copy_directory;
 
 const PAY: &str = "pay --from 1 --to 2 --amount 1";
 const COPY: &str = "at other addresses, so this may be a copy";
+/// Why the second of two sites does not serve. It may see the first one's uploads before its record.
+const SECOND: [&str; 2] = [COPY, "entries that the disks lack"];
 
 fn url(store: &TempDir) -> String {
     format!("file://{}", store.path().display())
@@ -72,10 +74,10 @@ fn copy_of(cluster: &Cluster, store: &TempDir) -> Cluster {
     copy
 }
 
-/// Waits until the cluster serves or says `why` it does not, and returns whether it serves.
-async fn serves(cluster: &Cluster, why: &str) -> bool {
+/// Waits until the cluster serves or gives one of `reasons` not to, and returns whether it serves.
+async fn serves(cluster: &Cluster, reasons: &[&str]) -> bool {
     eventually(async || match cluster.replica(0).status().await {
-        Ok(status) if status.trouble.contains(why) => Ok(false),
+        Ok(status) if reasons.iter().any(|it| status.trouble.contains(it)) => Ok(false),
         _ if cluster.run("account show 1 --deadline 1s").code == Some(0) => Ok(true),
         other => Err(format!("{other:?}")),
     })
@@ -83,7 +85,7 @@ async fn serves(cluster: &Cluster, why: &str) -> bool {
 }
 
 async fn assert_refuses(cluster: &Cluster) {
-    assert!(!serves(cluster, COPY).await, "a copy serves");
+    assert!(!serves(cluster, &[COPY]).await, "a copy serves");
     assert_ne!(cluster.run(&format!("{PAY} --deadline 1s")).code, Some(0));
 }
 
@@ -204,7 +206,10 @@ async fn of_two_sites_that_start_from_one_plan_only_one_serves() {
 
     sites.iter_mut().for_each(|it| _ = it.start([0]));
 
-    assert_ne!(serves(&sites[0], COPY).await, serves(&sites[1], COPY).await);
+    assert_ne!(
+        serves(&sites[0], &SECOND).await,
+        serves(&sites[1], &SECOND).await
+    );
 }
 
 #[tokio::test]
@@ -228,10 +233,13 @@ async fn an_empty_store_lets_only_one_site_start_from_a_plan() {
     fs::write(store.path().join(".incoming"), "").unwrap();
     let mut sites = [(); 2].map(|()| copy_of(&recovered, &store));
     for site in &mut sites {
-        assert!(!serves(site.start([0]), "the whole cluster has started").await);
+        assert!(!serves(site.start([0]), &["the whole cluster has started"]).await);
     }
 
     fs::remove_file(store.path().join(".incoming")).unwrap();
 
-    assert_ne!(serves(&sites[0], COPY).await, serves(&sites[1], COPY).await);
+    assert_ne!(
+        serves(&sites[0], &SECOND).await,
+        serves(&sites[1], &SECOND).await
+    );
 }

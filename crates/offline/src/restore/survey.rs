@@ -181,6 +181,11 @@ impl Survey {
         self.evidence.current.founding()
     }
 
+    /// The machine that the disk's superblock has for a member. A saved survey knows of none.
+    pub fn machine_of(&self, member: mendlog_base::MemberId) -> Option<mendlog_base::MachineId> {
+        self.evidence.current.machines()?.get(member)
+    }
+
     /// The incarnation that the disk last ran in, and any that has begun to take it over since.
     pub(super) fn incarnations(&self) -> io::Result<Vec<u64>> {
         let own = self.evidence.metadata.founding().map(|it| it.incarnation);
