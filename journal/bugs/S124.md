@@ -13,8 +13,8 @@
 That left ledgers from before level 6, and plans with no archive, since nothing in their sources shows that the replicas will have founding files. So any plan whose first start needs no anchor now marks a directory that it cannot bind, with an empty table of machines.
 A replica with a founding file stops on that mark, and `recover` on its own machine binds the directory. Two copies then take two plans with no store in common, which is in [the fault model](../fault-model.md). So are replicas with no founding file and no store in common.
 
-The first version marked every such directory. That stopped the documented recovery of a cluster with no archive whose disks are all mounted on one machine, as two outside scripts showed.
-A disk that is recovered in place now keeps the machine that the old table gives it: `disks_that_are_recovered_together_with_no_archive_keep_their_machines`.
+The first version marked every such directory. That stopped the documented recovery of a cluster with no archive whose disks are all mounted on one machine, as two outside scripts showed, and a restore with no archive onto the same machines, as four tests that had not been run showed.
+Such a directory now keeps the machine that the old table gives it: `disks_that_are_recovered_together_with_no_archive_keep_their_machines`.
 
 Naming the machines in a new flag would have saved the second plan, but needs a command that prints a machine's ID, and only clusters that run with `--allow-no-archive` would use either.
 

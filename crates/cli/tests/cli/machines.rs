@@ -126,7 +126,8 @@ async fn disks_that_are_recovered_together_with_no_archive_keep_their_machines()
     for member in 0..3 {
         assert_stops(&copy, member).await;
     }
-    cluster.start(0..3).settle().await;
+    cluster.start(0..3).run("open").assert_ok();
+    cluster.settle().await;
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use std::time::UNIX_EPOCH;
 
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_offline::restore::{
-    Destination, History, Installed, Plan, RestoreError, Settings, Target,
+    Destination, History, Installed, Installer, Plan, RestoreError, Settings, Survey, Target,
 };
 
 use mendlog_server::FileDisk;
@@ -189,6 +189,18 @@ pub fn run(args: Args) -> Result {
 
     let installer = machine.as_ref().map(|it| it.installer(plan.founding));
     let installer = installer.transpose()?;
+    // With no archive, one run fills every directory. Each stays bound to the machine that its member had.
+    let salvaged = sources
+        .disks
+        .iter()
+        .filter(|_| !plan.has_archive && plan.can_start_unseen());
+    let surveys = Vec::from_iter(salvaged.filter_map(|it| Survey::take(it.clone(), None).ok()));
+    let former = |replica| {
+        Some(Installer {
+            id: surveys.iter().find_map(|it| it.machine_of(replica))?,
+            has_had_a_disk: false,
+        })
+    };
     let mut destinations = Vec::new();
     for (path, &replica) in args.data.iter().zip(&replicas) {
         let disk = FileDisk::open(path).map_err(|error| data::unusable(path, error))?;
@@ -196,9 +208,10 @@ pub fn run(args: Args) -> Result {
             disk: Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY)),
             replica,
             seed: rand::random(),
-            machine: installer,
+            machine: installer.or_else(|| former(replica)),
         });
     }
+    drop(surveys);
     // The plan stays in a directory for good. Do not answer a new disaster with the last restore.
     if planning.confirm.is_none() && plan.has_run_on(&destinations).map_err(explain)? {
         return Err(not_empty(

@@ -1,0 +1,40 @@
+# Copies and second ledgers: what the second round found
+
+This follows [the first tests of level 6](2027-01-10-first-tests-of-level-6.md) and [the review of changed tests](2027-01-10-review-of-changed-tests.md). The machine had a load of 50 to 350 on 32 cores throughout, so nothing here is a timing.
+
+## Seeds
+
+| Seed | Replicas | Cause |
+|---|--:|---|
+| 1492492220000035, 1492492220000067, 3080814880000112 | 6 | [S143](../bugs/S143.md): `verify` called a torn superblock damaged |
+| 3532480449000018, 1492492220000092, 1000000062000044 | 1, 6, 6 | [S144](../bugs/S144.md): the simulated operator overlooked a garbled anchor record |
+| 3080814880000065, 1000000062001043 | 6, 3 | [S145](../bugs/S145.md): a drop was offered that could not help |
+| 1000000013111336 | 1 | [S141](../bugs/S141.md): a copy just after the raise |
+| 1000000013101042 | 1 | A write beside a lost entry got `UNAVAILABLE` and not `DATA_LOSS`. See below |
+| 4171888806000044 | 6 | **Not replayed.** It passes on 90efc7df, and the commit on which it failed was not recorded. Its symptom is S143's |
+| 1000000013111192, 1000000013111458, 1000000013111576 | 1 | **Not replayed,** for the same reason. A lone replica's start that waits for good is S144's symptom. A wait loses nothing |
+
+Record the commit with each seed. Four of the six that were listed could not be replayed for the lack of it.
+
+**1000000013101042.** After a restart with a recent entry lost, look-ups wait for that entry, and end with `UNAVAILABLE`. That is deliberate for retries. The simulator's probe was a new request, but its client had been evicted from a table of three,
+so only a look-up could have shown that. The guarantees now say so. The check accepts that one reason, only after a start and with such a table, and still wants the status to name the loss. That is a loosening.
+
+## The size of the code
+
+Lines outside tests, in the files that decide who may serve, keep the anchors, and fence or seal for a plan. Fencing's older defences against a copy's disk are counted on both sides.
+
+| Commit | Lines |
+|---|--:|
+| 24aac7d3 | 6,735 |
+| 90efc7df | 8,434 |
+| f9247e61 | 8,655 |
+
+**The aim of ending smaller is not met.** A search for public items that only tests use found one dead function, which is gone. The rest of the old mechanism still runs:
+
+| Still needed | Lines | For |
+|---|--:|---|
+| `environment.rs`, `lineage.rs`, `callers.rs` | 592 | Peers of 0.5.0, and clusters with no founding files |
+| `succession.rs`, and the `started` and `superseded` objects | over 200 | Plans of 0.5.0, and ledgers at level 5 |
+| `start_check.rs`, `comparison.rs`, `revocations.rs` | 958 | The anchors hold no head, so a start still compares the stores with its log |
+
+The homes, waivers and notes that went were about 1,500 lines. The anchors are 1,600, and machines and seals another 1,400. The design's estimate of 1,400 new lines was for plain appends, with no change of the set, and with no support for level 5 or for `--insecure`.
