@@ -19,6 +19,32 @@ Record the commit with each seed. Four of the six that were listed could not be 
 **1000000013101042.** After a restart with a recent entry lost, look-ups wait for that entry, and end with `UNAVAILABLE`. That is deliberate for retries. The simulator's probe was a new request, but its client had been evicted from a table of three,
 so only a look-up could have shown that. The guarantees now say so. The check accepts that one reason, only after a start and with such a table, and still wants the status to name the loss. That is a loosening.
 
+## The start that waited as the raise began
+
+This is from reading, and has not been reproduced. At level 5 a cold start needs a record that lists a majority of its machines, and a replica of 0.5.0 never says which it is. The primary brings the record up to date once a second.
+After a very fast upgrade it may still list three or fewer. The start then waits, by design, and says to go back to 0.5.0.
+
+The raise should wait for that record, but it trusts the verdict of the last review, which is up to a second old and may be "ready" for a record of three. So a disk can come to need level 6 while the record is short.
+If the power fails before the raise is in a log that the next view keeps, the start waits, and that disk refuses 0.5.0. Nothing is lost, and `recover` ends it.
+[A patch](2027-01-10-copies-finished.patch) makes the verdict need a majority in the record. **It has been neither built nor tested.**
+
+## The upgrade, and the outside scripts
+
+`upgrade.sh` ran three times against 24aac7d3 with no TLS and no archive, and **has still never passed whole.** Two runs reached the checker, at 1,000 and 2,000 transfers a second. All 13 of its verdicts held in both, and the old binary refused the raised directory.
+`mendlog bench` timed out in both, and in one the longest pause was 954 ms, at a load of 479. In the third the load ended before the upgrade did. `bench` timed out in the same way with 0.5.0 alone, so starvation is the likely cause, but that is not shown.
+The lab's runs with power cuts were not made, nor was its new check of the restore's fence run. No planted bug was run.
+
+Of the outside scripts for copies, stores and old disks, about 115, all but two pass on f9247e61 or on its successor. Seventeen needed a change first, which nobody else has checked. Controls were run for only two.
+
+| Change | Why |
+|---|---|
+| `anchor drop` or a plan, in place of `waive-store` and `accept-move` | Those commands are gone |
+| The copy is made before the log records a store, and without TLS | No other copy will run |
+| The script passes if the copy stops, the file system is refused, or a new store takes no upload | The hazard can no longer be set up |
+| The operator reconciles after `open` | The restore's fence refuses a random ID |
+
+One script, about a waived store at a new URL, is retired, since no sole store can be waived. One about `--history all` is still stopped by the fence, and has not passed.
+
 ## The size of the code
 
 Lines outside tests, in the files that decide who may serve, keep the anchors, and fence or seal for a plan. Fencing's older defences against a copy's disk are counted on both sides.
