@@ -32,7 +32,9 @@ If the power fails before the raise is in a log that the next view keeps, the st
 
 `upgrade.sh` ran three times against 24aac7d3 with no TLS and no archive, and **has still never passed whole.** Two runs reached the checker, at 1,000 and 2,000 transfers a second. All 13 of its verdicts held in both, and the old binary refused the raised directory.
 `mendlog bench` timed out in both, and in one the longest pause was 954 ms, at a load of 479. In the third the load ended before the upgrade did. `bench` timed out in the same way with 0.5.0 alone, so starvation is the likely cause, but that is not shown.
-The lab's runs with power cuts were not made, nor was its new check of the restore's fence run. No planted bug was run.
+
+The lab ran twice on f9247e61, with TLS and two stores, at 300 transfers a second. Every verdict held with `CUTS=1` against 24aac7d3, through six power cuts before, during and after the raise. So it did through a restore, with the new verdict *fenced*.
+The changes to the programs in `traffic/` were not run, and nor was any planted bug.
 
 Of the outside scripts for copies, stores and old disks, about 115, all but two pass on f9247e61 or on its successor. Seventeen needed a change first, which nobody else has checked. Controls were run for only two.
 
