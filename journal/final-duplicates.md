@@ -59,7 +59,17 @@ An independent test by a model found three faults within half an hour, and the n
 `check/finality.rs` takes every refusal in the log, and every repeat that a client was told. It checks that no later entry paid the same transfer, and also asks the model whether the transfer would be refused however far the window moved.
 The second part is what finds the bug, since a random run seldom repeats a transfer in the short time between its owner's leaving and its own date's. The model has no shared IDs, so only scripted tests cover the operator's legs.
 
+Two seeds with six replicas failed this check before the fix of the far-ahead version 7 ID. In 2362051265000174 the entry is such an ID.
+**2237339210000043 was not diagnosed.** It failed at the same line, but the build that replays it is lost, and it passes on later builds, whose histories differ.
+
+## Planted bugs
+
+Of 29 planted bugs about IDs, repeats and the fence, 27 were run. Two of those were missed, both about the raise to level 5: their test runs at level 6, on disks that were raised beforehand.
+They now name tests that make the raise. `restore-an-undated-id-passes-the-fence` and `client-an-unexplained-repeat-is-a-conflict` were not run.
+
 ## What is left
+
+`import` leaves a line with `named_by_date` to the ledger. So within the window it reports as paid a line that repeats a payment under a later date, where it refuses any other such line.
 
 The test of whether a request's undated IDs fit still counts its repeats. It is made before any ID is claimed, since a refused transfer must claim none, and the ledger and the index must agree on it. The refusal is not final, and the new transfers pass by themselves.
 

@@ -253,6 +253,18 @@ fn taken_by_operator(path: &[Level]) -> Outcome {
     }
 }
 
+#[test]
+fn a_dated_random_id_in_the_window_at_the_raise_to_level_5_is_kept_for_good() {
+    let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+    let undated = transfer(1, 1, 2);
+    let paid = dated_now(archived, undated);
+    assert_eq!(archived.outcome(1, 1, paid), Accepted);
+    raise(archived, &[Level::EVIDENCE]);
+    archived.forget();
+
+    assert_eq!(pay(archived, Caller::Operator, undated), DuplicateId);
+}
+
 /// Bug U27.
 #[test]
 fn the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near() {

@@ -238,8 +238,12 @@ impl Comparison<'_> {
     /// month's file is given this month's name, and would be reported as paid.
     fn redated(&self, uses: &Uses) -> Vec<(u64, Fault)> {
         let fault = |(index, transfer): (usize, &Transfer)| {
-            // Such an ID is free for another date after the window, so only the ledger can refuse the line for good.
-            uses.transfer(transfer.id).filter(|it| !it.named_by_date)?;
+            // An ID that was named by its date is free after the window, so the ledger must refuse the line for good.
+            // A payment still stops a line that is not so named, since every run searches all history for that line.
+            let stops_line = uses.is_accepted(transfer.id) && !transfer.named_by_date;
+            if uses.transfer(transfer.id)?.named_by_date && !stops_line {
+                return None;
+            }
             let first = uses.of(transfer.id)?.date;
             let date = transfer.created_at?;
             let must_match = self.derived[index].is_some() && self.has_own_date[index];
