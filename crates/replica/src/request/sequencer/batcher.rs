@@ -32,6 +32,9 @@ pub(super) struct Batcher {
     /// Whether the replication window is the bottleneck: a request has found no room in it, and no
     /// room has been freed since.
     is_saturated: bool,
+    /// Until when batches are spaced as for a full window. Each applied batch frees a little room, and
+    /// sealing at once into that would spend a slow disk's time on padding and on short writes.
+    backlogged_until: Instant,
     /// Whether the replication window is closed to new requests until it is empty. This is set when
     /// a batch stays unapplied for longer than the call timeout.
     is_draining: bool,
@@ -170,10 +173,14 @@ impl Batcher {
         };
         let is_blocked = next.is_some_and(|next| !next.has_room);
         self.is_saturated |= is_blocked;
+        if is_blocked {
+            self.backlogged_until = cx.now + cx.tuning.gossip_period();
+        }
+        let is_backlogged = self.is_saturated || cx.now < self.backlogged_until;
         // When judging whether a batch would be full, count only the requests that have room in the
         // window. Otherwise a long queue would always seem to make a full batch, and a tiny batch
         // would be sealed whenever a little room was freed.
-        let room = if self.is_saturated {
+        let room = if is_backlogged {
             0
         } else {
             limits.all.saturating_sub(self.window.in_flight())
@@ -194,7 +201,7 @@ impl Batcher {
                 &cx.tuning,
                 primary.disk,
                 fitting,
-                self.is_saturated,
+                is_backlogged,
                 round_trip,
             ))
     }
