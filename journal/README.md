@@ -65,6 +65,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | The main job at full size after each big change, beside the limits |
 | [the-log-goes-first.md](the-log-goes-first.md) | Fewer bytes for each entry, and maintenance that is paced by deadlines and yields within a bound |
+| [the-drivers-turns.md](the-drivers-turns.md) | The driver's cost is for each message and each turn; fewer forwards, and what is left |
 | [pacing-the-chores.md](pacing-the-chores.md) | The tail at a million a second was bursts of flushes, compactions and checkpoints |
 | [short-of-cores.md](short-of-cores.md) | Why the rate collapsed on a busy host, and where an entry's processor time goes |
 | [the-slowest-hundredth.md](the-slowest-hundredth.md) | The target's floor of two round trips, and what its slowest requests wait for beyond that |

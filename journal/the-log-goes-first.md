@@ -65,3 +65,50 @@ Fresh pages cost 3 ns a byte there, which would be 250 ns an entry. And where th
 
 Snapshots cost about 14 bytes an entry, reads included, at 1.7 million entries apart, and a prototype measured 5 at 6 million. A restart replays up to an interval and two thirds, at 0.4 s a million, after a load of 1 to 2 s at 40 million accounts.
 So 4 s allows an interval of 3 million, and 2.4 million, rounded up to whole segments, keeps within that. A strained disk can add three segments. The interval is part of the format, so it changes only at level 6.
+
+## Where the bytes are now
+
+These are bytes for each entry. The first column is `target` on 24aac7d3. The second is a quick profile on a shared machine: one replica at 700,000 a second for 40 s, with UETRs, three quarters holds, 10 million accounts and ext4 with a journal.
+It has compact entries and key tables too, and no duplicates or look-ups, so the columns show what became of each part and are not a like-for-like comparison.
+
+| | Before | Now |
+|---|--:|--:|
+| The log, with end marks and padding | 62 | 50.4 |
+| Zeros | 24 | 0.3 |
+| Superblocks and records | 7 | 4.2, with no side records |
+| Segment indexes | 17 | 6.6 |
+| Key tables or runs, and one tier of merges | 46 | 24.4 |
+| Snapshots | 8 | 7.1 |
+| The file system's journal | It had none | 8 |
+| Read by merges and snapshots | 22 | 5.2 |
+| Other reads | 45 | 0.5 |
+| **All** | **231** | **107** |
+
+The full production benchmark at 05f6fd60 wrote 105 and read 8, or 23 on the replica whose [uploads lagged](archive-upload.md#a-log-that-outruns-its-puts). **So the goal of 110 is just missed there,** and a volume that may write only 100 MB/s was saturated, with a worst p99 of 430 to 510 ms.
+The changes on this page were not timed one by one, because the host took up to three quarters of the cores from every run. Prototypes of them had been, on a device of 185 MB/s for each replica where the worst p99 was 5.2 to 5.8 s:
+single blocks gave 0.2 s, yielding 0.46, checkpoints 6 million apart 1.8, and no zeros with the wider gap 3.7.
+
+Two more savings were tried, and not kept:
+
+- **Merging fewer old patches in each snapshot.** I expected a ratio of 1 in place of 2 to save 5 bytes. But the budget counts the patches that a merge reads, so at 1 merging never catches up, and the plan's test found tables of eight times the state.
+  A ratio of 1.5 would save 3 bytes, for a third more patches to load and half as much disk again (calculated).
+- **`fallocate` ahead of large appends.** On ext4 with a journal, a flushed append of 240 KiB cost 12 KiB of journal in place of 24, which is 2 bytes an entry. It would put megabytes of unwritten space after the log's end, which a start searches, and was left for when that can be tested under power cuts.
+
+## Peers that catch up
+
+A returning replica asks for 200 bytes for each entry committed, and its peers read them six requests of 1 or 2 MiB at a time. Look-ups, which applying waits for, queued behind those. Such reads now take turns whenever payments are being committed, and a strained disk serves one at a time.
+That is reasoned. It was not timed with a site returning to limited disks.
+
+## A full window that kept opening
+
+With shorter entries, the simulator's `twice_the_peak_throughput…` kept 88% of its peak where it needs 90. Appends took 92% of the disk's time, with 79 batches and 32 appends a second. Each applied batch ended the window's saturation, so the next was sealed at once into the little room freed.
+
+| Change | Batches a second | Kept |
+|---|--:|--:|
+| None | 79 | 88% |
+| A window a quarter larger | 91 | 88%, and small banks' p99 broke its limit in another seed |
+| Requests of 2,000 wait too while the window is full | 82 | 87% |
+| **The window counts as full for 100 ms after it last was** | 61 | 92% |
+| That, and a whole append's time between batches | 48 | 91% |
+
+I first suspected the test's estimate of bytes, which still assumes long entries. Counting real blocks gave the same 88%.

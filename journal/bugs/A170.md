@@ -26,7 +26,7 @@ These scenarios' disks take 0.4 to 1.2 ms to write one block. Seeds 6, 35 and 44
 
 **Fix.** Records no longer take a turn, and nor do superblocks on a disk that is short of bandwidth. [side-records.md](../side-records.md) has the design and the figures. No limit was changed.
 The p99 at half the peak now passes. Under overload, small banks' p99 was then still 66 ms against 61 in seed 0, and 126 against 120 in seed 7.
-Both passed once [the log went first on the disk](../the-log-goes-first.md), with the same limits. Which of its changes did that was not traced.
+Both passed once [the log went first on the disk](../the-log-goes-first.md), with the same limits. Which of its changes did that was not traced, and the whole of `make flow-control` has not been run since.
 
 **A first attempt.** Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
 
