@@ -23,8 +23,8 @@ At its quietest the new build took 376 ns to resolve, 296 to apply and 93 for ch
 
 Every run gave the same answers and expiries in both builds. At level 5 the state hash and the last checkpoint were the same too.
 
-**Packing got slower where very many accounts change.** Writing a part's patch reads the balances out of order. [A patch](the-centre-of-the-pipeline.patch) prefetches them, and took packing in full batches from 103 to 40 ns,
-with the same checkpoint. It came too late for the tests, and was not timed on the load with no skew.
+**Packing got slower where very many accounts change.** Writing a part's patch reads the balances out of order. Prefetching them took packing in full batches from 103 to 40 ns,
+with the same checkpoint. That was not timed on the load with no skew.
 
 ## Each change
 

@@ -1,12 +1,16 @@
 //! A patch of balances: a count, and then each account's place in its part and its balances.
 
 use mendlog_base::hash_table::Slot;
+use mendlog_base::memory::prefetch;
 use mendlog_base::varint;
 
 use super::super::records::{put_balances, take_balances};
 use crate::accounts::Balances;
 use crate::codec::take_u32;
 use crate::{BadSnapshot, PackedLink};
+
+/// How many balances are prefetched at once, as a merged patch is written.
+const FETCHED_TOGETHER: usize = 32;
 
 /// Appends a patch of `count` accounts, which must come in order of place.
 #[inline]
@@ -109,9 +113,20 @@ impl BalanceMerger {
                 word &= word - 1;
             }
         }
-        let last = |&place: &Slot| (place, self.given[self.latest[place as usize] as usize]);
+        let latest = |place: Slot| &self.given[self.latest[place as usize] as usize];
+        let last = |(nth, &place): (usize, &Slot)| {
+            if nth % FETCHED_TOGETHER == 0 {
+                let later = places.iter().skip(nth + FETCHED_TOGETHER);
+                (later.take(FETCHED_TOGETHER)).for_each(|&it| prefetch(latest(it)));
+            }
+            (place, *latest(place))
+        };
         let mut patch = Vec::with_capacity(bytes);
-        put_patch(&mut patch, places.len(), places.iter().map(last));
+        put_patch(
+            &mut patch,
+            places.len(),
+            places.iter().enumerate().map(last),
+        );
         patch
     }
 }
