@@ -715,7 +715,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S103](S103.md) | A retry with a rounded date is told that it was paid, and later that it never ran | fixed |
 | [S104](S104.md) | Two slow clocks date a restore's fence too early | fixed |
 | [S105](S105.md) | One slow clock fences new payments after a restore | fixed |
-| [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | fixed |
+| [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | fixed in part |
 | [S61](S61.md) | A duplicate under a later date is paid once its owner is forgotten | fixed |
 | [S62](S62.md) | At level 5, a library's approval pays a forgotten ID again | fixed |
 | [S101](S101.md) | A date that is too old makes a new date a duplicate, which is paid later | fixed |
