@@ -60,7 +60,7 @@ replica_events! {
     Steady => "TimeoutRestored", "The stalls have stopped, and the timeout is back to normal";
     DiskFull => "DiskFull", "Free space is below the reserve";
     DiskHasRoom => "DiskHasRoom", "Free space is above the reserve again";
-    DiskStrained => "DiskStrained", "Appends to the log are slow, so background work yields the disk";
+    DiskStrained => "DiskStrained", "Appends to the log are slow, so background work yields the disk (at the debug level)";
     Founded => "Founded", "Newly formatted replicas have agreed on the identity of a new ledger";
     Joined => "Joined", "This empty replica has joined an existing ledger, and will rebuild from its peers";
     FormattedTooLate => "FormattedTooLate", "The disk was formatted after the ledger began, so it counts as empty";

@@ -38,6 +38,7 @@ impl EventLog {
         let event = event_names::name_of(replica_event);
         match replica_event {
             Event::Checkpointed(_)
+            | Event::DiskStrained(_)
             | Event::ReceiptKeyLoaded(_)
             | Event::EpochUploaded { .. }
             | Event::EpochReadBack { .. } => {
