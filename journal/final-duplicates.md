@@ -69,6 +69,8 @@ They now name tests that make the raise. `restore-an-undated-id-passes-the-fence
 
 ## What is left
 
+A second independent test found two answers that still let a sender pay twice: [S220](bugs/S220.md) and [S222](bugs/S222.md). Both are open.
+
 `import` leaves a line with `named_by_date` to the ledger. So within the window it reports as paid a line that repeats a payment under a later date, where it refuses any other such line.
 
 The test of whether a request's undated IDs fit still counts its repeats. It is made before any ID is claimed, since a refused transfer must claim none, and the ledger and the index must agree on it. The refusal is not final, and the new transfers pass by themselves.

@@ -838,3 +838,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S200](S200.md) | The commands report as final a refusal that the ledger would later pay | fixed |
 | [S201](S201.md) | The operator is told of a conflict, and the bank's copy is then paid | fixed |
 | [S202](S202.md) | A duplicate that is not final stays unknown for ever | fixed |
+| [S220](S220.md) | The operator's repeat of a payment that its bank made is told that it never ran | open |
+| [S221](S221.md) | A forgotten version 7 ID that had two uses is paid again | open |
+| [S222](S222.md) | The operator's duplicate from an account that is not open yet is paid by that account's bank | open |

@@ -16,7 +16,7 @@
 | A new kind of entry that lists the IDs | A format, a leaf and four verifiers, for what an ordinary refusal already does |
 | Have the primary make the pass | It would have to send as the operator, and every new primary would have to know that it was done |
 
-**What is left.** A raise through the API makes no pass. `mendlog open` makes it only after opening, and exits with 0 if it fails. And the operator has one key for each ID, so if two senders used the same such ID, only the first is protected (S221).
+**What is left.** A raise through the API makes no pass. `mendlog open` makes it only after opening, and exits with 0 if it fails. And the operator has one key for each ID, so if two senders used the same such ID, only the first is protected ([S221](S221.md)).
 
 **Test.** `the_ids_that_were_forgotten_before_their_own_dates_are_in_use_again`, on a ledger that a release wrote at level 3, and `an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_been_logged_as_too_old`.
 The old expected failure asked the ledger to refuse the ID with no pass, which nothing can do: its bytes are those of a new payment.

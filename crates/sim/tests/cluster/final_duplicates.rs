@@ -315,3 +315,52 @@ fn a_leg_that_the_operators_own_use_of_its_id_refuses_is_not_paid_by_the_bank() 
     assert_eq!(late, [TooOld, DuplicateId, TooOld]);
     assert_eq!(cluster.balance(2), 0);
 }
+
+#[test]
+#[should_panic(expected = "the bank's copy was paid after a final answer")]
+fn known_bug_s222_the_operators_duplicate_from_an_unopened_account_is_not_paid_by_its_bank() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let other = Account {
+        bank: BankId(2),
+        ..account(9)
+    };
+    cluster.commit_all([Operation::Account(other)]);
+    let first = with_new_id(&mut cluster, transfer(9, 1, 5));
+    assert_eq!(send(&mut cluster, Sender::Operator, &[first]), [Accepted]);
+    let leg = Transfer {
+        debit: account(42).id,
+        credit: account(2).id,
+        ..first
+    };
+    let told = first_use(&mut cluster, Sender::Operator, leg);
+
+    cluster.commit_all([Operation::Account(account(42))]);
+    let copy = send(&mut cluster, Sender::Bank, &[leg]);
+    assert!(
+        told == FirstUse::Provisional || copy != [Accepted],
+        "the bank's copy was paid after a final answer: {told:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the operator is told that a payment never ran")]
+fn known_bug_s220_the_operators_repeat_finds_the_banks_payment_behind_a_second_use() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let payment = with_new_id(&mut cluster, transfer(1, 2, 5));
+    assert_eq!(send(&mut cluster, Sender::Bank, &[payment]), [Accepted]);
+    let paid = FirstUse::Same(cluster.world.truth.commit_position(), Accepted);
+    forget(&mut cluster);
+    let slip = Transfer {
+        created_at: payment.created_at.map(|it| it + seconds(86_400)),
+        ..payment
+    };
+    assert_eq!(send(&mut cluster, Sender::Operator, &[slip]), [TooOld]);
+
+    let told = first_use(&mut cluster, Sender::Operator, payment);
+    assert!(
+        !matches!(told, FirstUse::NeverRan(_)),
+        "the operator is told that a payment never ran"
+    );
+    assert_eq!(told, paid);
+    assert_eq!(first_use(&mut cluster, Sender::Bank, payment), paid);
+}

@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_base::{Level, Timestamp, View};
 use mendlog_ledger::Outcome::{self, *};
 use mendlog_ledger::{
-    BankId, Caller, ClientId, Control, Limit, Operation, Request, RequestId, SetLimit, Transfer,
-    TransferId, TransferKind,
+    Author, BankId, Caller, CertificateSerial, ClientId, Control, Limit, Name, Operation, Request,
+    RequestId, SetLimit, Step, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{FirstOutcomes, FirstUse, Found, Query, RequestResult, Stage, seal};
 
@@ -28,13 +28,22 @@ fn send_after(
     caller: Caller,
     operations: &[Operation],
 ) -> Vec<Outcome> {
-    let rig = &mut archived.rig;
+    let request = next_request(archived, caller, operations);
+    run(archived, pause, request)
+}
+
+fn next_request(archived: &Archived, caller: Caller, operations: &[Operation]) -> Request {
     let id = RequestId {
         caller,
         client: ClientId(77),
-        number: rig.head().position.0,
+        number: archived.rig.head().position.0,
     };
-    let requests = [Request::new(id, operations).unwrap()];
+    Request::new(id, operations).unwrap()
+}
+
+fn run(archived: &mut Archived, pause: Duration, request: Request) -> Vec<Outcome> {
+    let rig = &mut archived.rig;
+    let requests = [request];
     let time = rig.head().time + pause;
     let batch = seal(
         rig.store.ledger(),
@@ -209,6 +218,39 @@ fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_be
             }
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the second use of the ID was paid again")]
+fn known_bug_s221_neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too_old()
+ {
+    let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
+    let id = dated_ahead(archived, Duration::from_secs(1200));
+    let legs = [(PAYER, transfer(id, 1, 2)), (PAYEE, transfer(id, 2, 1))];
+    let too_old = legs.map(|(bank, leg)| {
+        let first = next_request(archived, bank, &[Operation::Transfer(leg)]);
+        assert_eq!(archived.send(&first).unwrap(), [Accepted]);
+        Operation::Transfer(dated_now(archived, leg))
+    });
+    archived.forget();
+    raise(archived, &[Level::EVIDENCE]);
+    let author = Author {
+        certificate: CertificateSerial([1; 20]),
+        name: Name::new(b"alice"),
+        step: Step::Alone,
+    };
+    let pass = next_request(archived, Caller::Operator, &too_old).with_author(author);
+    let outcomes = run(archived, Duration::from_millis(1), pass.unwrap());
+    assert_eq!(outcomes[0], TooOld);
+    let to_level_6 = Operation::Control(Control::RaiseLevel(Level::V6));
+    send(archived, Caller::Operator, &[to_level_6]);
+
+    let again = legs.map(|(bank, leg)| pay(archived, bank, leg));
+    assert_eq!(again[0], DuplicateId);
+    assert_ne!(
+        again[1], Accepted,
+        "the second use of the ID was paid again"
+    );
 }
 
 /// The raises that take a ledger from below level 5 to a level at which it serves.
