@@ -841,3 +841,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S220](S220.md) | The operator's repeat of a payment that its bank made is told that it never ran | open |
 | [S221](S221.md) | A forgotten version 7 ID that had two uses is paid again | open |
 | [S222](S222.md) | The operator's duplicate from an account that is not open yet is paid by that account's bank | open |
+| [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |

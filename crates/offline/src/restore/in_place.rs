@@ -1,7 +1,7 @@
 //! Carries out a plan on the old cluster's own disks.
 //!
 //! 1. Check that the disk is as it was surveyed, and write the plan to it.
-//! 2. Set aside every block beyond its commit point that is not kept.
+//! 2. Set aside every block that is not kept, and that will be overwritten.
 //! 3. Write a superblock of the new incarnation, which says that the disk lacks the end of the log.
 //! 4. On a *holder*, write the rest of the kept log and the `Restored` entry, and then a superblock
 //!    that covers them. Any other disk catches up once the replicas run.
@@ -17,7 +17,7 @@ use mendlog_datadir::superblock::{Gap, State, Superblock, read_own_superblock};
 use mendlog_datadir::{Founding, Membership, RecordedLevels};
 use mendlog_ledger::Control;
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
-use mendlog_store::{BLOCK_SIZE, Block, Disk, LogBlock, Store};
+use mendlog_store::{Address, BLOCK_SIZE, Block, Disk, LogBlock, Store};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::choice::Chosen;
@@ -218,7 +218,7 @@ impl Plan {
         let source = self.source(&sources)?;
         let mut state = self.state_before_the_tail(&step, &now.current.state, is_late);
         if !is_member {
-            self.set_aside(&source, member, &now)?;
+            self.set_aside(&source, member, &now, step.is_holder)?;
         }
         // An earlier run may have written too few copies of the superblock for a replica to trust it.
         let is_holder = step.is_holder && !is_late;
@@ -287,12 +287,13 @@ impl Plan {
     }
 
     /// Copies to the marker's file each block beyond the disk's commit point that is damaged, or is not
-    /// known to be kept. The new cluster will overwrite them.
+    /// known to be kept. The new cluster will overwrite them. A holder's stale blocks are copied too.
     fn set_aside(
         &self,
         source: &Source,
         member: &Member,
         now: &Evidence,
+        is_holder: bool,
     ) -> Result<(), RestoreError> {
         let mut dropped: BTreeSet<_> = now
             .links
@@ -319,6 +320,9 @@ impl Plan {
             let block: LogBlock = source.last_block(blocks, hash)?.ok_or_else(vanished)?;
             copies.push(block.block().bytes().to_vec());
         }
+        if is_holder {
+            copies.extend(self.stale_blocks(member, now));
+        }
         let file = self.marker_file();
         let marker =
             Marker::read(&*member.disk, file)?.ok_or(RestoreError::Changed(now.replica))?;
@@ -330,6 +334,22 @@ impl Plan {
             true => Ok(member.disk.flush(file)?),
             false => Ok(write_padded(&*member.disk, file, end, &copies.concat())?),
         }
+    }
+
+    /// The blocks below a holder's commit point that the report gives up. A lost write leaves such a
+    /// block of an earlier view in the place of a committed one, and mending history replaces it.
+    fn stale_blocks(&self, member: &Member, now: &Evidence) -> Vec<Vec<u8>> {
+        let name = disk_name(now.replica, &self.cluster);
+        let committed = now.metadata.commit().blocks;
+        let losses = self.report().losses.iter();
+        losses
+            .filter(|loss| loss.source == name && loss.entries.is_some())
+            .flat_map(|loss| loss.blocks.start..loss.blocks.end.min(committed))
+            .filter_map(|index| {
+                let (file, place) = self.cluster.geometry.place(Address::Log(index));
+                Some(member.disk.read(file, place, 1).ok()?.to_vec())
+            })
+            .collect()
     }
 
     /// The state of a member whose log ends at its own commit point.

@@ -56,6 +56,10 @@ pub fn read(directory: &Directory, index: u64) -> io::Result<Option<Bytes>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
+    // The file is nearly always empty, and dropping its cache is slow on a busy machine.
+    if file.metadata()?.len() <= index * BLOCK {
+        return Ok(None);
+    }
     // Read from the device. After a failed flush the page cache may hold a block that the device
     // lacks, and a restarted replica would vouch for it without writing it again.
     fadvise(&file, 0, None, Advice::DontNeed).ok();
