@@ -12,6 +12,24 @@ About 30 kinds of copy formed no second ledger. Once, a cluster was stopped just
 
 It confirmed by runs that K19 and K110 have no fix, and by reasoning that W89 has none. It showed that K41 could be fixed, and is harmless. Without TLS, K110 is a choice of default and not an impossibility.
 
+## The second, on 8d4ed8f1 to 784f65cc
+
+It found [S220](../bugs/S220.md), [S221](../bugs/S221.md) and [S222](../bugs/S222.md), which are open. S200 to S202 held. It found no lost payment, and no fault in the new formats.
+
+| Test | Result |
+|---|---|
+| 12,500 generated histories of one ID | Only S220 and S222 |
+| Eight runs with extreme values, distant sites, broken links, S3, damage, wipes, the upgrade, restores and recoveries | No wrong repeat, look-up, statement, receipt or live feed. Only the last compared the log field by field, and two never reached their restore |
+| 11,000 odd protobuf messages, beside 0.5.0 and the library's decoder | They differed only in fields that 0.5.0 lacks |
+| Holes in the archive while puts overlapped | One was filled, and one restore stopped at its hole and said so |
+| 40 lagging feeds, with pauses and kills | Passed |
+| The audit's `scenario all`, `faults` and `payments`, on a debug build of 784f65cc | Passed |
+
+Nothing after 784f65cc was tested independently, and nor was the Java client. The benchmark's `surroundings` exited once, for a reason that was not found.
+
+**The operator's legs have now had six bugs:** S102, S110, S201, S220, S221 and S222. Each fix taught one more path that the operator's IDs and a bank's are two overlapping sets, and the simulator's model has no shared IDs.
+The next change should give a payment one owner whoever sends it, and put that in the model, instead of mending these three.
+
 ## Seeds that are undiagnosed
 
 Each counts as a possible loss until it is. Most were run on a developer's branch, whose commit was not kept.

@@ -1099,7 +1099,8 @@ fn history_is_found_under_an_ancestor_that_has_lost_its_origin() {
         .stop(ALL);
     recover_and_run(&mut cluster, 1);
     let origin = cluster.bucket(0).keys("incarnations/").remove(0);
-    assert_eq!(cluster.bucket(0).remove(&origin).len(), 2);
+    // The key is a prefix of the note that it is superseded, and of the six addresses.
+    assert_eq!(cluster.bucket(0).remove(&origin).len(), 8);
 
     cluster.start(ALL).assert_holds(paid[0]);
 }
