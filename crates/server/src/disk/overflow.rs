@@ -56,14 +56,13 @@ pub fn read(directory: &Directory, index: u64) -> io::Result<Option<Bytes>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
-    // The file is nearly always empty, and dropping its cache is slow on a busy machine.
-    if file.metadata()?.len() <= index * BLOCK {
-        return Ok(None);
-    }
     // Read from the device. After a failed flush the page cache may hold a block that the device
     // lacks, and a restarted replica would vouch for it without writing it again.
-    fadvise(&file, 0, None, Advice::DontNeed).ok();
-    fadvise(&file, 0, None, Advice::Random).ok();
+    // That is slow on a busy machine, and needless past the end of the file, which is usually empty.
+    if file.metadata()?.len() > index * BLOCK {
+        fadvise(&file, 0, None, Advice::DontNeed).ok();
+        fadvise(&file, 0, None, Advice::Random).ok();
+    }
     let mut bytes = Vec::with_capacity(BLOCK_SIZE);
     file.seek(SeekFrom::Start(index * BLOCK))?;
     if file.take(BLOCK).read_to_end(&mut bytes)? == 0 {
