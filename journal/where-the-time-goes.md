@@ -70,3 +70,78 @@ These are the times from a batch's arrival at a replica, in the second run on vo
 
 **Here the replicas waited for their disks.** Each wrote 105 bytes an entry against a limit of 100, and read 8. The uploader read 23, since it had fallen behind the log's cache.
 An append took 2.4 ms, and 66 at p99, when the throttle had run out for its period. All four were equally slow, so there is no machine to work around, and the next step is fewer bytes.
+
+## At 784f65cc
+
+The job ran three times for its full 140 s, with the data in memory, and three times for 20 s on volumes that write 100 MB a second and read 25.
+24aac7d3's runs of this job, above, were made earlier the same day, and not alternately with these.
+
+| Load | Run | Answered a second | p50, ms | Worst p99 | Worst second | Longest pause | µs an entry | Disk bytes an entry | Feeds' lag, p99 | Archive's lag | Cores taken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 140 s, in memory | 1 | 999,087 | 61 | 142 | 226 | 27 | 16.41 | 0 | 118 ms | 0.6 s | 0.2 |
+| | 2 | 998,115 | 61 | 98 | 153 | 32 | 15.86 | 0 | 110 ms | 0.5 s | 0.5 |
+| | 3 | 1,000,076 | 61 | 124 | 180 | 28 | 16.04 | 0 | 113 ms | 0.6 s | 0.2 |
+| 20 s, on volumes | 1 | 993,598 | 67 | 179 | 206 | 59 | 15.33 | 109 | Not recorded | Not recorded | Not recorded |
+| | 2 | 999,177 | 69 | 178 | 202 | 56 | 15.02 | 108 | Not recorded | Not recorded | Not recorded |
+| | 3 | 997,429 | 69 | 221 | 319 | 64 | 15.42 | 108 | Not recorded | Not recorded | Not recorded |
+
+All six runs were checked. No request went unanswered, and no answer was wrong. The worst p99 was under 100 ms in only one of them.
+
+| | Limit | Measured | Times the limit |
+|---|---|---|---|
+| A hold's wait | 41 ms | 61 ms, the p50 of the whole load in memory | 1.5 |
+| Processor time for an entry | 4.6 µs | 15.9 to 16.4 µs in memory | 3.4 to 3.6 |
+| Disk traffic for an entry | About 62 bytes | 108 to 109 bytes on volumes | 1.7 to 1.8 |
+| The archive's lag | 0.3 s | 0.5 to 0.6 s | 1.7 to 2 |
+
+These are the stages of the runs in memory. "Half" is the second lowest of the four replicas' figures, and "the last" is the highest, taken separately for p50 and p99.
+
+| ms, as p50 / p99 | Half, run 1 | Run 2 | Run 3 | The last, run 1 | Run 2 | Run 3 | Which was last |
+|---|---|---|---|---|---|---|---|
+| Flushed | 0.6 / 5.3 | 0.5 / 3.3 | 0.5 / 3.3 | 1.6 / 8.3 | 1.6 / 5.9 | 1.6 / 6.4 | The primary |
+| Acknowledged | 1.1 / 6.1 | 1.0 / 4.2 | 1.0 / 4.3 | 2.3 / 9.6 | 2.2 / 7.9 | 2.2 / 9.0 | The primary |
+| Commit recorded | 2.6 / 10.9 | 2.5 / 8.7 | 2.5 / 9.1 | 27.7 / 47.3 | 27.5 / 46.8 | 27.6 / 46.9 | The primary, just after its site's backup at p50 |
+| Known to be committed | 27.1 / 40.5 | 27.1 / 32.4 | 27.1 / 36.9 | 28.1 / 47.8 | 27.9 / 47.5 | 27.9 / 47.6 | The primary |
+| Applied | 27.6 / 47.1 | 27.4 / 46.2 | 27.5 / 46.7 | 30.9 / 48.5 | 30.8 / 48.3 | 30.7 / 48.5 | The primary |
+| The whole call | 72.9 / 99.5 | 73.0 / 99.5 | 73.0 / 99.5 | 74.9 / 99.5 | 75.0 / 99.5 | 75.0 / 99.5 | The distant site, at p50 |
+
+The whole call's p99 reads 99.5 ms on every replica in every run, so it does not tell them apart.
+
+**The primary was last at every stage of a batch.** Its append took 1.5 ms at p50, against 0.5 to 0.6 on the backups, and it had the most to compute.
+The largest gap is at recording the commit, where both replicas in its site were about 25 ms behind the distant two. They wait a round trip of 20 ms for the other site's acks.
+
+| ns an entry, in runs 1; 2; 3 | Primary | The three backups |
+|---|---|---|
+| Computing | 3,654; 3,671; 3,721 | 3,048 to 3,102; 3,061 to 3,081; 3,102 to 3,143 |
+| In the kernel | 928; 789; 785 | 855 to 875; 717 to 739; 705 to 737 |
+| Waiting for a core | 1,097; 944; 998 | 1,125 to 1,310; 1,001 to 1,149; 1,046 to 1,216 |
+
+**In memory, the replicas were mostly computing.** Of the time that their threads ran or waited to run, 58 to 68% was computing, 14 to 17% was in the kernel, and 17 to 25% was waiting for a core.
+These runs moved no bytes to or from a disk. The time spent waiting for the disk on volumes was not recorded.
+
+| ns an entry, in run 3, the median by processor time | Primary | Distant backup |
+|---|--:|--:|
+| Background work | 918 | 921 |
+| The driver | 856 | 483 |
+| Banks' sockets | 775 | 658 |
+| Resolving | 671 | 683 |
+| Applying | 404 | 405 |
+| Sending to other replicas | 340 | 119 |
+| Durable writes | 100 | 101 |
+| Reads | 96 | 97 |
+
+The audit's `target` ran on the machine's real disk, and its `bulk` ran in memory. For these two, the builds did run alternately.
+
+| Load | Build | Result | Rate a second | p99, ms (the worst window's for `target`) | Longest pause, ms |
+|---|---|---|---|---|---|
+| `target` | 24aac7d3 | Missed three times | Not below 840,000; 744,705; 726,461 | 145; 8,638; 9,961 | Not recorded |
+| `target` | 784f65cc | Missed three times | 771,831; 823,677; 801,940 | 6,226; 3,375; 5,308 | Not recorded |
+| `bulk` | 24aac7d3 | Passed three times | 1,955,467; 2,229,600; 2,187,200 | 127; 98; 105 | 192; 52; 73 |
+| `bulk` | 784f65cc | Passed three times | 2,596,800; 2,596,000; 2,506,400 | 88; 87; 92 | 61; 74; 57 |
+
+`bulk`'s median rate rose by 19%, and the two builds' ranges do not overlap. `target` asks for 840,000 a second and a p99 of 100 ms.
+Its best run by far was the old build's first, which was also the first run on that disk, so these runs show no gain there. They do not show why it missed.
+
+**Disk bytes stand in the way next.** On volumes each replica wrote 102 to 105 bytes an entry and read 6. At a million entries a second, that is more than the 100 MB that a volume allows.
+The worst p99 there was 178 to 221 ms, against 98 to 142 in memory, and runs of 20 s do not show that the rate would last.
+After that comes the primary's driver. Its thread was 84 to 86% busy, against 48 to 52% on the backups, and no other thread shown was over 43%.

@@ -278,7 +278,7 @@ class Scenario:
         self.do_kill(client, "all")
         old = self._cluster
         flags: list[object] = ["--to-position", position, "--salvage", *old.directories()]
-        self._use(Cluster(tls=True, replicas=len(old.addresses), restore=flags))
+        self._use(Cluster(tls=True, replicas=len(old.addresses), restore=flags, machines_of=old))
 
 
 def moved_money(entry: dict[str, Any]) -> bool:

@@ -41,14 +41,18 @@ class Cluster:
         replicas: int = REPLICAS,
         short_window: bool = False,
         level: int | None = None,
+        machines_of: "Cluster | None" = None,
     ) -> None:
         """Founds a cluster, or makes one with `mendlog restore` and these flags.
+
+        With `machines_of`, the replicas run on that stopped cluster's machines, and so use its founding files.
 
         With `short_window`, it has an archive, and an ID window of two seconds. With `level`, it offers no higher one.
         """
         self._scratch = tempfile.TemporaryDirectory()
         self.home = Path(self._scratch.name)
         self._has_tls = tls
+        self.founding_files: Path = machines_of.founding_files if machines_of else self.home / "certs"
         addresses = free_addresses(2 * replicas)
         self.addresses, peers = addresses[:replicas], ",".join(addresses[replicas:])
         if tls:
@@ -68,6 +72,8 @@ class Cluster:
             if short_window:
                 (self.home / "archive").mkdir(exist_ok=True)
                 member.append(f"--archive=file://{self.home}/archive")
+            if machines_of is not None:
+                member.append(f"--founding-file={machines_of.founding_files}/replica-{replica}.founding")
             if level is not None:
                 member.append(f"--max-level={level}")
             own = self.tls(f"replica-{replica}")
