@@ -1,4 +1,4 @@
-# After a change to the API, run `buf generate` here.
+# After a change to the API, run `make go-api`.
 version: v2
 inputs:
   - directory: ../../proto

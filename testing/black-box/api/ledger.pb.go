@@ -531,10 +531,15 @@ const (
 	// and `first_outcome` says whether that one moved money.
 	RepeatKind_REPEAT_KIND_CONFLICT RepeatKind = 2
 	// Nothing has ever run under this ID, and it is too old to run. Send the transfer under a new ID and date.
+	// With `named_by_date`, history is searched only from an hour before that date.
 	RepeatKind_REPEAT_KIND_NEVER_RAN RepeatKind = 3
 	// It cannot be known now, as when the archive is slow. Keep the ID, and send the transfer again. The same
 	// replica goes on with its search from where it stopped.
 	RepeatKind_REPEAT_KIND_UNKNOWN RepeatKind = 4
+	// From level 6. The transfer has not been paid, and its ID is in use, but only for the ID window. So keep the ID. From
+	// CheckTransfers: send the transfer, whose answer will be final. From a write: the sender has no room for one more
+	// undated ID, so treat it as OUTCOME_TOO_MANY_UNDATED_IDS, and send it in a new request once there is.
+	RepeatKind_REPEAT_KIND_PROVISIONAL RepeatKind = 5
 )
 
 // Enum value maps for RepeatKind.
@@ -545,6 +550,7 @@ var (
 		2: "REPEAT_KIND_CONFLICT",
 		3: "REPEAT_KIND_NEVER_RAN",
 		4: "REPEAT_KIND_UNKNOWN",
+		5: "REPEAT_KIND_PROVISIONAL",
 	}
 	RepeatKind_value = map[string]int32{
 		"REPEAT_KIND_UNSPECIFIED": 0,
@@ -552,6 +558,7 @@ var (
 		"REPEAT_KIND_CONFLICT":    2,
 		"REPEAT_KIND_NEVER_RAN":   3,
 		"REPEAT_KIND_UNKNOWN":     4,
+		"REPEAT_KIND_PROVISIONAL": 5,
 	}
 )
 
@@ -898,6 +905,7 @@ type Transfer struct {
 	// From level 6. Says that `id` and `created_at` together name the payment, as a UETR and the original date of its
 	// message do. That pair is paid at most once, however late: after the ID window it gets OUTCOME_TOO_OLD, with or
 	// without this field. The ID alone is a duplicate only within the window, and is then free for another date, or none.
+	// But a transfer that was a duplicate stays one. If it lacks this field, it counts as an undated ID.
 	// The transfer counts toward no limit of undated IDs. Take the date from the message, and never from a clock.
 	NamedByDate bool `protobuf:"varint,13,opt,name=named_by_date,json=namedByDate,proto3" json:"named_by_date,omitempty"`
 	// From level 4, makes a hold *firm*: the payee's bank decides it, by a hard deadline. It needs `created_at`.
@@ -915,7 +923,12 @@ type Transfer struct {
 	// From level 4, and only on an immediate transfer. Marks money that is settled outside the cycles, such as an opening
 	// balance or a top-up. It changes the two balances, but no bank's Totals, so no cap or SetReceiving refuses it and
 	// it frees no cap. It cannot be returned. From a bank it gets OUTCOME_NOT_PERMITTED.
-	Funding       bool `protobuf:"varint,18,opt,name=funding,proto3" json:"funding,omitempty"`
+	Funding bool `protobuf:"varint,18,opt,name=funding,proto3" json:"funding,omitempty"`
+	// From release 0.6. `id` and `hold_id` as the UUID's 16 bytes, in the order of its text. Either form names the same ID,
+	// so a retry may use the other. If both are set, they must agree. An older replica refuses a request with these fields.
+	// Responses have them, in place of the text, only for ReadLogRequest's `compact`.
+	BinaryId      []byte `protobuf:"bytes,170,opt,name=binary_id,json=binaryId,proto3" json:"binary_id,omitempty"`
+	BinaryHoldId  []byte `protobuf:"bytes,171,opt,name=binary_hold_id,json=binaryHoldId,proto3" json:"binary_hold_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1080,20 @@ func (x *Transfer) GetFunding() bool {
 		return x.Funding
 	}
 	return false
+}
+
+func (x *Transfer) GetBinaryId() []byte {
+	if x != nil {
+		return x.BinaryId
+	}
+	return nil
+}
+
+func (x *Transfer) GetBinaryHoldId() []byte {
+	if x != nil {
+		return x.BinaryHoldId
+	}
+	return nil
 }
 
 // The payment that a return pays back: an accepted immediate transfer or post.
@@ -3531,10 +3558,13 @@ type CreateTransfersRequest struct {
 	// The request then fails with FAILED_PRECONDITION, and uses no ID, unless this names the new incarnation. Set it only
 	// once you have checked that the transfer was never refused, and never from the error alone. Any other value fails too.
 	// It is not needed if the date in a version 7 ID, or `created_at` with `named_by_date`, is after the ledger was
-	// opened and not ahead of its clock. For other IDs, see LIMIT_RECONCILED. It is not part of the request's contents.
-	Incarnation   *uint64 `protobuf:"varint,5,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// opened and not ahead of its clock. For other IDs, see LIMIT_RECONCILED. Nor is it needed to repeat
+	// a transfer of your own that the restore kept, with its first `created_at`. It is not part of the request's contents.
+	Incarnation *uint64 `protobuf:"varint,5,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// `client_id` as 16 bytes. See Transfer's `binary_id`.
+	BinaryClientId []byte `protobuf:"bytes,15,opt,name=binary_client_id,json=binaryClientId,proto3" json:"binary_client_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateTransfersRequest) Reset() {
@@ -3600,6 +3630,13 @@ func (x *CreateTransfersRequest) GetIncarnation() uint64 {
 		return *x.Incarnation
 	}
 	return 0
+}
+
+func (x *CreateTransfersRequest) GetBinaryClientId() []byte {
+	if x != nil {
+		return x.BinaryClientId
+	}
+	return nil
 }
 
 type ApplyControlsRequest struct {
@@ -4010,11 +4047,14 @@ type WriteResponse struct {
 	// The outcome of each item of the request, in order.
 	Outcomes []Outcome `protobuf:"varint,4,rep,packed,name=outcomes,proto3,enum=mendlog.v1.Outcome" json:"outcomes,omitempty"`
 	// One for each transfer whose outcome is OUTCOME_DUPLICATE_ID or OUTCOME_TOO_OLD, in order. Release 0.5 sends none,
-	// so treat a missing one as REPEAT_KIND_UNKNOWN. OUTCOME_ID_UNVERIFIABLE has one too. It describes what the
-	// operator sent for this bank, if anything, and is otherwise REPEAT_KIND_UNKNOWN, which sending it again does not change.
-	Repeats       []*Repeat `protobuf:"bytes,5,rep,name=repeats,proto3" json:"repeats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// so treat a missing one as REPEAT_KIND_UNKNOWN. OUTCOME_ID_UNVERIFIABLE has one too. It names the payment if the
+	// operator has paid the same transfer, and is otherwise REPEAT_KIND_UNKNOWN, which sending it again does not change.
+	// From level 6, a transfer with a repeat of any kind but that and REPEAT_KIND_PROVISIONAL is never paid later.
+	Repeats []*Repeat `protobuf:"bytes,5,rep,name=repeats,proto3" json:"repeats,omitempty"`
+	// Set instead of `client_id` if the request had only this form.
+	BinaryClientId []byte `protobuf:"bytes,15,opt,name=binary_client_id,json=binaryClientId,proto3" json:"binary_client_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -4078,6 +4118,13 @@ func (x *WriteResponse) GetOutcomes() []Outcome {
 func (x *WriteResponse) GetRepeats() []*Repeat {
 	if x != nil {
 		return x.Repeats
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetBinaryClientId() []byte {
+	if x != nil {
+		return x.BinaryClientId
 	}
 	return nil
 }
@@ -4315,6 +4362,12 @@ type Entry struct {
 	// The size of the transfer's attachment, if this answer leaves it out. GetTransfers, GetHolds and GetStatement give
 	// 1 MiB of attachments at most, which is enough for 256 entries. ReadLog and GetReceipt leave none out.
 	OmittedAttachment uint32 `protobuf:"varint,11,opt,name=omitted_attachment,json=omittedAttachment,proto3" json:"omitted_attachment,omitempty"`
+	// The next three are only for ReadLogRequest's `compact`. This stands for `client_id`. If it is empty and
+	// `request_number` is not 0, the client is the last one that an earlier entry of the same message named.
+	BinaryClientId []byte `protobuf:"bytes,12,opt,name=binary_client_id,json=binaryClientId,proto3" json:"binary_client_id,omitempty"`
+	// Each entry but the first of its message has these instead of `position` and `time`. Add them to the entry before.
+	PositionStep uint64 `protobuf:"varint,13,opt,name=position_step,json=positionStep,proto3" json:"position_step,omitempty"`
+	TimeStep     uint64 `protobuf:"varint,14,opt,name=time_step,json=timeStep,proto3" json:"time_step,omitempty"`
 	// On an entry that an operator sent over TLS: the serial number of its certificate, in hex. Below level 4,
 	// only controls have it.
 	CertificateSerial string `protobuf:"bytes,15,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
@@ -4445,6 +4498,27 @@ func (x *Entry) GetSenderBank() uint32 {
 func (x *Entry) GetOmittedAttachment() uint32 {
 	if x != nil {
 		return x.OmittedAttachment
+	}
+	return 0
+}
+
+func (x *Entry) GetBinaryClientId() []byte {
+	if x != nil {
+		return x.BinaryClientId
+	}
+	return nil
+}
+
+func (x *Entry) GetPositionStep() uint64 {
+	if x != nil {
+		return x.PositionStep
+	}
+	return 0
+}
+
+func (x *Entry) GetTimeStep() uint64 {
+	if x != nil {
+		return x.TimeStep
 	}
 	return 0
 }
@@ -4622,7 +4696,11 @@ type GetTransfersRequest struct {
 	Until *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// Also finds undated IDs from before the ID window, whose entries may have to be read from the archive,
 	// and sets `forgotten` in the answer. It cannot be combined with `since` or `until`.
-	IncludeKept   bool `protobuf:"varint,6,opt,name=include_kept,json=includeKept,proto3" json:"include_kept,omitempty"`
+	IncludeKept bool `protobuf:"varint,6,opt,name=include_kept,json=includeKept,proto3" json:"include_kept,omitempty"`
+	// Says that the caller can take several legs of one payment for an ID, and tells them apart by their debit accounts. The
+	// operator's look-up with `own_only` gives each bank's leg that it has repeated. From level 6, without this, such an
+	// answer is FAILED_PRECONDITION instead. Release 0.5 refuses this field, so while it runs, set it only after that error.
+	SeveralLegs   bool `protobuf:"varint,131,opt,name=several_legs,json=severalLegs,proto3" json:"several_legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4695,6 +4773,13 @@ func (x *GetTransfersRequest) GetUntil() uint64 {
 func (x *GetTransfersRequest) GetIncludeKept() bool {
 	if x != nil {
 		return x.IncludeKept
+	}
+	return false
+}
+
+func (x *GetTransfersRequest) GetSeveralLegs() bool {
+	if x != nil {
+		return x.SeveralLegs
 	}
 	return false
 }
@@ -6565,7 +6650,10 @@ type ReadLogRequest struct {
 	Until *uint64 `protobuf:"varint,7,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// If not 0, the stream goes no further than this position, such as a cycle's `last_position`.
 	// Neither this nor `until` can be combined with `follow`.
-	LastPosition  uint64 `protobuf:"varint,8,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	LastPosition uint64 `protobuf:"varint,8,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// From release 0.6. Halves the feed's size: transfers have `binary_id` and `binary_hold_id` instead of text, and
+	// an entry leaves out what follows from earlier ones in its message. See Entry's `binary_client_id` and `position_step`.
+	Compact       bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6654,6 +6742,13 @@ func (x *ReadLogRequest) GetLastPosition() uint64 {
 		return x.LastPosition
 	}
 	return 0
+}
+
+func (x *ReadLogRequest) GetCompact() bool {
+	if x != nil {
+		return x.Compact
+	}
+	return false
 }
 
 type ReadLogResponse struct {
@@ -6776,8 +6871,11 @@ type GetIncarnationResponse struct {
 	// reconcile what you handled after it, and resume from there. It is unset if the ledger does not know the caller's
 	// incarnation: undo nothing yet, but read those entries again, and reconcile from the first that differs.
 	LastKeptPosition *uint64 `protobuf:"varint,3,opt,name=last_kept_position,json=lastKeptPosition,proto3,oneof" json:"last_kept_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When the ledger was opened after the last restore that may have given entries up, in nanoseconds since 1970, or 0.
+	// A transfer from before then meets the fence: see CreateTransfersRequest's `incarnation`.
+	FencedUntil   uint64 `protobuf:"varint,4,opt,name=fenced_until,json=fencedUntil,proto3" json:"fenced_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetIncarnationResponse) Reset() {
@@ -6827,6 +6925,13 @@ func (x *GetIncarnationResponse) GetIncarnation() uint64 {
 func (x *GetIncarnationResponse) GetLastKeptPosition() uint64 {
 	if x != nil && x.LastKeptPosition != nil {
 		return *x.LastKeptPosition
+	}
+	return 0
+}
+
+func (x *GetIncarnationResponse) GetFencedUntil() uint64 {
+	if x != nil {
+		return x.FencedUntil
 	}
 	return 0
 }
@@ -8620,7 +8725,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\x9e\x04\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xe3\x04\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -8643,7 +8748,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"attachment\x12\x1d\n" +
 	"\n" +
 	"id_checked\x18\x10 \x01(\bR\tidChecked\x12\x18\n" +
-	"\afunding\x18\x12 \x01(\bR\afunding\"v\n" +
+	"\afunding\x18\x12 \x01(\bR\afunding\x12\x1c\n" +
+	"\tbinary_id\x18\xaa\x01 \x01(\fR\bbinaryId\x12%\n" +
+	"\x0ebinary_hold_id\x18\xab\x01 \x01(\fR\fbinaryHoldId\"v\n" +
 	"\bOriginal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -8805,13 +8912,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x15CreateAccountsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
-	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\"\xf0\x01\n" +
+	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\"\x9a\x02\n" +
 	"\x16CreateTransfersRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x122\n" +
 	"\ttransfers\x18\x03 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\x12'\n" +
 	"\x0flong_references\x18\x04 \x01(\bR\x0elongReferences\x12%\n" +
-	"\vincarnation\x18\x05 \x01(\x04H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\vincarnation\x18\x05 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12(\n" +
+	"\x10binary_client_id\x18\x0f \x01(\fR\x0ebinaryClientIdB\x0e\n" +
 	"\f_incarnation\"\x8b\x01\n" +
 	"\x14ApplyControlsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
@@ -8840,13 +8948,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x15ListProposalsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
 	"\x11approval_required\x18\x02 \x01(\bR\x10approvalRequired\x122\n" +
-	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\xd9\x01\n" +
+	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\x83\x02\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12/\n" +
 	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\x12,\n" +
-	"\arepeats\x18\x05 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\"\xab\x01\n" +
+	"\arepeats\x18\x05 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12(\n" +
+	"\x10binary_client_id\x18\x0f \x01(\fR\x0ebinaryClientId\"\xab\x01\n" +
 	"\x06Repeat\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.mendlog.v1.RepeatKindR\x04kind\x128\n" +
@@ -8863,7 +8972,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\arepeats\x18\x02 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12\x1e\n" +
 	"\n" +
 	"unsearched\x18\x03 \x01(\x04R\n" +
-	"unsearched\"\xeb\x04\n" +
+	"unsearched\"\xd7\x05\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -8877,7 +8986,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x14.mendlog.v1.TransferH\x00R\x04note\x12\x1f\n" +
 	"\vsender_bank\x18\b \x01(\rR\n" +
 	"senderBank\x12-\n" +
-	"\x12omitted_attachment\x18\v \x01(\rR\x11omittedAttachment\x12-\n" +
+	"\x12omitted_attachment\x18\v \x01(\rR\x11omittedAttachment\x12(\n" +
+	"\x10binary_client_id\x18\f \x01(\fR\x0ebinaryClientId\x12#\n" +
+	"\rposition_step\x18\r \x01(\x04R\fpositionStep\x12\x1b\n" +
+	"\ttime_step\x18\x0e \x01(\x04R\btimeStep\x12-\n" +
 	"\x12certificate_serial\x18\x0f \x01(\tR\x11certificateSerial\x12#\n" +
 	"\roperator_name\x18\x10 \x01(\tR\foperatorName\x12+\n" +
 	"\x11proposal_position\x18\x11 \x01(\x04R\x10proposalPosition\x12\x1f\n" +
@@ -8888,7 +9000,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
 	"\x13GetAccountsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"\xe5\x01\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"\x89\x02\n" +
 	"\x13GetTransfersRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x19\n" +
 	"\bown_only\x18\x02 \x01(\bR\aownOnly\x12$\n" +
@@ -8896,7 +9008,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"senderBank\x88\x01\x01\x12\x19\n" +
 	"\x05since\x18\x04 \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x19\n" +
 	"\x05until\x18\x05 \x01(\x04H\x02R\x05until\x88\x01\x01\x12!\n" +
-	"\finclude_kept\x18\x06 \x01(\bR\vincludeKeptB\x0e\n" +
+	"\finclude_kept\x18\x06 \x01(\bR\vincludeKept\x12\"\n" +
+	"\fseveral_legs\x18\x83\x01 \x01(\bR\vseveralLegsB\x0e\n" +
 	"\f_sender_bankB\b\n" +
 	"\x06_sinceB\b\n" +
 	"\x06_until\"\xde\x01\n" +
@@ -9047,7 +9160,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\rdebit_account\x18\x03 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x04 \x01(\x04R\rcreditAccount\x12\x1c\n" +
 	"\tremaining\x18\x05 \x01(\x04R\tremaining\x12+\n" +
-	"\areturns\x18\x06 \x03(\v2\x11.mendlog.v1.EntryR\areturns\"\x8a\x02\n" +
+	"\areturns\x18\x06 \x03(\v2\x11.mendlog.v1.EntryR\areturns\"\xa4\x02\n" +
 	"\x0eReadLogRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
@@ -9056,7 +9169,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\x05since\x18\x06 \x01(\x04H\x00R\x05since\x88\x01\x01\x12\x19\n" +
 	"\x05until\x18\a \x01(\x04H\x01R\x05until\x88\x01\x01\x12#\n" +
-	"\rlast_position\x18\b \x01(\x04R\flastPositionB\b\n" +
+	"\rlast_position\x18\b \x01(\x04R\flastPosition\x12\x18\n" +
+	"\acompact\x18\t \x01(\bR\acompactB\b\n" +
 	"\x06_sinceB\b\n" +
 	"\x06_until\"\x8b\x01\n" +
 	"\x0fReadLogResponse\x12+\n" +
@@ -9064,11 +9178,12 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x10through_position\x18\x02 \x01(\x04R\x0fthroughPosition\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"9\n" +
 	"\x15GetIncarnationRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xa0\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xc3\x01\n" +
 	"\x16GetIncarnationResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x121\n" +
-	"\x12last_kept_position\x18\x03 \x01(\x04H\x00R\x10lastKeptPosition\x88\x01\x01B\x15\n" +
+	"\x12last_kept_position\x18\x03 \x01(\x04H\x00R\x10lastKeptPosition\x88\x01\x01\x12!\n" +
+	"\ffenced_until\x18\x04 \x01(\x04R\vfencedUntilB\x15\n" +
 	"\x13_last_kept_position\"\xa9\x01\n" +
 	"\x11GetReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
@@ -9286,14 +9401,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x10OUTCOME_PROPOSED\x10(\x12\x1a\n" +
 	"\x16OUTCOME_NEEDS_APPROVAL\x10)\x12\x1d\n" +
 	"\x19OUTCOME_PROPOSAL_NOT_OPEN\x10*\x12\x1c\n" +
-	"\x17OUTCOME_ID_UNVERIFIABLE\x10\x82\x01*\x8d\x01\n" +
+	"\x17OUTCOME_ID_UNVERIFIABLE\x10\x82\x01*\xaa\x01\n" +
 	"\n" +
 	"RepeatKind\x12\x1b\n" +
 	"\x17REPEAT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REPEAT_KIND_SAME\x10\x01\x12\x18\n" +
 	"\x14REPEAT_KIND_CONFLICT\x10\x02\x12\x19\n" +
 	"\x15REPEAT_KIND_NEVER_RAN\x10\x03\x12\x17\n" +
-	"\x13REPEAT_KIND_UNKNOWN\x10\x04*\x82\x01\n" +
+	"\x13REPEAT_KIND_UNKNOWN\x10\x04\x12\x1b\n" +
+	"\x17REPEAT_KIND_PROVISIONAL\x10\x05*\x82\x01\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x15\n" +
