@@ -684,6 +684,26 @@ cases:
       - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP}]
       - {positions: {bank: 1}, expect: {cycle: 2, banks: [{positions: [{sent: 0, held: 30, net_debit_cap: null}]}]}}
 
+  - name: a closed cycle counts against the cap until it is settled
+    steps:
+      - apply_controls:
+          - {kind: set_net_debit_cap, bank: 1, currency: GBP, cap: 100}
+          - {kind: set_limit, limit: unsettled_cycles, value: 1}
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 60}}
+      - apply_controls: [{kind: close_cycle, cycle: 1}, {kind: close_cycle, cycle: 2}]
+        expect: [accepted, too_many_unsettled_cycles]
+      - {as: bank-1, submit: [{debit: 1, credit: 2, amount: 41}], expect: [net_debit_cap_exceeded]}
+      - as: bank-1
+        positions: {}
+        expect: {banks: [{positions: [{sent: 0, unsettled: 60}], debts: [{cycle: 1, currency: GBP}]}]}
+      - apply_controls:
+          - {kind: settle_cycle, cycle: 1, bank: 2}
+          - {kind: settle_cycle, cycle: 1, bank: 1, currency: GBP}
+          - {kind: settle_cycle, cycle: 1}
+        expect: [not_permitted, accepted, not_permitted]
+      - {as: bank-1, positions: {}, expect: {banks: [{positions: [{unsettled: 0}], debts: []}]}}
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 100}}
+
   - name: funding is the operator's, and stays out of positions and caps
     steps:
       - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP, cap: 10}]

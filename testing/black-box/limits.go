@@ -24,6 +24,7 @@ var builtInLimits = map[api.Limit]uint64{
 	api.Limit_LIMIT_RESERVED_UNDATED_IDS:        1_000_000,
 	api.Limit_LIMIT_RECONCILED:                  0,
 	api.Limit_LIMIT_UNVERIFIABLE_IDS:            0,
+	api.Limit_LIMIT_UNSETTLED_CYCLES:            0,
 }
 
 // A LimitName identifies one limit of one bank.

@@ -21,7 +21,7 @@ Json = Any
 RENAMED = {"note": "transfer", "debit_account": "debit", "credit_account": "credit"}
 FLATTENED = {("AccountState", "account"), ("BankPosition", "totals")}
 NULL_IF_ZERO = {"omitted_attachment", "sender_bank", "created_at"}
-DECIMAL_STRINGS = {"sent", "received", "net", "held"}
+DECIMAL_STRINGS = {"sent", "received", "net", "held", "unsettled"}
 
 
 def snake_case(name: str, capitals: bool = False) -> str:
@@ -59,7 +59,7 @@ def fields(message: Any) -> dict[str, Json]:
         if field.enum_type:
             prefix = snake_case(field.enum_type.name, capitals=True) + "_"
             value = field.enum_type.values_by_number[value].name.removeprefix(prefix).lower()
-        converted: Json = int(value) if field.name in DECIMAL_STRINGS else to_json(value)
+        converted: Json = int(value or 0) if field.name in DECIMAL_STRINGS else to_json(value)
         is_flattened = (message.DESCRIPTOR.name, field.name) in FLATTENED
         found.update(converted if is_flattened else {RENAMED.get(field.name, field.name): converted})
     return found

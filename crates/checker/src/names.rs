@@ -123,6 +123,7 @@ impl Names {
             | Control::SetReceiving { .. }
             | Control::SetNetDebitCap { .. }
             | Control::CloseCycle { .. }
+            | Control::SettleCycle(_)
             | Control::RaiseLevel(_)
             | Control::SetAccountRange { .. }
             | Control::AllowDates { .. } => {}

@@ -353,6 +353,11 @@ fn control(with: &Value) -> Control {
             holder: Some(text(&with["holder"]).to_owned()),
             allowed: with["allowed"] == true,
         },
+        "settle_cycle" => Control::SettleCycle {
+            cycle: number(&with["cycle"]),
+            bank,
+            currency: with["currency"].as_str().map(str::to_owned),
+        },
         "close_cycle" => Control::CloseCycle {
             cycle: with["cycle"].as_u64(),
         },

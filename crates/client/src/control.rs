@@ -227,6 +227,16 @@ pub enum Control {
         /// not the open one, the outcome is `NotPermitted`.
         cycle: Option<u64>,
     },
+    /// Records that banks have paid their net debits of a closed cycle, which frees that much of their
+    /// caps. The outcome is `NotPermitted` if it covers no [`Debt`](crate::Debt). It needs level 6.
+    SettleCycle {
+        /// The cycle's number.
+        cycle: u64,
+        /// The bank that has paid, or `None` for every bank.
+        bank: Option<u32>,
+        /// The currency code, or `None` for every currency.
+        currency: Option<String>,
+    },
     /// Moves the ledger to a higher level. This cannot be undone, and afterwards releases that do
     /// not offer the level refuse to start. It must be the only control of its request, and the
     /// request fails unless every replica is reachable and offers the level.

@@ -67,6 +67,8 @@ pub enum Outcome {
     ProposalNotOpen,
     DeadlinePassed,
     PayeeSignedOff,
+    /// The cycle stays open, because [too many](crate::Limit::UnsettledCycles) earlier ones are unsettled.
+    TooManyUnsettledCycles,
     /// A refusal that is newer than this client. Only an [`Entry`] has this outcome.
     Unknown,
 }
@@ -105,6 +107,7 @@ impl fmt::Display for Outcome {
             Self::IdUnverifiable => {
                 "the ID may have been used under older rules, and the ledger cannot check that"
             }
+            Self::TooManyUnsettledCycles => "too many closed cycles are unsettled",
             Self::DeadlinePassed => "the firm hold's deadline has passed",
             Self::PayeeSignedOff => "the payee's bank has signed off",
             Self::Proposed => "proposed",
@@ -146,6 +149,7 @@ impl Outcome {
             api::Outcome::ReleaseInProgress => Self::ReleaseInProgress,
             api::Outcome::TooManyUndatedIds => Self::TooManyUndatedIds,
             api::Outcome::IdUnverifiable => Self::IdUnverifiable,
+            api::Outcome::TooManyUnsettledCycles => Self::TooManyUnsettledCycles,
             api::Outcome::Proposed => Self::Proposed,
             api::Outcome::NeedsApproval => Self::NeedsApproval,
             api::Outcome::ProposalNotOpen => Self::ProposalNotOpen,

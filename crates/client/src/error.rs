@@ -163,6 +163,7 @@ impl Receipt {
             | Outcome::ProposalNotOpen
             | Outcome::DeadlinePassed
             | Outcome::PayeeSignedOff
+            | Outcome::TooManyUnsettledCycles
             | Outcome::Unknown => Err(Error::Refused(self)),
         }
     }

@@ -77,7 +77,7 @@ pub use options::{Options, Tls};
 pub use proposal::{Change, Proposal, Proposals};
 pub use replica::Replica;
 pub use route::Stats;
-pub use settlement::{BankPosition, BankState, Cycle, Positions, Returnable, Totals};
+pub use settlement::{BankPosition, BankState, Cycle, Debt, Positions, Returnable, Totals};
 pub use signed_receipt::{Checkpoint, ReceiptKeys, ReceiptQuery, VerifiedReceipt};
 pub use transfer::{MAX_REQUEST_SIZE, Original, Transfer, TransferKind, new_transfer_id};
 pub use uuid::Uuid;

@@ -35,10 +35,24 @@ pub struct BankPosition {
     /// The sum of the open holds from this bank's accounts to other banks' accounts, in minor
     /// units.
     pub held: u128,
+    /// The sum of the bank's [`Debt`]s in this currency, in minor units.
+    pub unsettled: u128,
     /// The bank's net debit cap, if the operator has set one. A payment or hold is refused if it
-    /// would raise `held - totals.net` above the cap. From level 3, a hold is also refused if it
-    /// would raise `held` alone above the cap.
+    /// would raise `held + unsettled - totals.net` above the cap. From level 3, a hold is also
+    /// refused if it would raise `held + unsettled` alone above the cap.
     pub net_debit_cap: Option<u64>,
+}
+
+/// A bank's net debit in a cycle that is closed, and whose settlement has not been recorded. See
+/// [`Limit::UnsettledCycles`](crate::Limit::UnsettledCycles).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Debt {
+    /// The cycle's number.
+    pub cycle: u64,
+    /// The currency code.
+    pub currency: String,
+    /// What the bank sent in the cycle, less what it received, in minor units.
+    pub amount: u128,
 }
 
 /// A bank's status, and its settlement position in each currency.
@@ -60,6 +74,8 @@ pub struct BankState {
     pub last_account: u64,
     /// The bank's position in each currency in which it has an account or a net debit cap.
     pub positions: Vec<BankPosition>,
+    /// What the bank owes from closed cycles, by cycle and then currency.
+    pub debts: Vec<Debt>,
 }
 
 /// The answer to [`Client::positions`].
@@ -182,16 +198,20 @@ impl Returnable {
 
 impl BankPosition {
     /// How much more the bank may pay to other banks. `None` if it has no cap. A hold must fit in
-    /// this too, and also in the cap less `held`.
+    /// this too, and also in the cap less `held` and `unsettled`.
     pub fn headroom(&self) -> Option<i128> {
         let cap = i128::from(self.net_debit_cap?);
-        Some((cap + self.totals.net - self.held.cast_signed()).max(0))
+        Some((cap + self.totals.net - (self.held + self.unsettled).cast_signed()).max(0))
     }
 
     fn from_wire(wire: &api::BankPositionView) -> Option<Self> {
         Some(Self {
             totals: Totals::from_wire(&wire.totals)?,
             held: wire.held.parse().ok()?,
+            unsettled: match wire.unsettled {
+                "" => 0,
+                sum => sum.parse().ok()?,
+            },
             net_debit_cap: wire.net_debit_cap,
         })
     }
@@ -214,6 +234,13 @@ impl Totals {
 impl BankState {
     fn from_wire(wire: &api::BankStateView) -> Option<Self> {
         let positions = wire.positions.iter().map(BankPosition::from_wire);
+        let debts = wire.debts.iter().map(|debt| {
+            Some(Debt {
+                cycle: debt.cycle,
+                currency: debt.currency.to_owned(),
+                amount: debt.amount.parse().ok()?,
+            })
+        });
         Some(Self {
             bank: wire.bank,
             status: BankStatus::from_wire(wire.status.as_known()?)?,
@@ -223,6 +250,7 @@ impl BankState {
             first_account: wire.first_account,
             last_account: wire.last_account,
             positions: positions.collect::<Option<_>>()?,
+            debts: debts.collect::<Option<_>>()?,
         })
     }
 }

@@ -69,6 +69,7 @@ impl Control {
             Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }
             | Self::SetReceiving { bank: Some(0), .. }
+            | Self::SettleCycle { bank: Some(0), .. }
             | Self::SetBankStatus { bank: 0, .. }
             | Self::SetAccountRange { bank: 0, .. }
             | Self::SetNetDebitCap { bank: 0, .. } => require(false, "a bank's number cannot be 0"),
@@ -96,7 +97,12 @@ impl Control {
                 first <= last && (first != 0 || last == 0),
                 "a range of account numbers must begin at 1 or above, and not after its end",
             ),
-            Self::SetNetDebitCap { currency, .. } => check_currency(currency),
+            Self::SettleCycle { cycle: 0, .. } => require(false, "a cycle's number cannot be 0"),
+            Self::SetNetDebitCap { currency, .. }
+            | Self::SettleCycle {
+                currency: Some(currency),
+                ..
+            } => check_currency(currency),
             Self::SetOverdraftLimit {
                 overdraft_limit, ..
             } => check_overdraft_limit(*overdraft_limit),

@@ -25,8 +25,8 @@ impl Control {
             | Self::SetOverdraftLimit { .. }
             | Self::SetNetDebitCap { .. }
             | Self::SetAccountRange { .. } => true,
-            // A new cycle gives every bank its whole cap again.
-            Self::CloseCycle { .. } => true,
+            // These give banks their caps again.
+            Self::CloseCycle { .. } | Self::SettleCycle(_) => true,
             Self::SetBankStatus { status, .. } => status == BankStatus::Releasing,
             // Otherwise an operator could let a leaver's or a stolen key back in, and use it.
             Self::SetAccess { is_allowed, .. } => is_allowed,

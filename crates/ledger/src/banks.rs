@@ -4,19 +4,23 @@
 //!
 //! Every account's record has the slot of its bank's position, so a payment updates two positions
 //! without a search. Closing a cycle copies every position's totals into a [`Cycle`] and resets the
-//! totals. The ledger keeps nothing of a closed cycle: the state machine stores it with the log's
-//! history.
+//! totals. The ledger keeps only a closed cycle's [debts](Debt): the state machine stores the
+//! cycle with the log's history.
 //!
 //! Slots are assigned in order of first use, which a snapshot does not preserve. So no result may
 //! depend on a slot's number.
+
+mod debts;
 
 use std::collections::BTreeMap;
 
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slot};
 use mendlog_base::{Position, Timestamp, varint};
 
+pub use self::debts::Debt;
+use self::debts::Debts;
 use crate::codec::{take_array, take_u32};
-use crate::{AccountRange, BankId, BankStatus, Currency};
+use crate::{AccountRange, BankId, BankStatus, Currency, Settlement};
 
 /// An upper bound on any sum of amounts, since a log has fewer than 2^47 entries and each amount is
 /// less than 2^63. Decoding rejects larger sums, so that later arithmetic cannot overflow.
@@ -68,10 +72,8 @@ impl Totals {
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         varint::put(out, self.bank.0.into());
         out.extend_from_slice(&self.currency.0);
-        for sum in [self.sent, self.received] {
-            varint::put(out, sum as u64);
-            varint::put(out, (sum >> 64) as u64);
-        }
+        put_sum(out, self.sent);
+        put_sum(out, self.received);
         varint::put(out, self.sent_count);
         varint::put(out, self.received_count);
     }
@@ -88,6 +90,13 @@ impl Totals {
     }
 }
 
+/// Appends a sum of amounts, as two varints.
+fn put_sum(out: &mut Vec<u8>, sum: u128) {
+    varint::put(out, sum as u64);
+    varint::put(out, (sum >> 64) as u64);
+}
+
+/// Decodes what [`put_sum`] wrote. Returns `None` unless it is below [`MAX_SUM`].
 fn take_sum(bytes: &mut &[u8]) -> Option<u128> {
     let low = u128::from(varint::take(bytes)?);
     let high = u128::from(varint::take(bytes)?);
@@ -107,33 +116,41 @@ pub struct BankPosition {
     pub totals: Totals,
     /// The total amount of the open holds from this bank's accounts to other banks' accounts.
     pub held: u128,
+    /// The sum of the bank's [`Debt`]s.
+    pub unsettled: u128,
     /// The bank's net debit cap, if it has one. A payment or hold is refused if it would make
-    /// `totals.sent - totals.received + held` exceed the cap. From level 3, a hold is also refused
-    /// if it would make `held` alone exceed the cap.
+    /// `totals.sent - totals.received + held + unsettled` exceed the cap. From level 3, a hold is
+    /// also refused if it would make `held + unsettled` alone exceed the cap.
     pub cap: Option<u64>,
 }
 
 impl BankPosition {
     /// How much more the bank may pay to other banks, if it has a cap.
     pub fn headroom(&self) -> Option<i128> {
-        Some((i128::from(self.cap?) + self.totals.net() - self.held.cast_signed()).max(0))
+        Some((i128::from(self.cap?) + self.totals.net() - self.committed().cast_signed()).max(0))
+    }
+
+    /// The part of the cap that stays in use when the cycle closes, whatever the bank has received.
+    #[inline]
+    fn committed(&self) -> u128 {
+        self.held + self.unsettled
     }
 
     /// Whether a further payment or hold of `amount` would make the bank exceed its net debit cap.
     #[inline]
     pub(crate) fn would_pass_cap(&self, amount: u64) -> bool {
         self.cap.is_some_and(|cap| {
-            let net_debit = self.held.cast_signed() - self.totals.net();
+            let net_debit = self.committed().cast_signed() - self.totals.net();
             net_debit + i128::from(amount) > i128::from(cap)
         })
     }
 
     /// Whether a further hold of `amount` would make the bank exceed its net debit cap in the next
-    /// cycle, which begins with the bank's open holds and with nothing received.
+    /// cycle, which begins with the bank's open holds and debts, and with nothing received.
     #[inline]
     pub(crate) fn would_pass_next_cap(&self, amount: u64) -> bool {
         self.cap
-            .is_some_and(|cap| self.held + u128::from(amount) > u128::from(cap))
+            .is_some_and(|cap| self.committed() + u128::from(amount) > u128::from(cap))
     }
 }
 
@@ -163,6 +180,8 @@ pub struct BankState {
     /// One settlement position for each currency in which the bank has an account or a net debit
     /// cap, sorted by currency.
     pub positions: Vec<BankPosition>,
+    /// What the bank owes from closed cycles, sorted by cycle and then currency.
+    pub debts: Vec<Debt>,
 }
 
 /// Where a settlement cycle begins.
@@ -282,6 +301,7 @@ pub(crate) struct Banks {
     /// range of account numbers is omitted.
     pub standings: BTreeMap<BankId, Standing>,
     pub cycle: CycleStart,
+    pub debts: Debts,
     /// Closed settlement cycles that the state machine has not yet collected for storage.
     pub closed: Vec<Cycle>,
 }
@@ -296,6 +316,7 @@ impl Banks {
             ordered: BTreeMap::new(),
             standings: BTreeMap::new(),
             cycle: CycleStart::FIRST,
+            debts: Debts::default(),
             closed: Vec::new(),
         }
     }
@@ -325,6 +346,7 @@ impl Banks {
             position: BankPosition {
                 totals: Totals::zero(bank, currency),
                 held: 0,
+                unsettled: 0,
                 cap: None,
             },
             is_suspended: self.standing(bank).status != BankStatus::Active,
@@ -387,6 +409,7 @@ impl Banks {
             account_range: standing.account_range,
             receiving: standing.receiving,
             positions: positions.collect(),
+            debts: self.debts.of(bank),
         }
     }
 
@@ -436,14 +459,38 @@ impl Banks {
         payee.totals.received_count -= count;
     }
 
-    /// Closes the open cycle at the entry with this position and time, and begins the next.
-    pub fn close_cycle(&mut self, last: Position, closed_at: Timestamp) {
+    /// Counts a debt against its bank's cap.
+    pub fn add_debt(&mut self, debt: Debt) {
+        self.position_mut(debt.bank, debt.currency).unsettled += debt.amount;
+        self.debts.add(debt);
+    }
+
+    /// Frees the cap that the debts of `settlement` use. Returns whether there were any.
+    pub fn settle(&mut self, settlement: Settlement) -> bool {
+        let settled = self.debts.settle(settlement);
+        for debt in &settled {
+            self.position_mut(debt.bank, debt.currency).unsettled -= debt.amount;
+        }
+        !settled.is_empty()
+    }
+
+    /// Closes the open cycle at the entry with this position and time, and begins the next. With
+    /// `keeps_debts`, each net debit goes on counting against its bank's cap.
+    pub fn close_cycle(&mut self, last: Position, closed_at: Timestamp, keeps_debts: bool) {
         let mut totals = Vec::new();
         for (&(bank, currency), &slot) in &self.ordered {
             let open = &mut self.rows[slot as usize].position.totals;
             if !open.is_zero() {
                 totals.push(std::mem::replace(open, Totals::zero(bank, currency)));
             }
+        }
+        for debtor in totals.iter().filter(|it| keeps_debts && it.net() < 0) {
+            self.add_debt(Debt {
+                cycle: self.cycle.number,
+                bank: debtor.bank,
+                currency: debtor.currency,
+                amount: debtor.net().unsigned_abs(),
+            });
         }
         self.closed.push(Cycle {
             start: self.cycle,
@@ -459,6 +506,7 @@ impl Banks {
     }
 }
 
+/// The keys of all of a bank's currencies.
 fn keys_of(bank: BankId) -> std::ops::RangeInclusive<(BankId, Currency)> {
     (bank, Currency([0; 3]))..=(bank, Currency([u8::MAX; 3]))
 }

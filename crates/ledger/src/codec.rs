@@ -14,7 +14,7 @@ use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 use crate::{
     Account, AccountId, AccountRange, BankId, BankStatus, CertificateSerial, Control, Currency,
     CursorLimits, GaveUp, Horizon, IdWindow, Limit, Operation, Original, Reason, Reference,
-    Restored, SetLimit, Subject, Transfer, TransferId, TransferKind,
+    Restored, SetLimit, Settlement, Subject, Transfer, TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -75,6 +75,7 @@ const MACHINES: u8 = 80;
 const SET_ACCESS: u8 = 40;
 const REQUIRE_APPROVAL: u8 = 41;
 const WITHDRAW_PROPOSAL: u8 = 42;
+const SETTLE_CYCLE: u8 = 116;
 
 /// A step in the life of a hold whose result depends on its entry's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -248,6 +249,13 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, CLOSE_CYCLE]);
                 varint::put(out, *cycle);
             }
+            Self::Control(Control::SettleCycle(settlement)) => {
+                out.extend_from_slice(&[CONTROL, SETTLE_CYCLE]);
+                varint::put(out, settlement.cycle);
+                put_optional(out, settlement.bank.map(|bank| bank.0.into()));
+                out.push(settlement.currency.is_some().into());
+                out.extend(settlement.currency.iter().flat_map(|it| it.0));
+            }
             Self::Control(Control::SetAccountRange { bank, range }) => {
                 out.extend_from_slice(&[CONTROL, SET_ACCOUNT_RANGE]);
                 varint::put(out, bank.0.into());
@@ -306,7 +314,7 @@ impl Operation {
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES | SET_RECEIVING, ..] => false,
             [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
             [CONTROL, MEMBERS..=MEMBER_KEY, ..] => false,
-            [CONTROL, GAVE_UP, ..] => false,
+            [CONTROL, GAVE_UP | SETTLE_CYCLE, ..] => false,
             [CONTROL, SET_ACCESS..=WITHDRAW_PROPOSAL, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
@@ -398,6 +406,17 @@ impl Control {
             CLOSE_CYCLE => Some(Self::CloseCycle {
                 cycle: varint::take(bytes)?,
             }),
+            SETTLE_CYCLE => Some(Self::SettleCycle(Settlement {
+                cycle: varint::take(bytes)?,
+                bank: match take_flag(bytes)? {
+                    true => Some(BankId(take_u32(bytes)?)),
+                    false => None,
+                },
+                currency: match take_flag(bytes)? {
+                    true => Some(Currency(take_array(bytes)?)),
+                    false => None,
+                },
+            })),
             SET_ACCOUNT_RANGE => Some(Self::SetAccountRange {
                 bank: BankId(take_u32(bytes)?),
                 range: AccountRange::from_ends(varint::take(bytes)?, varint::take(bytes)?),

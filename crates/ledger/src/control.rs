@@ -147,6 +147,9 @@ pub enum Control {
         /// The cycle that the operator means to close, or 0 for whichever is open.
         cycle: u64,
     },
+    /// Records that banks have paid what they owed from a closed cycle, which frees that much of
+    /// their caps. It is refused if it covers no [`Debt`](crate::Debt).
+    SettleCycle(Settlement),
     /// Moves the ledger to a higher level, whose rules apply from the next batch on. It has no
     /// effect if the ledger is already at that level or above. This control must be the only item
     /// of its request, and the primary logs it only if every replica offers the level.
@@ -175,7 +178,7 @@ impl Control {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
             Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::FINALITY,
             Self::GaveUp(_) => Level::FINALITY,
-            Self::Machines(_) => Level::V6,
+            Self::Machines(_) | Self::SettleCycle(_) => Level::V6,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit >= Limit::TotalUndatedIds => Level::V6,
@@ -235,6 +238,7 @@ impl Control {
             | Self::SetReceiving { .. }
             | Self::SetNetDebitCap { .. }
             | Self::CloseCycle { .. }
+            | Self::SettleCycle(_)
             | Self::RaiseLevel(_)
             | Self::SetAccountRange { .. }
             | Self::AllowDates { .. } => None,
@@ -273,6 +277,17 @@ impl StoreSet {
         }
         true
     }
+}
+
+/// Which [debts](crate::Debt) the operator records as settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settlement {
+    /// The cycle's number. Never 0.
+    pub cycle: u64,
+    /// The bank that has paid, or `None` for every bank.
+    pub bank: Option<BankId>,
+    /// The currency, or `None` for every currency.
+    pub currency: Option<Currency>,
 }
 
 /// The account numbers that the operator has set aside for one bank.

@@ -55,12 +55,12 @@ pub use account_index::AccountIndex;
 pub use annex::{Annex, MAX_ATTACHMENT};
 pub use approvals::{Approvals, MAX_PROPOSALS, PROPOSAL_LIFE, Proposal};
 pub use author::{Author, Step};
-pub use banks::{BankPosition, BankState, Cycle, CycleStart, Receiving, Totals};
+pub use banks::{BankPosition, BankState, Cycle, CycleStart, Debt, Receiving, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
 pub use codec::{HoldStep, compact};
-pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
+pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored, Settlement};
 pub use denials::{Credentials, Denials, Subject};
 pub use expiry::{ExpiryCursor, QueueId};
 pub use fence::Passage;
@@ -74,7 +74,7 @@ pub use ledger::{
     Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
     UndatedIds, UnusedIds, account_table_page, parts,
 };
-pub use limits::{Limit, Limits, SetLimit};
+pub use limits::{Limit, Limits, MAX_UNSETTLED_CYCLES, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};
 pub use operation::{
     Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,

@@ -12,6 +12,10 @@ use mendlog_base::Level;
 
 use crate::BankId;
 
+/// The highest value of [`Limit::UnsettledCycles`]. Every checkpoint
+/// lists all debts, and this many cycles of 9,000 banks take about 5 MB in each currency.
+pub const MAX_UNSETTLED_CYCLES: u64 = 100;
+
 /// A change to one limit, either for one bank or for the cluster-wide default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SetLimit {
@@ -67,11 +71,14 @@ pub enum Limit {
     /// From level 6, the incarnation with which a sender has reconciled its records, so that its undated
     /// IDs pass [the fence](crate::Passage). The default is the operator's own, and no bank inherits it.
     Reconciled = 140,
+    /// From level 6, how many closed cycles may be unsettled. While it is above 0, a close leaves a
+    /// [`Debt`](crate::Debt) for each net debit. This limit is cluster-wide, and cannot be set for one bank.
+    UnsettledCycles = 190,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -87,6 +94,7 @@ impl Limit {
         Self::ReservedUndatedIds,
         Self::UnverifiableIds,
         Self::Reconciled,
+        Self::UnsettledCycles,
     ];
 
     /// Returns the limit with this number, or `None` if this version has no such limit.
@@ -139,7 +147,7 @@ impl Limit {
             // during a merge. A machine of 32 GiB has that to spare beside a full ID window.
             Self::TotalUndatedIds => 2_000_000_000,
             Self::ReturnDays => 30,
-            Self::Reconciled => 0,
+            Self::Reconciled | Self::UnsettledCycles => 0,
             // Enough for 10,000 messages of a kilobyte a second.
             Self::AttachmentBytesPerSecond => 10_000_000,
             Self::IdWithDate | Self::UnverifiableIds => 0,

@@ -433,6 +433,8 @@ pub enum Outcome {
     /// From level 6: the ID may have been used under older rules, and the ledger cannot tell. Like
     /// `TooManyUndatedIds`, this does not use the ID.
     IdUnverifiable = 130,
+    /// From level 6: the cycle cannot close, because too many earlier ones are unsettled.
+    TooManyUnsettledCycles = 190,
 }
 
 impl Outcome {
@@ -474,6 +476,7 @@ impl Outcome {
             | Self::PayeeSignedOff
             | Self::NeedsApproval
             | Self::IdUnverifiable
+            | Self::TooManyUnsettledCycles
             | Self::ProposalNotOpen => Self::CounterpartyUnavailable,
         }
     }
@@ -541,6 +544,7 @@ impl Outcome {
             41 => Self::NeedsApproval,
             42 => Self::ProposalNotOpen,
             130 => Self::IdUnverifiable,
+            190 => Self::TooManyUnsettledCycles,
             _ => return None,
         })
     }

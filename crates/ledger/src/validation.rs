@@ -6,8 +6,8 @@
 use mendlog_base::Roster;
 
 use crate::{
-    Account, BankId, Control, Currency, Holder, Limit, Operation, Reference, SetLimit, Subject,
-    Transfer, TransferId, TransferKind,
+    Account, BankId, Control, Currency, Holder, Limit, MAX_UNSETTLED_CYCLES, Operation, Reference,
+    SetLimit, Settlement, Subject, Transfer, TransferId, TransferKind,
 };
 
 /// The largest amount, balance or overdraft limit.
@@ -35,6 +35,7 @@ impl Operation {
             Self::Account(account) => account.flaw(),
             Self::Transfer(transfer) => transfer.flaw(),
             Self::Control(Control::SetLimit(change)) => change.flaw(),
+            Self::Control(Control::SettleCycle(settlement)) => settlement.flaw(),
             Self::Control(Control::GaveUp(_)) => None,
             Self::Control(Control::Restored(restored)) => {
                 (restored.incarnation == 0).then_some("restored.incarnation must not be 0")
@@ -136,6 +137,14 @@ impl SetLimit {
             {
                 "set_limit.value must be 0 or 1 for this choice"
             }
+            Some(_) if self.limit == Limit::UnsettledCycles => {
+                "set_limit.bank must not be set for the limit on unsettled cycles, which all banks share"
+            }
+            _ if self.limit == Limit::UnsettledCycles
+                && self.value > Some(MAX_UNSETTLED_CYCLES) =>
+            {
+                "set_limit.value must be at most 100 for the limit on unsettled cycles"
+            }
             Some(_) if self.limit == Limit::ReturnDays => {
                 "set_limit.bank must not be set for the period for returns, which all banks share"
             }
@@ -146,6 +155,20 @@ impl SetLimit {
                 "set_limit.bank must not be set for the limit on all banks' holds together"
             }
             _ => return None,
+        })
+    }
+}
+
+impl Settlement {
+    fn flaw(&self) -> Option<Flaw> {
+        Some(if self.cycle == 0 {
+            "settle_cycle.cycle must not be 0"
+        } else if self.bank == Some(BankId(0)) {
+            "settle_cycle.bank must not be 0"
+        } else if self.currency.is_some_and(|it| !it.is_well_formed()) {
+            "settle_cycle.currency must be three capital letters, such as GBP"
+        } else {
+            return None;
         })
     }
 }

@@ -109,7 +109,7 @@ func fieldToJSON(field protoreflect.FieldDescriptor, value protoreflect.Value) a
 		return enumName(field.Enum(), inner)
 	case string:
 		if decimalStrings[string(field.Name())] {
-			return json.Number(inner)
+			return json.Number(cmp.Or(inner, "0"))
 		}
 	}
 	return value.Interface()

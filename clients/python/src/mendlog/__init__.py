@@ -16,6 +16,7 @@ from mendlog._controls import (
     set_net_debit_cap,
     set_overdraft_limit,
     set_receiving,
+    settle_cycle,
     withdraw_proposal,
 )
 from mendlog._errors import (
@@ -117,6 +118,7 @@ __all__ = [
     "set_net_debit_cap",
     "set_overdraft_limit",
     "set_receiving",
+    "settle_cycle",
     "transfer",
     "void",
     "withdraw_proposal",

@@ -86,3 +86,11 @@ def withdraw_proposal(position: int) -> api.Control:
 def close_cycle(cycle: int) -> api.Control:
     """Ends a settlement cycle. It is refused unless that cycle is open, so sending it twice cannot close two."""
     return api.Control(close_cycle=api.CloseCycle(cycle=cycle))
+
+
+def settle_cycle(cycle: int, *, bank: int | None = None, currency: str | None = None) -> api.Control:
+    """Records that a bank, or every bank, has paid its net debit of a closed cycle, which frees that much of its cap.
+
+    It is refused if it covers no debt. See `LIMIT_UNSETTLED_CYCLES`.
+    """
+    return api.Control(settle_cycle=api.SettleCycle(cycle=cycle, bank=bank, currency=currency))

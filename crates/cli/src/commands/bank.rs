@@ -6,6 +6,7 @@ use mendlog_client::{BankPosition, BankState, BankStatus, Control, Positions};
 
 use super::account::parse_bank;
 use super::controls::Controlling;
+use super::cycle_settle::list_unsettled;
 use super::spelling::Spelling;
 use crate::connect::Cluster;
 use crate::error::Result;
@@ -91,6 +92,7 @@ struct Own {
 A payment or hold to another bank is refused if it would take what the bank has
 sent and holds in the open cycle, less what it has received, above the cap.
 Its open holds alone must also fit in the cap, as they outlast the cycle.
+What it owes from cycles that are closed and not settled counts in both.
 
 Examples:
   mendlog bank cap 7 --currency GBP --amount 50000000
@@ -209,6 +211,7 @@ fn table(positions: &Positions) -> String {
         ">RECEIVED",
         ">NET",
         ">HELD",
+        ">UNSETTLED",
         ">CAP",
         ">HEADROOM",
     ];
@@ -224,6 +227,9 @@ fn table(positions: &Positions) -> String {
         positions.position,
         output::table(headings, rows)
     );
+    if let Some(cycles) = list_unsettled(positions) {
+        text += &format!("\nunsettled cycles: {cycles}");
+    }
     for state in &positions.banks {
         let BankState { bank, status, .. } = state;
         if state.first_account != 0 {
@@ -243,7 +249,7 @@ fn table(positions: &Positions) -> String {
     text
 }
 
-fn row(position: &BankPosition) -> [String; 8] {
+fn row(position: &BankPosition) -> [String; 9] {
     let totals = &position.totals;
     let none = || "-".to_owned();
     [
@@ -253,6 +259,7 @@ fn row(position: &BankPosition) -> [String; 8] {
         totals.received.to_string(),
         totals.net.to_string(),
         position.held.to_string(),
+        position.unsettled.to_string(),
         position
             .net_debit_cap
             .map_or_else(none, |cap| cap.to_string()),

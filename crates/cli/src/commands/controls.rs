@@ -231,6 +231,17 @@ pub fn describe(control: &Control) -> String {
         }
         Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
         Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),
+        Control::SettleCycle {
+            cycle,
+            bank,
+            ref currency,
+        } => {
+            let bank = bank.map_or(String::new(), |bank| format!(" by bank {bank}"));
+            let currency = currency
+                .as_ref()
+                .map_or(String::new(), |it| format!(" in {it}"));
+            format!("cycle {cycle} settled{bank}{currency}")
+        }
         Control::SetAccess {
             bank,
             ref certificate_serial,

@@ -3,13 +3,13 @@
 use mendlog_client::{Change, Control, Cycle, Outcome};
 
 use super::account::parse_bank;
-use super::cycle_export;
+use super::{cycle_export, cycle_settle};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::proposing::{Proposing, needs_approval, propose};
 
-/// Close a settlement cycle, or read one that has been closed
+/// Close a settlement cycle, record its settlement, or read one that has been closed
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -19,6 +19,8 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Close(Close),
+    Settle(cycle_settle::Settle),
+    Unsettled(cycle_settle::Unsettled),
     Show(Show),
     Export(cycle_export::Args),
 }
@@ -69,6 +71,8 @@ struct Show {
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Close(args) => close(args).await,
+        Action::Settle(args) => cycle_settle::settle(args).await,
+        Action::Unsettled(args) => cycle_settle::list(args).await,
         Action::Export(args) => cycle_export::run(args).await,
         Action::Show(args) => {
             let cycle = args.cluster.client()?.cycle(args.cycle, args.bank).await?;
@@ -108,6 +112,11 @@ async fn close(args: Close) -> Result {
             })?;
         if receipts.outcomes == [Outcome::NeedsApproval] {
             return Err(needs_approval());
+        }
+        if receipts.outcomes == [Outcome::TooManyUnsettledCycles] {
+            return Err(Error::new(format!("cycle {number} stays open, because too many closed cycles are unsettled"))
+                .help("`mendlog cycle unsettled` lists them. Record those that have been paid with `mendlog cycle settle`, or allow more with `mendlog limits set --default --unsettled-cycles N`")
+                .exit(Exit::Refused));
         }
         // The control names the cycle to close, and is refused if that cycle is no longer the open
         // one.

@@ -125,6 +125,10 @@ struct Values {
     /// For how many days a payment can be returned; only with --default
     #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
     return_days: Option<Value>,
+    /// How many closed cycles may be unsettled, at most 100; only with --default. Above 0, a closed
+    /// cycle counts against the caps until `mendlog cycle settle`
+    #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
+    unsettled_cycles: Option<Value>,
     /// How many bytes of attachments and notes a bank may send in a second
     #[arg(long, value_name = "N", value_parser = parse_value)]
     attachment_bytes_per_second: Option<Value>,
@@ -186,6 +190,7 @@ async fn set(
         (Limit::UnverifiableIds, values.unverifiable_ids),
         (Limit::Reconciled, values.reconciled),
         (Limit::ReturnDays, values.return_days),
+        (Limit::UnsettledCycles, values.unsettled_cycles),
         (
             Limit::AttachmentBytesPerSecond,
             values.attachment_bytes_per_second,
@@ -271,6 +276,7 @@ fn table(banks: &[BankLimits]) -> String {
                     | Limit::ReturnDays
                     | Limit::TotalUndatedIds
                     | Limit::Reconciled
+                    | Limit::UnsettledCycles
             )
     }) {
         text += "\n* set by the operator";
@@ -317,6 +323,11 @@ fn table(banks: &[BankLimits]) -> String {
             let name = (bank.bank).map_or("the operator".to_owned(), |it| format!("bank {it}"));
             text += &format!("\n{name} has reconciled with incarnation {incarnation}");
         }
+    }
+    if let Some(most @ 1..) = banks.first().and_then(|it| it.get(Limit::UnsettledCycles)) {
+        text += &format!(
+            "\nclosed cycles count against the caps until they are settled, and {most} may be unsettled"
+        );
     }
     if let Some(days) = banks.first().and_then(|it| it.get(Limit::ReturnDays)) {
         text += &format!("\ndays for which a payment can be returned: {days}");

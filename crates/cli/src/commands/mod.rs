@@ -11,6 +11,7 @@ mod completions;
 mod controls;
 mod cycle;
 mod cycle_export;
+mod cycle_settle;
 mod demo;
 mod dev;
 mod early_ids;

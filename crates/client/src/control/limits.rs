@@ -48,6 +48,10 @@ pub enum Limit {
     /// The incarnation with which a bank has reconciled its records after a restore, so that its undated
     /// IDs need not [name it](crate::Client::in_incarnation). The default is the operator's own.
     Reconciled,
+    /// From level 6: how many closed cycles may be unsettled, at most 100. While it is above 0, a closed
+    /// cycle's net debits count against the caps until [`Control::SettleCycle`](crate::Control::SettleCycle).
+    /// It is set for the whole cluster, and not per bank.
+    UnsettledCycles,
 }
 
 /// The limits of one bank, or the default limits for all banks.
@@ -77,7 +81,7 @@ pub struct LimitValue {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -93,6 +97,7 @@ impl Limit {
         Self::ReservedUndatedIds,
         Self::UnverifiableIds,
         Self::Reconciled,
+        Self::UnsettledCycles,
     ];
 
     pub(super) fn to_wire(self) -> api::Limit {
@@ -110,6 +115,7 @@ impl Limit {
             Self::ReservedUndatedIds => api::Limit::ReservedUndatedIds,
             Self::UnverifiableIds => api::Limit::UnverifiableIds,
             Self::Reconciled => api::Limit::Reconciled,
+            Self::UnsettledCycles => api::Limit::UnsettledCycles,
             Self::ReturnDays => api::Limit::ReturnDays,
             Self::AttachmentBytesPerSecond => api::Limit::AttachmentBytesPerSecond,
         }
@@ -136,6 +142,7 @@ impl fmt::Display for Limit {
             Self::ReservedUndatedIds => "reserved undated IDs",
             Self::UnverifiableIds => "unverifiable IDs",
             Self::Reconciled => "reconciled incarnation",
+            Self::UnsettledCycles => "unsettled cycles",
             Self::ReturnDays => "days for returns",
             Self::AttachmentBytesPerSecond => "attachment bytes a second",
         })

@@ -217,6 +217,17 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::SettleCycle {
+                cycle,
+                bank,
+                ref currency,
+            } => api::SettleCycle {
+                cycle,
+                bank,
+                currency: currency.clone(),
+                ..Default::default()
+            }
+            .into(),
             Self::CloseCycle { cycle } => api::CloseCycle {
                 cycle: cycle.unwrap_or(0),
                 ..Default::default()
@@ -371,6 +382,11 @@ impl Control {
                 proposal: it.position,
             },
             api::control::KindView::RaiseLevel(raise) => Self::RaiseLevel { level: raise.level },
+            api::control::KindView::SettleCycle(it) => Self::SettleCycle {
+                cycle: it.cycle,
+                bank: it.bank,
+                currency: it.currency.map(str::to_owned),
+            },
             api::control::KindView::CloseCycle(close) => Self::CloseCycle {
                 cycle: Some(close.cycle).filter(|&cycle| cycle != 0),
             },

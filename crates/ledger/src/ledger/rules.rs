@@ -204,6 +204,11 @@ impl Ledger {
                 return outcome_of(self.set_account_range(bank, range));
             }
             Control::CloseCycle { cycle } => return outcome_of(self.close_cycle(context, cycle)),
+            Control::SettleCycle(settlement) => {
+                if !self.banks.settle(settlement) {
+                    return Outcome::NotPermitted;
+                }
+            }
         }
         Outcome::Accepted
     }

@@ -232,7 +232,7 @@ impl Ledger {
     }
 
     /// Closes the open settlement cycle. Refuses unless `number` is the open cycle's number, or 0
-    /// for any cycle.
+    /// for any cycle, or if as many cycles are unsettled as may be.
     pub(super) fn close_cycle(
         &mut self,
         context: EntryContext,
@@ -242,7 +242,14 @@ impl Ledger {
             number != 0 && number != self.banks.cycle.number,
             Outcome::NotPermitted,
         )?;
-        self.banks.close_cycle(context.position, context.time);
+        let most_unsettled = self.limits.get(None, Limit::UnsettledCycles);
+        let keeps_debts = most_unsettled > 0;
+        refuse_if(
+            keeps_debts && self.banks.debts.cycles() >= most_unsettled,
+            Outcome::TooManyUnsettledCycles,
+        )?;
+        self.banks
+            .close_cycle(context.position, context.time, keeps_debts);
         Ok(())
     }
 

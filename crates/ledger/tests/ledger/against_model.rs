@@ -38,7 +38,7 @@ fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile(
         outcomes.append(&mut run.outcomes);
         scans_finished += run.scans_finished;
     }
-    // The simulator's model has the rules of firm holds, approvals and old IDs, and its tests must reach these.
+    // The simulator's model has the rules of firm holds, approvals, old IDs and debts, and its tests must reach these.
     outcomes.extend([
         Outcome::DeadlinePassed,
         Outcome::PayeeSignedOff,
@@ -46,6 +46,7 @@ fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile(
         Outcome::NeedsApproval,
         Outcome::ProposalNotOpen,
         Outcome::IdUnverifiable,
+        Outcome::TooManyUnsettledCycles,
     ]);
     assert_eq!(
         outcomes,

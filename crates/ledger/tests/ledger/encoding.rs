@@ -81,6 +81,16 @@ fn one_of_each() -> Vec<Operation> {
             cap: Some(300),
         },
         Control::CloseCycle { cycle: 300 },
+        Control::SettleCycle(Settlement {
+            cycle: 300,
+            bank: Some(BankId(7)),
+            currency: Some(Currency(*b"GBP")),
+        }),
+        Control::SettleCycle(Settlement {
+            cycle: 1,
+            bank: None,
+            currency: None,
+        }),
         Control::SetAccountRange {
             bank: BankId(7),
             range: AccountRange::from_ends(300, u64::MAX),
@@ -294,6 +304,6 @@ fn a_request_from_a_peer_is_checked_like_one_from_a_client() {
 fn outcomes_are_numbered_as_in_the_api() {
     let numbers =
         (0..=u8::MAX).filter_map(|number| Some((number, Outcome::from_number(number)? as u8)));
-    let expected = (1..=12).chain(15..=30).chain(40..=42).chain([130]);
+    let expected = (1..=12).chain(15..=30).chain(40..=42).chain([130, 190]);
     assert!(numbers.eq(expected.map(|number| (number, number))));
 }

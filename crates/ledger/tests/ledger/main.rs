@@ -2,6 +2,7 @@
 
 mod against_model;
 mod clients;
+mod debts;
 mod encoding;
 mod expiry;
 mod firm;

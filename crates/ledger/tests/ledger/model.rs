@@ -128,7 +128,12 @@ impl Model {
             .into_iter()
             .filter(|(_, it)| is_own(it.debit) && !is_own(it.credit));
         let held = holds.map(|(_, it)| u128::from(it.amount)).sum();
-        Some(BankPosition { totals, held, cap })
+        Some(BankPosition {
+            totals,
+            held,
+            unsettled: 0,
+            cap,
+        })
     }
 
     /// The accepted immediate transfers and posts, with their positions and times.

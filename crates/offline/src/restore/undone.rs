@@ -135,6 +135,7 @@ fn describe(control: Control) -> Option<String> {
         | Control::SetBankStatus { .. }
         | Control::RequireApproval { .. }
         | Control::SetNetDebitCap { .. }
+        | Control::SettleCycle(_)
         | Control::SetReceiving { .. } => None,
         // These concern the cluster, and stop no payment.
         Control::Restored(_)

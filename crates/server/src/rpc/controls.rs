@@ -5,8 +5,8 @@ use mendlog_api as api;
 use mendlog_base::{Level, ReplicaId, Roster};
 use mendlog_ledger::{
     AccountId, AccountRange, BankId, BankStatus, Caller, Control, Currency, Holder, Horizon,
-    IdWindow, Limit, MemberAddress, MemberKey, Operation, SetLimit, StoreName, StoreRecord,
-    Subject,
+    IdWindow, Limit, MemberAddress, MemberKey, Operation, SetLimit, Settlement, StoreName,
+    StoreRecord, Subject,
 };
 use mendlog_state::BankLimits;
 
@@ -159,6 +159,18 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
             range: AccountRange::from_ends(change.first, change.last),
         },
         api::control::KindView::CloseCycle(close) => Control::CloseCycle { cycle: close.cycle },
+        api::control::KindView::SettleCycle(it) => {
+            let currency = it
+                .currency
+                .map(|code| code.as_bytes().try_into().map(Currency));
+            Control::SettleCycle(Settlement {
+                cycle: it.cycle,
+                bank: it.bank.map(BankId),
+                currency: currency.transpose().or(Err(
+                    ".settle_cycle.currency must be three capital letters, such as GBP",
+                ))?,
+            })
+        }
         api::control::KindView::RaiseLevel(raise) => {
             let level =
                 u8::try_from(raise.level).map_err(|_| ".raise_level.level must be at most 255")?;
@@ -388,6 +400,13 @@ pub fn encode(control: Control) -> api::Control {
         }
         Control::RaiseLevel(level) => api::RaiseLevel {
             level: level.0.into(),
+            ..Default::default()
+        }
+        .into(),
+        Control::SettleCycle(it) => api::SettleCycle {
+            cycle: it.cycle,
+            bank: it.bank.map(|bank| bank.0),
+            currency: (it.currency).map(|code| String::from_utf8_lossy(&code.0).into_owned()),
             ..Default::default()
         }
         .into(),

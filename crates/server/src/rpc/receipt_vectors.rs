@@ -1033,6 +1033,16 @@ fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
             incarnation: 3,
             key: [4; 32],
         }),
+        Control::SettleCycle(mendlog_ledger::Settlement {
+            cycle: 5,
+            bank: None,
+            currency: None,
+        }),
+        Control::SettleCycle(mendlog_ledger::Settlement {
+            cycle: 5,
+            bank: Some(BankId(6)),
+            currency: Some(Currency(*b"GBP")),
+        }),
     ]
     .map(|it| entry((Some(Operation::Control(it)), 101)));
     let gave_up = entry((Some(Operation::Control(gave_up)), 100));

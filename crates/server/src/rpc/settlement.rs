@@ -105,8 +105,18 @@ fn bank_state(state: BankState) -> api::BankState {
             totals: totals(position.totals).into(),
             held: position.held.to_string(),
             net_debit_cap: position.cap,
+            unsettled: match position.unsettled {
+                0 => String::new(),
+                sum => sum.to_string(),
+            },
             ..Default::default()
         });
+    let debts = state.debts.into_iter().map(|debt| api::Debt {
+        cycle: debt.cycle,
+        currency: String::from_utf8_lossy(&debt.currency.0).into_owned(),
+        amount: debt.amount.to_string(),
+        ..Default::default()
+    });
     let [first_account, last_account] = AccountRange::ends(state.account_range);
     api::BankState {
         bank: state.bank.0,
@@ -117,6 +127,7 @@ fn bank_state(state: BankState) -> api::BankState {
         firm_only: state.receiving.firm_only,
         signed_off: state.receiving.signed_off,
         positions: positions.collect(),
+        debts: debts.collect(),
         ..Default::default()
     }
 }

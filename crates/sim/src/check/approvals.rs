@@ -138,6 +138,7 @@ fn is_covered(operation: &Operation) -> bool {
             | Control::SetNetDebitCap { .. }
             | Control::SetAccountRange { .. }
             | Control::CloseCycle { .. }
+            | Control::SettleCycle(_)
             | Control::SetBankStatus {
                 status: BankStatus::Releasing,
                 ..

@@ -1,5 +1,5 @@
-//! Checks net debit caps as the guarantee words them: from level 3, a bank's net debit in a cycle
-//! never exceeds a cap that was not lowered.
+//! Checks net debit caps as the guarantee words them: from level 3, a bank's net debit in a cycle,
+//! with those of its unsettled cycles, never exceeds a cap that was not lowered.
 //!
 //! It adds up the log's accepted entries, and knows nothing of the rule that refuses payments and
 //! holds. So it still works if the ledger and the model have the same mistake in that rule.
@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::Level;
-use mendlog_ledger::{BankId, Control, Currency, Operation, Outcome, TransferKind};
+use mendlog_ledger::{BankId, Control, Currency, Limit, Operation, Outcome, TransferKind};
 use mendlog_state::Entry;
 
 use super::model::{HoldName, hold_name, moves_money};
@@ -19,6 +19,8 @@ struct Debtor {
     cap: Option<u64>,
     /// What the bank has sent in the open cycle, less what it has received.
     net_debit: i128,
+    /// Its net debit in each closed cycle that it has yet to settle.
+    unsettled: BTreeMap<u64, i128>,
     /// The open holds that were placed at level 3, and since the cap was last lowered. Lowering a
     /// cap or raising the level undoes nothing, so the post of any other hold may exceed the cap.
     covered: BTreeSet<HoldName>,
@@ -28,6 +30,8 @@ struct Debtor {
 pub(super) fn check(mut level: Level, log: &[Entry]) {
     let mut owners = BTreeMap::new();
     let mut debtors = BTreeMap::<(BankId, Currency), Debtor>::new();
+    let mut open_cycle = 1;
+    let mut awaits_settlement = false;
     for entry in log {
         let Some((operation, Outcome::Accepted)) = entry.result else {
             continue;
@@ -38,7 +42,25 @@ pub(super) fn check(mut level: Level, log: &[Entry]) {
             }
             Operation::Control(Control::RaiseLevel(raised)) => level = level.max(raised),
             Operation::Control(Control::CloseCycle { .. }) => {
-                debtors.values_mut().for_each(|it| it.net_debit = 0)
+                for debtor in debtors.values_mut() {
+                    let owed = std::mem::take(&mut debtor.net_debit);
+                    if awaits_settlement {
+                        debtor.unsettled.insert(open_cycle, owed.max(0));
+                    }
+                }
+                open_cycle += 1;
+            }
+            Operation::Control(Control::SetLimit(it)) if it.limit == Limit::UnsettledCycles => {
+                awaits_settlement = it.value > Some(0);
+            }
+            Operation::Control(Control::SettleCycle(paid)) => {
+                for (&(bank, currency), debtor) in &mut debtors {
+                    if (paid.bank.unwrap_or(bank), paid.currency.unwrap_or(currency))
+                        == (bank, currency)
+                    {
+                        debtor.unsettled.remove(&paid.cycle);
+                    }
+                }
             }
             Operation::Control(Control::SetNetDebitCap {
                 bank,
@@ -72,12 +94,12 @@ pub(super) fn check(mut level: Level, log: &[Entry]) {
                     payer.covered.insert(name);
                 }
                 let is_covered = transfer.kind.closes().is_none() || payer.covered.remove(&name);
-                let fits = payer.cap.is_none_or(|cap| payer.net_debit <= cap.into());
+                let owed = payer.net_debit + payer.unsettled.values().sum::<i128>();
+                let fits = payer.cap.is_none_or(|cap| owed <= cap.into());
                 ensure!(
                     fits || moved == 0 || !is_covered,
                     Guarantee::Ledger,
-                    "{entry:?} takes its bank's net debit to {}, past its cap of {:?}",
-                    payer.net_debit,
+                    "{entry:?} takes its bank's net debit to {owed}, past its cap of {:?}",
                     payer.cap
                 );
             }

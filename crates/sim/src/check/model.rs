@@ -281,6 +281,7 @@ impl Model {
                 own_accounts: scheme.own_accounts.get(&bank).copied().unwrap_or(0),
                 account_range: scheme.ranges.get(&bank).copied(),
                 receiving: scheme.receiving(bank),
+                debts: scheme.debts_of(bank).collect(),
                 positions: currencies
                     .into_iter()
                     .map(|it| self.money.position(bank, it))
@@ -444,14 +445,18 @@ impl Model {
             Control::CloseCycle { cycle } if cycle != 0 && cycle != start.number => {
                 return Outcome::NotPermitted;
             }
-            Control::CloseCycle { .. } => self.cycles.push(Cycle {
-                start,
-                last: position,
-                closed_at: time,
-                totals: std::mem::take(&mut self.money.scheme.totals)
-                    .into_values()
-                    .collect(),
-            }),
+            Control::CloseCycle { .. } => {
+                let most = self.money.limit(None, Limit::UnsettledCycles);
+                let Some(totals) = self.money.scheme.close_cycle(start.number, most) else {
+                    return Outcome::TooManyUnsettledCycles;
+                };
+                self.cycles.push(Cycle {
+                    start,
+                    last: position,
+                    closed_at: time,
+                    totals,
+                });
+            }
             Control::SetBankStatus {
                 status: BankStatus::Releasing,
                 ..
@@ -977,6 +982,10 @@ impl Money {
         BankPosition {
             totals: self.scheme.totals(bank, currency),
             held: holds.map(|hold| u128::from(hold.amount)).sum(),
+            unsettled: (self.scheme.debts_of(bank))
+                .filter(|it| it.currency == currency)
+                .map(|it| it.amount)
+                .sum(),
             cap: self.scheme.caps.get(&(bank, currency)).copied(),
         }
     }
@@ -987,10 +996,15 @@ impl Money {
         let Some(&cap) = self.scheme.caps.get(&(debit.bank, debit.currency)) else {
             return false;
         };
-        let BankPosition { totals, held, .. } = self.position(debit.bank, debit.currency);
-        let owed = totals.sent + held + amount as u128;
-        let holds_too_much =
-            is_hold && self.level >= Level::SAFEGUARDS && held + amount as u128 > cap.into();
+        let BankPosition {
+            totals,
+            held,
+            unsettled,
+            ..
+        } = self.position(debit.bank, debit.currency);
+        let lasting = held + unsettled + amount as u128;
+        let owed = totals.sent + lasting;
+        let holds_too_much = is_hold && self.level >= Level::SAFEGUARDS && lasting > cap.into();
         debit.bank != credit.bank && (owed > totals.received + u128::from(cap) || holds_too_much)
     }
 
@@ -1117,6 +1131,10 @@ impl Money {
                 self.scheme
                     .caps
                     .extend(cap.map(|cap| ((bank, currency), cap)));
+            }
+            Control::SettleCycle(paid) => {
+                assert!(self.level >= Level::V6, "{control:?} was logged too soon");
+                return self.scheme.settle(paid);
             }
             Control::DropStore { name, cancel } => return self.drop_store(name, cancel),
             Control::Archived { .. }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
-    AccountRange, AccountState, BankId, BankStatus, Caller, Currency, Original, Outcome, Receiving,
-    Totals, Transfer, TransferKind,
+    AccountRange, AccountState, BankId, BankStatus, Caller, Currency, Debt, Original, Outcome,
+    Receiving, Settlement, Totals, Transfer, TransferKind,
 };
 
 use crate::seconds;
@@ -20,6 +20,8 @@ pub(super) struct SchemeModel {
     pub caps: BTreeMap<(BankId, Currency), u64>,
     /// Each bank's payment totals in each currency, for the open settlement cycle.
     pub totals: BTreeMap<(BankId, Currency), Totals>,
+    /// The net debits of closed cycles that have not been settled, oldest first.
+    pub debts: Vec<Debt>,
     /// Every accepted return: the payment that it returns, the return's sender, and the amount
     /// returned.
     pub returns: Vec<(Original, Caller, u64)>,
@@ -57,6 +59,45 @@ impl SchemeModel {
         }
         self.ranges.insert(bank, range);
         Outcome::Accepted
+    }
+
+    /// Takes the open cycle's totals, unless `most_unsettled` is above 0 and that many cycles have debts.
+    pub fn close_cycle(&mut self, cycle: u64, most_unsettled: u64) -> Option<Vec<Totals>> {
+        let unsettled = BTreeSet::from_iter(self.debts.iter().map(|it| it.cycle));
+        if (1..=unsettled.len() as u64).contains(&most_unsettled) {
+            return None;
+        }
+        let totals = Vec::from_iter(std::mem::take(&mut self.totals).into_values());
+        for it in totals
+            .iter()
+            .filter(|it| most_unsettled > 0 && it.sent > it.received)
+        {
+            self.debts.push(Debt {
+                cycle,
+                bank: it.bank,
+                currency: it.currency,
+                amount: it.sent - it.received,
+            });
+        }
+        Some(totals)
+    }
+
+    /// Removes the debts that `paid` covers.
+    pub fn settle(&mut self, paid: Settlement) -> Outcome {
+        let before = self.debts.len();
+        self.debts.retain(|debt| {
+            debt.cycle != paid.cycle
+                || paid.bank.is_some_and(|bank| bank != debt.bank)
+                || paid.currency.is_some_and(|code| code != debt.currency)
+        });
+        match self.debts.len() < before {
+            true => Outcome::Accepted,
+            false => Outcome::NotPermitted,
+        }
+    }
+
+    pub fn debts_of(&self, bank: BankId) -> impl Iterator<Item = Debt> {
+        self.debts.iter().copied().filter(move |it| it.bank == bank)
     }
 
     /// Counts a payment between two different banks.

@@ -1,6 +1,7 @@
 //! A simulated bank that runs into the refusals that random calls seldom reach: a payment to a closed
 //! account, an account over the bank's quota, a return over the bank's limit, and a hold that only
-//! what the bank has received would cover, which it tries to post in the next cycle.
+//! what the bank has received would cover, which it tries to post in the next cycle. Then the operator
+//! tries to close a cycle too many.
 //!
 //! The bank and its accounts are used by no other client, so the limits that the operator sets for
 //! it refuse none of the other clients' calls.
@@ -125,6 +126,22 @@ impl RareRefusals {
                     ..crate::transfer(PAYER, ABROAD, 600)
                 };
                 (operator, vec![self.identify(post)])
+            }
+            15 => (
+                operator,
+                vec![self.identify(crate::transfer(ABROAD, PAYER, 700))],
+            ),
+            16 => {
+                let allow = |value| {
+                    Control::SetLimit(SetLimit {
+                        bank: None,
+                        limit: Limit::UnsettledCycles,
+                        value,
+                    })
+                };
+                let close = Control::CloseCycle { cycle: 0 };
+                let controls = [allow(Some(1)), close, close, allow(None)];
+                (operator, controls.map(Operation::Control).into())
             }
             _ => return None,
         };

@@ -1,5 +1,5 @@
 //! A simulated operator and banks that use the payment scheme's features during a random run: they
-//! freeze and close accounts, suspend banks, set net debit caps, close settlement cycles, return
+//! freeze and close accounts, suspend banks, set net debit caps, close and settle cycles, return
 //! payments, and read the results.
 //!
 //! They make one call at a time, concurrently with the other clients and on the same accounts. Most
@@ -8,8 +8,8 @@
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, ClientId, Control, Currency,
-    Limit, MAX_AMOUNT, Operation, Original, Reason, Request, RequestId, SetLimit, Transfer,
-    TransferId, TransferKind,
+    Limit, MAX_AMOUNT, Operation, Original, Reason, Request, RequestId, SetLimit, Settlement,
+    Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query, Returnable};
@@ -73,6 +73,7 @@ impl SchemeTraffic {
                 }
                 self.write(Caller::Operator, &controls)
             }
+            3 | 4 | 10 if self.rng.one_in(2) => self.settle(),
             3 if self.rng.one_in(3) => self.set_ranges(),
             3 => self.open_accounts(),
             4..=6 if !self.returnable.is_empty() => self.return_payment(),
@@ -131,6 +132,32 @@ impl SchemeTraffic {
                 }
             }
         }]
+    }
+
+    /// Draws changes to the limit on unsettled cycles, closes and settlements. They have a request of
+    /// their own, because it is refused whole below level 6.
+    fn settle(&mut self) -> Call {
+        let mut controls = Vec::new();
+        if self.cycles < 2 || self.rng.one_in(3) {
+            controls.push(Control::SetLimit(SetLimit {
+                bank: None,
+                limit: Limit::UnsettledCycles,
+                value: self.rng.of(&[None, Some(1), Some(2), Some(100), Some(100)]),
+            }));
+        }
+        if self.rng.one_in(2) {
+            self.cycles += 1;
+            controls.push(Control::CloseCycle { cycle: 0 });
+        }
+        for _ in 0..self.rng.within(1..=3) {
+            controls.push(Control::SettleCycle(Settlement {
+                cycle: self.rng.within(1..=self.cycles + 1),
+                bank: self.rng.one_in(2).then(|| self.bank()),
+                currency: self.rng.one_in(3).then(|| self.currency()),
+            }));
+        }
+        let operations = Vec::from_iter(controls.into_iter().map(Operation::Control));
+        self.write(Caller::Operator, &operations)
     }
 
     /// Draws ranges among the numbers that [`Self::open_accounts`] uses, which often overlap. They

@@ -121,6 +121,13 @@ impl Message<'_> {
                 m.optional(3, cap);
             }),
             Control::CloseCycle { cycle } => self.nested(15, |m| m.number(1, cycle)),
+            Control::SettleCycle(settlement) => self.nested(190, |m| {
+                m.number(1, settlement.cycle);
+                m.optional(2, settlement.bank.map(|bank| bank.0.into()));
+                if let Some(currency) = settlement.currency {
+                    m.text(3, &currency.0);
+                }
+            }),
             Control::SetAccountRange { bank, range } => self.nested(17, |m| {
                 let [first, last] = AccountRange::ends(range);
                 m.number(1, bank.0);

@@ -1,6 +1,6 @@
 //! The part of a snapshot that follows the holds: the open settlement cycle, the key that
 //! authenticates returnable payments, banks' shares of the ID window, their statuses and settlement
-//! positions, the denials, the members, the proposals, amended accounts, and the totals of returned
+//! positions, their debts, the denials, the members, the proposals, amended accounts, and the totals of returned
 //! payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
@@ -23,8 +23,8 @@ use crate::codec::{
 use crate::id_use::IdUse;
 use crate::returns::{PaymentKey, Returned};
 use crate::{
-    AccountRange, AccountStatus, Approvals, BankId, BankStatus, Caller, Currency, CycleStart,
-    Ledger, MAX_AMOUNT, MacKey, Proposal, Receiving, Subject, Totals,
+    AccountRange, AccountStatus, Approvals, BankId, BankStatus, Caller, Currency, CycleStart, Debt,
+    Ledger, MAX_AMOUNT, MAX_UNSETTLED_CYCLES, MacKey, Proposal, Receiving, Subject, Totals,
 };
 
 /// The typical size of the record of an amendment or of a returned payment, in bytes.
@@ -53,6 +53,10 @@ const HAS_APPROVALS: u8 = 128;
 /// The header's flag which says that a time follows, before which no payment can be returned. There
 /// is none until the period for returns has been changed, from level 4.
 const HAS_RETURNS_CLOSED: u8 = 16;
+/// The header's flag which says that a second byte of flags follows, from level 6. That is never 0.
+const HAS_MORE_FLAGS: u8 = 32;
+/// The flag, in that second byte, which says that banks' debts follow.
+const HAS_DEBTS: u8 = 1;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
@@ -97,7 +101,16 @@ impl SchemeScan {
         let flags = has_key | has_members | has_denials | if has_id_use { HAS_ID_USE } else { 0 };
         let closed_before = Some(ledger.returns.closed_before.0).filter(|&time| time > 0);
         let flags = flags | has_approvals | closed_before.map_or(0, |_| HAS_RETURNS_CLOSED);
-        header.push(flags | if shares > 0 { HAS_SHARES } else { 0 });
+        let flags = flags | if shares > 0 { HAS_SHARES } else { 0 };
+        let debts = banks.debts.iter().count();
+        let more_flags = if debts > 0 { HAS_DEBTS } else { 0 };
+        match more_flags {
+            0 => header.push(flags),
+            _ => header.extend([flags | HAS_MORE_FLAGS, more_flags]),
+        }
+        if debts > 0 {
+            varint::put(&mut header, debts as u64);
+        }
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
         if let Some(time) = closed_before {
             varint::put(&mut header, time);
@@ -143,6 +156,9 @@ impl SchemeScan {
         for position in positions {
             position.totals.encode(&mut header);
             put_optional(&mut header, position.cap);
+        }
+        for debt in banks.debts.iter() {
+            debt.encode(&mut header);
         }
         for subject in &denials.subjects {
             subject.encode(&mut header);
@@ -194,6 +210,7 @@ struct Left {
     shares: u32,
     standings: u32,
     positions: u32,
+    debts: u32,
     denials: u32,
     proposals: u32,
     /// It is `None` until the members' own header has been read.
@@ -215,6 +232,7 @@ pub(super) struct SchemeReader {
     last_share: Option<(BankId, u32)>,
     last_bank: Option<BankId>,
     last_position: Option<(BankId, Currency)>,
+    last_debt: Option<(u64, BankId, Currency)>,
     last_denial: Option<Subject>,
     last_proposal: Option<Position>,
     last_amendment: Option<Slot>,
@@ -231,6 +249,7 @@ impl SchemeReader {
                     shares: 0,
                     standings: 0,
                     positions: 0,
+                    debts: 0,
                     denials: 0,
                     proposals: 0,
                     members: Some(0),
@@ -268,6 +287,12 @@ impl SchemeReader {
             }) => {
                 *left -= 1;
                 self.read_position(ledger, bytes)
+            }
+            Some(Left {
+                debts: left @ 1.., ..
+            }) => {
+                *left -= 1;
+                self.read_debt(ledger, bytes)
             }
             Some(Left {
                 denials: left @ 1..,
@@ -327,17 +352,15 @@ impl SchemeReader {
 
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
-        let [flags] = take_array(bytes).filter(|&[flags]| {
-            flags
-                & !(HAS_KEY
-                    | HAS_MEMBERS
-                    | HAS_SHARES
-                    | HAS_ID_USE
-                    | HAS_DENIALS
-                    | HAS_APPROVALS
-                    | HAS_RETURNS_CLOSED)
-                == 0
-        })?;
+        let [flags] = take_array(bytes)?;
+        let [more_flags] = match flags & HAS_MORE_FLAGS {
+            0 => [0],
+            _ => take_array(bytes).filter(|&[more]| more != 0 && more & !HAS_DEBTS == 0)?,
+        };
+        let debts = match more_flags & HAS_DEBTS {
+            0 => 0,
+            _ => take_u32(bytes).filter(|&count| count > 0)?,
+        };
         self.id_use = (flags & HAS_ID_USE != 0).then(IdUseReader::default);
         if flags & HAS_KEY != 0 {
             ledger.returns.key = Some(MacKey(take_array(bytes)?));
@@ -356,6 +379,7 @@ impl SchemeReader {
             proposals = take_u32(bytes).filter(|&it| it > 0 || ledger.approvals.is_required)?;
         }
         self.left = Some(Left {
+            debts,
             proposals,
             denials,
             members: (flags & HAS_MEMBERS == 0).then_some(0),
@@ -410,6 +434,15 @@ impl SchemeReader {
         position.totals = totals;
         position.cap = cap;
         (!totals.is_zero() || cap.is_some()).then_some(())
+    }
+
+    fn read_debt(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let closed = 1..ledger.banks.cycle.number;
+        let debt = Debt::take(bytes).filter(|it| closed.contains(&it.cycle))?;
+        advance(&mut self.last_debt, debt.key())?;
+        ledger.banks.add_debt(debt);
+        // The bound keeps the sum of a bank's debts from overflowing.
+        (ledger.banks.debts.cycles() <= MAX_UNSETTLED_CYCLES).then_some(())
     }
 
     fn read_denial(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {

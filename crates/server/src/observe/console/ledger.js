@@ -83,11 +83,11 @@ async function lookUp(event) {
 function drawPositions({ code, message, cycle, banks = [] }) {
   const wanted = $("#positions input").value.trim();
   const all = banks.flatMap(({ bank, status, positions = [] }) =>
-    positions.map(({ totals, held, netDebitCap }) => {
+    positions.map(({ totals, held, unsettled = "0", netDebitCap }) => {
       const cap = netDebitCap === undefined ? null : BigInt(netDebitCap);
-      const owed = BigInt(held) - BigInt(totals.net);
+      const owed = BigInt(held) + BigInt(unsettled) - BigInt(totals.net);
       const usedPercent = cap === null ? -Infinity : cap ? Number((100n * owed) / cap) : owed < 0 ? 0 : 100;
-      return { bank: String(bank), status, totals, held, cap, owed, usedPercent };
+      return { bank: String(bank), status, totals, held, unsettled, cap, owed, usedPercent };
     }),
   );
   const found = all.filter((it) => it.bank.startsWith(wanted));
@@ -97,6 +97,7 @@ function drawPositions({ code, message, cycle, banks = [] }) {
     [it.totals.currency],
     [exact(it.totals.net)],
     [exact(it.held)],
+    [exact(it.unsettled)],
     [it.cap === null ? "none" : exact(it.cap)],
     [it.cap === null ? "" : exact(it.cap - it.owed), it.usedPercent >= CAP_NEARLY_USED_PERCENT ? "bad" : ""],
     [words(it.status, "BANK_STATUS_"), it.status === "BANK_STATUS_ACTIVE" ? "" : "note"],

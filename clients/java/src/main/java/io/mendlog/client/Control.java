@@ -89,6 +89,16 @@ public sealed interface Control {
   record CloseCycle(long cycle) implements Control {}
 
   /**
+   * Records that banks have paid their net debits of a closed cycle, which frees that much of their
+   * caps. It is refused if it covers no {@link Positions.Debt}.
+   *
+   * @param cycle the cycle's number
+   * @param bank the bank that has paid, or empty for every bank
+   * @param currency the currency, or empty for every currency
+   */
+  record SettleCycle(long cycle, OptionalInt bank, Optional<String> currency) implements Control {}
+
+  /**
    * Changes a limit.
    *
    * @param bank the bank's number, or empty for the default of every bank that has no value of its

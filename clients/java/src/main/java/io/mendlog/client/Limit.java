@@ -32,6 +32,11 @@ public enum Limit {
   UNVERIFIABLE_IDS,
   /** The incarnation with which a bank has reconciled its records after a restore. */
   RECONCILED,
+  /**
+   * How many closed cycles may be unsettled. Above 0, a closed cycle counts against the caps until
+   * {@link Control.SettleCycle}. It cannot be set for one bank.
+   */
+  UNSETTLED_CYCLES,
   /** A limit that is newer than this client. */
   UNRECOGNIZED
 }

@@ -85,6 +85,8 @@ public enum Outcome {
   NEEDS_APPROVAL,
   /** The proposal has been approved or withdrawn, or has lapsed. */
   PROPOSAL_NOT_OPEN,
+  /** The cycle stays open, because {@link Limit#UNSETTLED_CYCLES} earlier ones are unsettled. */
+  TOO_MANY_UNSETTLED_CYCLES,
   /** An outcome that is newer than this client. */
   UNRECOGNIZED
 }

@@ -30,6 +30,7 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
    * @param lastAccount the highest such number, or 0
    * @param positions one for each currency in which it has an account or a cap, in alphabetical
    *     order
+   * @param debts what it owes from closed cycles, by cycle and then currency
    */
   public record Bank(
       int bank,
@@ -39,10 +40,12 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
       long ownAccounts,
       long firstAccount,
       long lastAccount,
-      List<Position> positions) {
-    /** Copies the list. */
+      List<Position> positions,
+      List<Debt> debts) {
+    /** Copies the lists. */
     public Bank {
       positions = List.copyOf(positions);
+      debts = List.copyOf(debts);
     }
   }
 
@@ -51,7 +54,19 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
    *
    * @param totals its totals so far
    * @param held the open holds from its accounts to other banks'
-   * @param netDebitCap the most that {@code sent - received + held} may reach, if it has a cap
+   * @param unsettled the sum of its debts in this currency
+   * @param netDebitCap the most that {@code sent - received + held + unsettled} may reach, if it
+   *     has a cap
    */
-  public record Position(Totals totals, BigInteger held, OptionalLong netDebitCap) {}
+  public record Position(
+      Totals totals, BigInteger held, BigInteger unsettled, OptionalLong netDebitCap) {}
+
+  /**
+   * A bank's net debit in a cycle that is closed, and whose settlement has not been recorded.
+   *
+   * @param cycle the cycle's number
+   * @param currency the currency code
+   * @param amount what the bank sent in that cycle, less what it received
+   */
+  public record Debt(long cycle, String currency, BigInteger amount) {}
 }

@@ -187,6 +187,10 @@ final class Wire {
           .setLast(set.last());
     } else if (control instanceof Control.CloseCycle close) {
       wire.getCloseCycleBuilder().setCycle(close.cycle());
+    } else if (control instanceof Control.SettleCycle settle) {
+      var builder = wire.getSettleCycleBuilder().setCycle(settle.cycle());
+      settle.bank().ifPresent(builder::setBank);
+      settle.currency().ifPresent(builder::setCurrency);
     } else if (control instanceof Control.SetLimit set) {
       Validation.require(set.value().orElse(0) >= 0, "a limit cannot be negative");
       var builder = wire.getSetLimitBuilder().setLimit(LIMITS.encode(set.limit()));
@@ -289,6 +293,13 @@ final class Wire {
         yield new Control.SetAccountRange(set.getBank(), set.getFirst(), set.getLast());
       }
       case CLOSE_CYCLE -> new Control.CloseCycle(wire.getCloseCycle().getCycle());
+      case SETTLE_CYCLE -> {
+        var settle = wire.getSettleCycle();
+        yield new Control.SettleCycle(
+            settle.getCycle(),
+            optional(settle.hasBank(), settle.getBank()),
+            when(settle.hasCurrency(), settle::getCurrency));
+      }
       case SET_LIMIT -> {
         var set = wire.getSetLimit();
         yield new Control.SetLimit(
@@ -413,7 +424,13 @@ final class Wire {
     return new Positions.Position(
         decode(wire.getTotals()),
         new BigInteger(wire.getHeld()),
+        wire.getUnsettled().isEmpty() ? BigInteger.ZERO : new BigInteger(wire.getUnsettled()),
         optional(wire.hasNetDebitCap(), wire.getNetDebitCap()));
+  }
+
+  static Positions.Debt decode(io.mendlog.v1.Debt wire) {
+    return new Positions.Debt(
+        wire.getCycle(), wire.getCurrency(), new BigInteger(wire.getAmount()));
   }
 
   static Positions.Bank decode(io.mendlog.v1.BankState wire) {
@@ -425,7 +442,8 @@ final class Wire {
         wire.getOwnAccounts(),
         wire.getFirstAccount(),
         wire.getLastAccount(),
-        map(wire.getPositionsList(), Wire::decode));
+        map(wire.getPositionsList(), Wire::decode),
+        map(wire.getDebtsList(), Wire::decode));
   }
 
   static Positions decode(GetPositionsResponse wire) {

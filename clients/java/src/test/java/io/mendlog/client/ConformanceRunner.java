@@ -385,6 +385,9 @@ public final class ConformanceRunner {
       case "set_access" ->
           new Control.SetHolderAccess(with.get("holder").text(), with.flag("allowed"));
       case "close_cycle" -> new Control.CloseCycle(with.number("cycle", 0));
+      case "settle_cycle" ->
+          new Control.SettleCycle(
+              with.get("cycle").number(), bank(with), with.find("currency").map(Given::text));
       default -> throw new IllegalArgumentException("this runner has no control " + with);
     };
   }

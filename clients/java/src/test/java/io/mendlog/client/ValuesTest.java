@@ -89,6 +89,8 @@ class ValuesTest {
             new Control.SetNetDebitCap(6, "GBP", OptionalLong.empty()),
             new Control.SetAccountRange(6, 600, 699),
             new Control.CloseCycle(7),
+            new Control.SettleCycle(7, OptionalInt.of(6), Optional.of("GBP")),
+            new Control.SettleCycle(7, OptionalInt.empty(), Optional.empty()),
             new Control.SetLimit(OptionalInt.empty(), Limit.OWN_ACCOUNTS, OptionalLong.of(0)),
             new Control.SetBankAccess(17, false),
             new Control.SetCertificateAccess("A1B", true),
