@@ -252,6 +252,10 @@ const (
 	// From level 6, the incarnation with which a bank has reconciled its records, and dropped its queued retries. Its
 	// undated IDs then need no `incarnation` in their requests. The default is the operator's own, and no bank inherits it.
 	Limit_LIMIT_RECONCILED Limit = 140
+	// From level 6, how many closed cycles may be unsettled, at most 100. It cannot be set for one bank. While it is above 0,
+	// a CloseCycle leaves a Debt for each net debit, which counts against its bank's cap until a SettleCycle. A cycle is
+	// unsettled while it has a Debt. With 0, a close leaves none, and earlier ones stay. Built in: 0.
+	Limit_LIMIT_UNSETTLED_CYCLES Limit = 190
 )
 
 // Enum value maps for Limit.
@@ -273,6 +277,7 @@ var (
 		131: "LIMIT_RESERVED_UNDATED_IDS",
 		132: "LIMIT_UNVERIFIABLE_IDS",
 		140: "LIMIT_RECONCILED",
+		190: "LIMIT_UNSETTLED_CYCLES",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED":                 0,
@@ -291,6 +296,7 @@ var (
 		"LIMIT_RESERVED_UNDATED_IDS":        131,
 		"LIMIT_UNVERIFIABLE_IDS":            132,
 		"LIMIT_RECONCILED":                  140,
+		"LIMIT_UNSETTLED_CYCLES":            190,
 	}
 )
 
@@ -377,9 +383,9 @@ const (
 	Outcome_OUTCOME_ORIGINAL_NOT_FOUND Outcome = 21
 	// With the earlier returns of the same payment, this would come to more than its amount.
 	Outcome_OUTCOME_RETURN_EXCEEDS_ORIGINAL Outcome = 22
-	// An immediate transfer, hold or return to another bank would take `sent - received + held` above the
+	// An immediate transfer, hold or return to another bank would take `sent - received + held + unsettled` above the
 	// debit account's bank's cap in that currency, whoever sends it. See BankPosition.
-	// From level 3, a hold also gets this if it would take `held` alone above the cap, since it may be posted
+	// From level 3, a hold also gets this if it would take `held + unsettled` alone above the cap, since it may be posted
 	// in a later cycle.
 	Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED Outcome = 23
 	// A payment's first return would take the bank past LIMIT_RETURNED_PAYMENTS.
@@ -417,6 +423,8 @@ const (
 	// It comes directly after OUTCOME_DUPLICATE_ID, but the first case comes after OUTCOME_TOO_OLD. Like
 	// OUTCOME_TOO_MANY_UNDATED_IDS, it is not final, does not use the ID, and is given to the whole chain.
 	Outcome_OUTCOME_ID_UNVERIFIABLE Outcome = 130
+	// From level 6. A CloseCycle found LIMIT_UNSETTLED_CYCLES cycles unsettled. The cycle stays open, and payments go on.
+	Outcome_OUTCOME_TOO_MANY_UNSETTLED_CYCLES Outcome = 190
 )
 
 // Enum value maps for Outcome.
@@ -455,41 +463,43 @@ var (
 		41:  "OUTCOME_NEEDS_APPROVAL",
 		42:  "OUTCOME_PROPOSAL_NOT_OPEN",
 		130: "OUTCOME_ID_UNVERIFIABLE",
+		190: "OUTCOME_TOO_MANY_UNSETTLED_CYCLES",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_UNSPECIFIED":              0,
-		"OUTCOME_ACCEPTED":                 1,
-		"OUTCOME_DUPLICATE_ID":             2,
-		"OUTCOME_ACCOUNT_NOT_FOUND":        3,
-		"OUTCOME_NOT_PERMITTED":            4,
-		"OUTCOME_CURRENCY_MISMATCH":        5,
-		"OUTCOME_HOLD_NOT_OPEN":            6,
-		"OUTCOME_HOLD_MISMATCH":            7,
-		"OUTCOME_INSUFFICIENT_FUNDS":       8,
-		"OUTCOME_OVERFLOW":                 9,
-		"OUTCOME_CHAIN_FAILED":             10,
-		"OUTCOME_TOO_MANY_HOLDS":           11,
-		"OUTCOME_TOO_OLD":                  12,
-		"OUTCOME_HOLD_ID_IN_USE":           15,
-		"OUTCOME_ACCOUNT_CLOSED":           16,
-		"OUTCOME_ACCOUNT_FROZEN":           17,
-		"OUTCOME_BANK_SUSPENDED":           18,
-		"OUTCOME_COUNTERPARTY_UNAVAILABLE": 19,
-		"OUTCOME_RETURN_TOO_LATE":          20,
-		"OUTCOME_ORIGINAL_NOT_FOUND":       21,
-		"OUTCOME_RETURN_EXCEEDS_ORIGINAL":  22,
-		"OUTCOME_NET_DEBIT_CAP_EXCEEDED":   23,
-		"OUTCOME_TOO_MANY_RETURNS":         24,
-		"OUTCOME_TOO_MANY_ACCOUNTS":        25,
-		"OUTCOME_ACCOUNT_NOT_EMPTY":        26,
-		"OUTCOME_RELEASE_IN_PROGRESS":      27,
-		"OUTCOME_TOO_MANY_UNDATED_IDS":     28,
-		"OUTCOME_DEADLINE_PASSED":          29,
-		"OUTCOME_PAYEE_SIGNED_OFF":         30,
-		"OUTCOME_PROPOSED":                 40,
-		"OUTCOME_NEEDS_APPROVAL":           41,
-		"OUTCOME_PROPOSAL_NOT_OPEN":        42,
-		"OUTCOME_ID_UNVERIFIABLE":          130,
+		"OUTCOME_UNSPECIFIED":               0,
+		"OUTCOME_ACCEPTED":                  1,
+		"OUTCOME_DUPLICATE_ID":              2,
+		"OUTCOME_ACCOUNT_NOT_FOUND":         3,
+		"OUTCOME_NOT_PERMITTED":             4,
+		"OUTCOME_CURRENCY_MISMATCH":         5,
+		"OUTCOME_HOLD_NOT_OPEN":             6,
+		"OUTCOME_HOLD_MISMATCH":             7,
+		"OUTCOME_INSUFFICIENT_FUNDS":        8,
+		"OUTCOME_OVERFLOW":                  9,
+		"OUTCOME_CHAIN_FAILED":              10,
+		"OUTCOME_TOO_MANY_HOLDS":            11,
+		"OUTCOME_TOO_OLD":                   12,
+		"OUTCOME_HOLD_ID_IN_USE":            15,
+		"OUTCOME_ACCOUNT_CLOSED":            16,
+		"OUTCOME_ACCOUNT_FROZEN":            17,
+		"OUTCOME_BANK_SUSPENDED":            18,
+		"OUTCOME_COUNTERPARTY_UNAVAILABLE":  19,
+		"OUTCOME_RETURN_TOO_LATE":           20,
+		"OUTCOME_ORIGINAL_NOT_FOUND":        21,
+		"OUTCOME_RETURN_EXCEEDS_ORIGINAL":   22,
+		"OUTCOME_NET_DEBIT_CAP_EXCEEDED":    23,
+		"OUTCOME_TOO_MANY_RETURNS":          24,
+		"OUTCOME_TOO_MANY_ACCOUNTS":         25,
+		"OUTCOME_ACCOUNT_NOT_EMPTY":         26,
+		"OUTCOME_RELEASE_IN_PROGRESS":       27,
+		"OUTCOME_TOO_MANY_UNDATED_IDS":      28,
+		"OUTCOME_DEADLINE_PASSED":           29,
+		"OUTCOME_PAYEE_SIGNED_OFF":          30,
+		"OUTCOME_PROPOSED":                  40,
+		"OUTCOME_NEEDS_APPROVAL":            41,
+		"OUTCOME_PROPOSAL_NOT_OPEN":         42,
+		"OUTCOME_ID_UNVERIFIABLE":           130,
+		"OUTCOME_TOO_MANY_UNSETTLED_CYCLES": 190,
 	}
 )
 
@@ -1209,6 +1219,7 @@ type Control struct {
 	//	*Control_SetAccess
 	//	*Control_RequireApproval
 	//	*Control_WithdrawProposal
+	//	*Control_SettleCycle
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1503,6 +1514,15 @@ func (x *Control) GetWithdrawProposal() *WithdrawProposal {
 	return nil
 }
 
+func (x *Control) GetSettleCycle() *SettleCycle {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SettleCycle); ok {
+			return x.SettleCycle
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -1626,6 +1646,10 @@ type Control_WithdrawProposal struct {
 	WithdrawProposal *WithdrawProposal `protobuf:"bytes,42,opt,name=withdraw_proposal,json=withdrawProposal,proto3,oneof"`
 }
 
+type Control_SettleCycle struct {
+	SettleCycle *SettleCycle `protobuf:"bytes,190,opt,name=settle_cycle,json=settleCycle,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
 
 func (*Control_SetIdWindow) isControl_Kind() {}
@@ -1681,6 +1705,8 @@ func (*Control_SetAccess) isControl_Kind() {}
 func (*Control_RequireApproval) isControl_Kind() {}
 
 func (*Control_WithdrawProposal) isControl_Kind() {}
+
+func (*Control_SettleCycle) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return. Voids and expiries go on. Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
@@ -2094,6 +2120,7 @@ func (x *SetAccountRange) GetLast() uint64 {
 
 // Ends the open settlement cycle at this entry, in every currency, and begins the next. Cycles are numbered
 // from 1. Each bank's totals start again from 0. Open holds stay, and count in the cycle that posts them.
+// See also LIMIT_UNSETTLED_CYCLES.
 type CloseCycle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cycle to close, or 0 for whichever is open. With any other, the outcome is OUTCOME_NOT_PERMITTED.
@@ -2139,6 +2166,71 @@ func (x *CloseCycle) GetCycle() uint64 {
 	return 0
 }
 
+// From level 6. Records that banks have paid their net debits of a closed cycle, which then no longer count against their
+// caps. No balance changes. If it covers no Debt, as when it is sent again, the outcome is OUTCOME_NOT_PERMITTED.
+type SettleCycle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not 0.
+	Cycle uint64 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The bank that has paid, not 0. If unset, every bank.
+	Bank *uint32 `protobuf:"varint,2,opt,name=bank,proto3,oneof" json:"bank,omitempty"`
+	// If unset, every currency.
+	Currency      *string `protobuf:"bytes,3,opt,name=currency,proto3,oneof" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleCycle) Reset() {
+	*x = SettleCycle{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleCycle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleCycle) ProtoMessage() {}
+
+func (x *SettleCycle) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleCycle.ProtoReflect.Descriptor instead.
+func (*SettleCycle) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SettleCycle) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *SettleCycle) GetBank() uint32 {
+	if x != nil && x.Bank != nil {
+		return *x.Bank
+	}
+	return 0
+}
+
+func (x *SettleCycle) GetCurrency() string {
+	if x != nil && x.Currency != nil {
+		return *x.Currency
+	}
+	return ""
+}
+
 // Moves the ledger to a higher level, which turns on what a newer release has added. This cannot be undone, and
 // afterwards releases that do not offer the level refuse to start. It must be the only control of its request.
 // It fails with FAILED_PRECONDITION, and is not logged, unless the primary can reach every replica and each offers
@@ -2153,7 +2245,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2257,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2270,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -2200,7 +2292,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2304,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2317,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Archived) GetEpochs() uint32 {
@@ -2247,7 +2339,7 @@ type AcceptArchiveLoss struct {
 
 func (x *AcceptArchiveLoss) Reset() {
 	*x = AcceptArchiveLoss{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2351,7 @@ func (x *AcceptArchiveLoss) String() string {
 func (*AcceptArchiveLoss) ProtoMessage() {}
 
 func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2364,7 @@ func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptArchiveLoss.ProtoReflect.Descriptor instead.
 func (*AcceptArchiveLoss) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptArchiveLoss) GetEpochs() uint32 {
@@ -2298,7 +2390,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2402,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2415,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Restored) GetIncarnation() uint64 {
@@ -2364,7 +2456,7 @@ type GaveUp struct {
 
 func (x *GaveUp) Reset() {
 	*x = GaveUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2468,7 @@ func (x *GaveUp) String() string {
 func (*GaveUp) ProtoMessage() {}
 
 func (x *GaveUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2481,7 @@ func (x *GaveUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GaveUp.ProtoReflect.Descriptor instead.
 func (*GaveUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GaveUp) GetToken() string {
@@ -2436,7 +2528,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2540,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2553,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Open) GetIncarnation() uint64 {
@@ -2491,7 +2583,7 @@ type SetIdWindow struct {
 
 func (x *SetIdWindow) Reset() {
 	*x = SetIdWindow{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2595,7 @@ func (x *SetIdWindow) String() string {
 func (*SetIdWindow) ProtoMessage() {}
 
 func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2608,7 @@ func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
 func (*SetIdWindow) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetIdWindow) GetSeconds() uint32 {
@@ -2549,7 +2641,7 @@ type MoveHorizon struct {
 
 func (x *MoveHorizon) Reset() {
 	*x = MoveHorizon{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2653,7 @@ func (x *MoveHorizon) String() string {
 func (*MoveHorizon) ProtoMessage() {}
 
 func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2666,7 @@ func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
 func (*MoveHorizon) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveHorizon) GetPosition() uint64 {
@@ -2610,7 +2702,7 @@ type AllowDates struct {
 
 func (x *AllowDates) Reset() {
 	*x = AllowDates{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2714,7 @@ func (x *AllowDates) String() string {
 func (*AllowDates) ProtoMessage() {}
 
 func (x *AllowDates) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2727,7 @@ func (x *AllowDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowDates.ProtoReflect.Descriptor instead.
 func (*AllowDates) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AllowDates) GetUntil() uint64 {
@@ -2660,7 +2752,7 @@ type DropStore struct {
 
 func (x *DropStore) Reset() {
 	*x = DropStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2764,7 @@ func (x *DropStore) String() string {
 func (*DropStore) ProtoMessage() {}
 
 func (x *DropStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2777,7 @@ func (x *DropStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropStore.ProtoReflect.Descriptor instead.
 func (*DropStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DropStore) GetName() string {
@@ -2714,7 +2806,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2818,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2831,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Members) GetSerial() uint32 {
@@ -2771,7 +2863,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2875,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2888,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Place) GetMember() uint32 {
@@ -2831,7 +2923,7 @@ type Machines struct {
 
 func (x *Machines) Reset() {
 	*x = Machines{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2935,7 @@ func (x *Machines) String() string {
 func (*Machines) ProtoMessage() {}
 
 func (x *Machines) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2948,7 @@ func (x *Machines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machines.ProtoReflect.Descriptor instead.
 func (*Machines) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Machines) GetIncarnation() uint64 {
@@ -2884,7 +2976,7 @@ type MemberMachine struct {
 
 func (x *MemberMachine) Reset() {
 	*x = MemberMachine{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2988,7 @@ func (x *MemberMachine) String() string {
 func (*MemberMachine) ProtoMessage() {}
 
 func (x *MemberMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3001,7 @@ func (x *MemberMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberMachine.ProtoReflect.Descriptor instead.
 func (*MemberMachine) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberMachine) GetMember() uint32 {
@@ -2939,7 +3031,7 @@ type MemberAddress struct {
 
 func (x *MemberAddress) Reset() {
 	*x = MemberAddress{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3043,7 @@ func (x *MemberAddress) String() string {
 func (*MemberAddress) ProtoMessage() {}
 
 func (x *MemberAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3056,7 @@ func (x *MemberAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberAddress.ProtoReflect.Descriptor instead.
 func (*MemberAddress) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberAddress) GetMember() uint32 {
@@ -2998,7 +3090,7 @@ type MemberKey struct {
 
 func (x *MemberKey) Reset() {
 	*x = MemberKey{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3102,7 @@ func (x *MemberKey) String() string {
 func (*MemberKey) ProtoMessage() {}
 
 func (x *MemberKey) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3115,7 @@ func (x *MemberKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKey.ProtoReflect.Descriptor instead.
 func (*MemberKey) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberKey) GetMember() uint32 {
@@ -3066,7 +3158,7 @@ type AcceptDisks struct {
 
 func (x *AcceptDisks) Reset() {
 	*x = AcceptDisks{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3170,7 @@ func (x *AcceptDisks) String() string {
 func (*AcceptDisks) ProtoMessage() {}
 
 func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3183,7 @@ func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisks.ProtoReflect.Descriptor instead.
 func (*AcceptDisks) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcceptDisks) GetBefore() uint64 {
@@ -3116,7 +3208,7 @@ type RecordStore struct {
 
 func (x *RecordStore) Reset() {
 	*x = RecordStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3220,7 @@ func (x *RecordStore) String() string {
 func (*RecordStore) ProtoMessage() {}
 
 func (x *RecordStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3233,7 @@ func (x *RecordStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStore.ProtoReflect.Descriptor instead.
 func (*RecordStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecordStore) GetRevision() uint32 {
@@ -3183,7 +3275,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3287,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3300,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -3266,7 +3358,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3370,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3383,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetAccess) GetBank() uint32 {
@@ -3324,7 +3416,7 @@ func (x *SetAccess) GetHolder() string {
 
 // From level 4. Brings the two-person rule into force, or lifts it. To bring it in, the certificate must have a name.
 // Under the rule, these get OUTCOME_NEEDS_APPROVAL unless one operator proposes them and another approves: an operator's
-// transfers and new accounts, SetLimit, SetOverdraftLimit, SetNetDebitCap, SetAccountRange, CloseCycle,
+// transfers and new accounts, SetLimit, SetOverdraftLimit, SetNetDebitCap, SetAccountRange, CloseCycle, SettleCycle,
 // BANK_STATUS_RELEASING, ending a denial, and lifting the rule. Banks' requests are not affected.
 type RequireApproval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3335,7 +3427,7 @@ type RequireApproval struct {
 
 func (x *RequireApproval) Reset() {
 	*x = RequireApproval{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3439,7 @@ func (x *RequireApproval) String() string {
 func (*RequireApproval) ProtoMessage() {}
 
 func (x *RequireApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3452,7 @@ func (x *RequireApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireApproval.ProtoReflect.Descriptor instead.
 func (*RequireApproval) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RequireApproval) GetRequired() bool {
@@ -3380,7 +3472,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3484,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3497,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WithdrawProposal) GetPosition() uint64 {
@@ -3430,7 +3522,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3534,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3547,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -3496,7 +3588,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3600,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3613,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -3569,7 +3661,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3673,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3686,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -3651,7 +3743,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3755,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3768,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -3715,7 +3807,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3819,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3832,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ProposeRequest) GetClientId() string {
@@ -3793,7 +3885,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3897,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3910,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ApproveRequest) GetClientId() string {
@@ -3869,7 +3961,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3973,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3986,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Proposal) GetPosition() uint64 {
@@ -3947,7 +4039,7 @@ type ListProposalsRequest struct {
 
 func (x *ListProposalsRequest) Reset() {
 	*x = ListProposalsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4051,7 @@ func (x *ListProposalsRequest) String() string {
 func (*ListProposalsRequest) ProtoMessage() {}
 
 func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4064,7 @@ func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsRequest.ProtoReflect.Descriptor instead.
 func (*ListProposalsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 type ListProposalsResponse struct {
@@ -3989,7 +4081,7 @@ type ListProposalsResponse struct {
 
 func (x *ListProposalsResponse) Reset() {
 	*x = ListProposalsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4093,7 @@ func (x *ListProposalsResponse) String() string {
 func (*ListProposalsResponse) ProtoMessage() {}
 
 func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4106,7 @@ func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsResponse.ProtoReflect.Descriptor instead.
 func (*ListProposalsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListProposalsResponse) GetPosition() uint64 {
@@ -4059,7 +4151,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4163,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4176,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -4144,7 +4236,7 @@ type Repeat struct {
 
 func (x *Repeat) Reset() {
 	*x = Repeat{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4248,7 @@ func (x *Repeat) String() string {
 func (*Repeat) ProtoMessage() {}
 
 func (x *Repeat) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4261,7 @@ func (x *Repeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
 func (*Repeat) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Repeat) GetIndex() uint32 {
@@ -4217,7 +4309,7 @@ type CheckTransfersRequest struct {
 
 func (x *CheckTransfersRequest) Reset() {
 	*x = CheckTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4321,7 @@ func (x *CheckTransfersRequest) String() string {
 func (*CheckTransfersRequest) ProtoMessage() {}
 
 func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4334,7 @@ func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CheckTransfersRequest) GetTransfers() []*Transfer {
@@ -4287,7 +4379,7 @@ type CheckTransfersResponse struct {
 
 func (x *CheckTransfersResponse) Reset() {
 	*x = CheckTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4391,7 @@ func (x *CheckTransfersResponse) String() string {
 func (*CheckTransfersResponse) ProtoMessage() {}
 
 func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4404,7 @@ func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransfersResponse.ProtoReflect.Descriptor instead.
 func (*CheckTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CheckTransfersResponse) GetPosition() uint64 {
@@ -4382,7 +4474,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4486,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4499,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -4591,7 +4683,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4695,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4708,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -4638,7 +4730,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +4742,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +4755,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -4707,7 +4799,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4811,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4824,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -4810,7 +4902,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4914,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4927,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -4895,7 +4987,7 @@ type ForgottenIds struct {
 
 func (x *ForgottenIds) Reset() {
 	*x = ForgottenIds{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +4999,7 @@ func (x *ForgottenIds) String() string {
 func (*ForgottenIds) ProtoMessage() {}
 
 func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +5012,7 @@ func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
 func (*ForgottenIds) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ForgottenIds) GetSince() uint64 {
@@ -4985,7 +5077,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5089,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5102,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -5108,7 +5200,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5212,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5225,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -5156,7 +5248,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5260,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5273,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -5219,7 +5311,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5231,7 +5323,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5244,7 +5336,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -5301,7 +5393,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5405,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5418,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -5358,7 +5450,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5462,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5475,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -5419,7 +5511,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +5523,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +5536,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -5471,7 +5563,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5575,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5588,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -5519,7 +5611,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +5623,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +5636,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -5578,7 +5670,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5682,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +5695,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -5657,7 +5749,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5669,7 +5761,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5682,7 +5774,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -5724,7 +5816,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5736,7 +5828,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5749,7 +5841,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -5770,7 +5862,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5782,7 +5874,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5795,7 +5887,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -5828,7 +5920,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5840,7 +5932,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5853,7 +5945,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -5897,7 +5989,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6001,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6014,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -5965,7 +6057,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5977,7 +6069,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5990,7 +6082,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -6053,7 +6145,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6065,7 +6157,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6078,7 +6170,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -6103,7 +6195,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6115,7 +6207,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6128,7 +6220,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -6171,15 +6263,17 @@ type BankState struct {
 	FirstAccount uint64 `protobuf:"varint,5,opt,name=first_account,json=firstAccount,proto3" json:"first_account,omitempty"`
 	LastAccount  uint64 `protobuf:"varint,6,opt,name=last_account,json=lastAccount,proto3" json:"last_account,omitempty"`
 	// See SetReceiving.
-	FirmOnly      bool `protobuf:"varint,7,opt,name=firm_only,json=firmOnly,proto3" json:"firm_only,omitempty"`
-	SignedOff     bool `protobuf:"varint,8,opt,name=signed_off,json=signedOff,proto3" json:"signed_off,omitempty"`
+	FirmOnly  bool `protobuf:"varint,7,opt,name=firm_only,json=firmOnly,proto3" json:"firm_only,omitempty"`
+	SignedOff bool `protobuf:"varint,8,opt,name=signed_off,json=signedOff,proto3" json:"signed_off,omitempty"`
+	// What it owes from closed cycles, by cycle and then currency. See LIMIT_UNSETTLED_CYCLES.
+	Debts         []*Debt `protobuf:"bytes,190,rep,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6191,7 +6285,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6204,7 +6298,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -6263,20 +6357,92 @@ func (x *BankState) GetSignedOff() bool {
 	return false
 }
 
+func (x *BankState) GetDebts() []*Debt {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
+// A bank's net debit in a cycle that is closed, and whose settlement has not been recorded. A net credit is no Debt,
+// and offsets none.
+type Debt struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cycle    uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Currency string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	// `sent - received` in that cycle, as a decimal integer above 0.
+	Amount        string `protobuf:"bytes,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *Debt) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *Debt) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Debt) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
 type BankPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// So far in the open cycle.
 	Totals *Totals `protobuf:"bytes,1,opt,name=totals,proto3" json:"totals,omitempty"`
 	// The open holds from its accounts to other banks', as a decimal integer.
-	Held          string  `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"`
-	NetDebitCap   *uint64 `protobuf:"varint,3,opt,name=net_debit_cap,json=netDebitCap,proto3,oneof" json:"net_debit_cap,omitempty"`
+	Held        string  `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"`
+	NetDebitCap *uint64 `protobuf:"varint,3,opt,name=net_debit_cap,json=netDebitCap,proto3,oneof" json:"net_debit_cap,omitempty"`
+	// The sum of the bank's `debts` in this currency, as a decimal integer. Empty if there are none.
+	Unsettled     string `protobuf:"bytes,190,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6288,7 +6454,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6301,7 +6467,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -6325,6 +6491,13 @@ func (x *BankPosition) GetNetDebitCap() uint64 {
 	return 0
 }
 
+func (x *BankPosition) GetUnsettled() string {
+	if x != nil {
+		return x.Unsettled
+	}
+	return ""
+}
+
 type GetCycleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for the last one that was closed. NOT_FOUND if it has not been closed.
@@ -6337,7 +6510,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6522,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6535,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -6398,7 +6571,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6410,7 +6583,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6423,7 +6596,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -6492,7 +6665,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6504,7 +6677,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6517,7 +6690,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -6559,7 +6732,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6571,7 +6744,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6584,7 +6757,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -6660,7 +6833,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +6845,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +6858,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -6767,7 +6940,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +6952,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +6965,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -6826,7 +6999,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6838,7 +7011,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6851,7 +7024,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetIncarnationRequest) GetIncarnation() uint64 {
@@ -6880,7 +7053,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6892,7 +7065,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6905,7 +7078,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetIncarnationResponse) GetPosition() uint64 {
@@ -6959,7 +7132,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6971,7 +7144,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6984,7 +7157,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -7027,7 +7200,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7039,7 +7212,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7052,7 +7225,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -7080,7 +7253,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7265,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7278,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -7126,7 +7299,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7138,7 +7311,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7151,7 +7324,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -7169,7 +7342,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7181,7 +7354,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7194,7 +7367,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 type GetStatusResponse struct {
@@ -7297,7 +7470,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7309,7 +7482,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7322,7 +7495,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -7678,7 +7851,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7690,7 +7863,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7703,7 +7876,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -7760,7 +7933,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7772,7 +7945,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7785,7 +7958,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -7835,7 +8008,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7847,7 +8020,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7860,7 +8033,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -7894,7 +8067,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7906,7 +8079,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7919,7 +8092,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -7986,7 +8159,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7998,7 +8171,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8011,7 +8184,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
 }
 
 type GetStateHashResponse struct {
@@ -8028,7 +8201,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8040,7 +8213,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8053,7 +8226,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -8088,7 +8261,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8100,7 +8273,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8113,7 +8286,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Wait) GetKind() string {
@@ -8155,7 +8328,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8167,7 +8340,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8180,7 +8353,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -8207,7 +8380,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8219,7 +8392,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8232,7 +8405,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -8259,7 +8432,7 @@ type ChangeMembersRequest struct {
 
 func (x *ChangeMembersRequest) Reset() {
 	*x = ChangeMembersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8271,7 +8444,7 @@ func (x *ChangeMembersRequest) String() string {
 func (*ChangeMembersRequest) ProtoMessage() {}
 
 func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8284,7 +8457,7 @@ func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ChangeMembersRequest) GetAdd() uint32 {
@@ -8326,7 +8499,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8338,7 +8511,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8351,7 +8524,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Replacement) GetLeaver() uint32 {
@@ -8378,7 +8551,7 @@ type ChangeMembersResponse struct {
 
 func (x *ChangeMembersResponse) Reset() {
 	*x = ChangeMembersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8390,7 +8563,7 @@ func (x *ChangeMembersResponse) String() string {
 func (*ChangeMembersResponse) ProtoMessage() {}
 
 func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8403,7 +8576,7 @@ func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ChangeMembersResponse) GetSerial() uint32 {
@@ -8436,7 +8609,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8448,7 +8621,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8461,7 +8634,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *MemberStatus) GetMember() uint32 {
@@ -8530,7 +8703,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8542,7 +8715,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8555,7 +8728,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -8576,7 +8749,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8588,7 +8761,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8601,7 +8774,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -8619,7 +8792,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8631,7 +8804,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8644,7 +8817,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
 }
 
 type ScrubResponse struct {
@@ -8659,7 +8832,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8671,7 +8844,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8684,7 +8857,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -8756,7 +8929,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xd8\r\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x97\x0e\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -8792,7 +8965,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccess\x12H\n" +
 	"\x10require_approval\x18) \x01(\v2\x1b.mendlog.v1.RequireApprovalH\x00R\x0frequireApproval\x12K\n" +
-	"\x11withdraw_proposal\x18* \x01(\v2\x1c.mendlog.v1.WithdrawProposalH\x00R\x10withdrawProposalB\x06\n" +
+	"\x11withdraw_proposal\x18* \x01(\v2\x1c.mendlog.v1.WithdrawProposalH\x00R\x10withdrawProposal\x12=\n" +
+	"\fsettle_cycle\x18\xbe\x01 \x01(\v2\x17.mendlog.v1.SettleCycleH\x00R\vsettleCycleB\x06\n" +
 	"\x04kind\"[\n" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -8825,7 +8999,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\"\"\n" +
 	"\n" +
 	"CloseCycle\x12\x14\n" +
-	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"\"\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"s\n" +
+	"\vSettleCycle\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x17\n" +
+	"\x04bank\x18\x02 \x01(\rH\x00R\x04bank\x88\x01\x01\x12\x1f\n" +
+	"\bcurrency\x18\x03 \x01(\tH\x01R\bcurrency\x88\x01\x01B\a\n" +
+	"\x05_bankB\v\n" +
+	"\t_currency\"\"\n" +
 	"\n" +
 	"RaiseLevel\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"\"\n" +
@@ -9122,7 +9302,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12+\n" +
-	"\x05banks\x18\x04 \x03(\v2\x15.mendlog.v1.BankStateR\x05banks\"\xae\x02\n" +
+	"\x05banks\x18\x04 \x03(\v2\x15.mendlog.v1.BankStateR\x05banks\"\xd7\x02\n" +
 	"\tBankState\x12\x12\n" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12.\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x16.mendlog.v1.BankStatusR\x06status\x12!\n" +
@@ -9132,11 +9312,17 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\flast_account\x18\x06 \x01(\x04R\vlastAccount\x12\x1b\n" +
 	"\tfirm_only\x18\a \x01(\bR\bfirmOnly\x12\x1d\n" +
 	"\n" +
-	"signed_off\x18\b \x01(\bR\tsignedOff\"\x89\x01\n" +
+	"signed_off\x18\b \x01(\bR\tsignedOff\x12'\n" +
+	"\x05debts\x18\xbe\x01 \x03(\v2\x10.mendlog.v1.DebtR\x05debts\"P\n" +
+	"\x04Debt\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\tR\x06amount\"\xa8\x01\n" +
 	"\fBankPosition\x12*\n" +
 	"\x06totals\x18\x01 \x01(\v2\x12.mendlog.v1.TotalsR\x06totals\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\tR\x04held\x12'\n" +
-	"\rnet_debit_cap\x18\x03 \x01(\x04H\x00R\vnetDebitCap\x88\x01\x01B\x10\n" +
+	"\rnet_debit_cap\x18\x03 \x01(\x04H\x00R\vnetDebitCap\x88\x01\x01\x12\x1d\n" +
+	"\tunsettled\x18\xbe\x01 \x01(\tR\tunsettledB\x10\n" +
 	"\x0e_net_debit_cap\"I\n" +
 	"\x0fGetCycleRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x17\n" +
@@ -9348,7 +9534,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_STATE_IN_USE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DROPPING\x10\x02\x12\x17\n" +
-	"\x13STORE_STATE_DROPPED\x10\x03*\xbf\x03\n" +
+	"\x13STORE_STATE_DROPPED\x10\x03*\xdc\x03\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
@@ -9366,7 +9552,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17LIMIT_TOTAL_UNDATED_IDS\x10\x82\x01\x12\x1f\n" +
 	"\x1aLIMIT_RESERVED_UNDATED_IDS\x10\x83\x01\x12\x1b\n" +
 	"\x16LIMIT_UNVERIFIABLE_IDS\x10\x84\x01\x12\x15\n" +
-	"\x10LIMIT_RECONCILED\x10\x8c\x01*\xc7\a\n" +
+	"\x10LIMIT_RECONCILED\x10\x8c\x01\x12\x1b\n" +
+	"\x16LIMIT_UNSETTLED_CYCLES\x10\xbe\x01*\xef\a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -9401,7 +9588,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x10OUTCOME_PROPOSED\x10(\x12\x1a\n" +
 	"\x16OUTCOME_NEEDS_APPROVAL\x10)\x12\x1d\n" +
 	"\x19OUTCOME_PROPOSAL_NOT_OPEN\x10*\x12\x1c\n" +
-	"\x17OUTCOME_ID_UNVERIFIABLE\x10\x82\x01*\xaa\x01\n" +
+	"\x17OUTCOME_ID_UNVERIFIABLE\x10\x82\x01\x12&\n" +
+	"!OUTCOME_TOO_MANY_UNSETTLED_CYCLES\x10\xbe\x01*\xaa\x01\n" +
 	"\n" +
 	"RepeatKind\x12\x1b\n" +
 	"\x17REPEAT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -9471,7 +9659,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -9494,252 +9682,256 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*SetNetDebitCap)(nil),         // 18: mendlog.v1.SetNetDebitCap
 	(*SetAccountRange)(nil),        // 19: mendlog.v1.SetAccountRange
 	(*CloseCycle)(nil),             // 20: mendlog.v1.CloseCycle
-	(*RaiseLevel)(nil),             // 21: mendlog.v1.RaiseLevel
-	(*Archived)(nil),               // 22: mendlog.v1.Archived
-	(*AcceptArchiveLoss)(nil),      // 23: mendlog.v1.AcceptArchiveLoss
-	(*Restored)(nil),               // 24: mendlog.v1.Restored
-	(*GaveUp)(nil),                 // 25: mendlog.v1.GaveUp
-	(*Open)(nil),                   // 26: mendlog.v1.Open
-	(*SetIdWindow)(nil),            // 27: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 28: mendlog.v1.MoveHorizon
-	(*AllowDates)(nil),             // 29: mendlog.v1.AllowDates
-	(*DropStore)(nil),              // 30: mendlog.v1.DropStore
-	(*Members)(nil),                // 31: mendlog.v1.Members
-	(*Place)(nil),                  // 32: mendlog.v1.Place
-	(*Machines)(nil),               // 33: mendlog.v1.Machines
-	(*MemberMachine)(nil),          // 34: mendlog.v1.MemberMachine
-	(*MemberAddress)(nil),          // 35: mendlog.v1.MemberAddress
-	(*MemberKey)(nil),              // 36: mendlog.v1.MemberKey
-	(*AcceptDisks)(nil),            // 37: mendlog.v1.AcceptDisks
-	(*RecordStore)(nil),            // 38: mendlog.v1.RecordStore
-	(*StoreRecord)(nil),            // 39: mendlog.v1.StoreRecord
-	(*SetAccess)(nil),              // 40: mendlog.v1.SetAccess
-	(*RequireApproval)(nil),        // 41: mendlog.v1.RequireApproval
-	(*WithdrawProposal)(nil),       // 42: mendlog.v1.WithdrawProposal
-	(*SetLimit)(nil),               // 43: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 44: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 45: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 46: mendlog.v1.ApplyControlsRequest
-	(*ProposeRequest)(nil),         // 47: mendlog.v1.ProposeRequest
-	(*ApproveRequest)(nil),         // 48: mendlog.v1.ApproveRequest
-	(*Proposal)(nil),               // 49: mendlog.v1.Proposal
-	(*ListProposalsRequest)(nil),   // 50: mendlog.v1.ListProposalsRequest
-	(*ListProposalsResponse)(nil),  // 51: mendlog.v1.ListProposalsResponse
-	(*WriteResponse)(nil),          // 52: mendlog.v1.WriteResponse
-	(*Repeat)(nil),                 // 53: mendlog.v1.Repeat
-	(*CheckTransfersRequest)(nil),  // 54: mendlog.v1.CheckTransfersRequest
-	(*CheckTransfersResponse)(nil), // 55: mendlog.v1.CheckTransfersResponse
-	(*Entry)(nil),                  // 56: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 57: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 58: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 59: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 60: mendlog.v1.GetTransfersResponse
-	(*ForgottenIds)(nil),           // 61: mendlog.v1.ForgottenIds
-	(*Hold)(nil),                   // 62: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 63: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 64: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 65: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 66: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 67: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 68: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 69: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 70: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 71: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 72: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 73: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 74: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 75: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 76: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 77: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 78: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 79: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 80: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 81: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 82: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 83: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 84: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 85: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 86: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 87: mendlog.v1.ReadLogResponse
-	(*GetIncarnationRequest)(nil),  // 88: mendlog.v1.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil), // 89: mendlog.v1.GetIncarnationResponse
-	(*GetReceiptRequest)(nil),      // 90: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 91: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 92: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 93: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 94: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 95: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 96: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 97: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 98: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 99: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 100: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 101: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 102: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 103: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 104: mendlog.v1.EndWaitResponse
-	(*ChangeMembersRequest)(nil),   // 105: mendlog.v1.ChangeMembersRequest
-	(*Replacement)(nil),            // 106: mendlog.v1.Replacement
-	(*ChangeMembersResponse)(nil),  // 107: mendlog.v1.ChangeMembersResponse
-	(*MemberStatus)(nil),           // 108: mendlog.v1.MemberStatus
-	(*HandOverRequest)(nil),        // 109: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 110: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 111: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 112: mendlog.v1.ScrubResponse
+	(*SettleCycle)(nil),            // 21: mendlog.v1.SettleCycle
+	(*RaiseLevel)(nil),             // 22: mendlog.v1.RaiseLevel
+	(*Archived)(nil),               // 23: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 24: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 25: mendlog.v1.Restored
+	(*GaveUp)(nil),                 // 26: mendlog.v1.GaveUp
+	(*Open)(nil),                   // 27: mendlog.v1.Open
+	(*SetIdWindow)(nil),            // 28: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 29: mendlog.v1.MoveHorizon
+	(*AllowDates)(nil),             // 30: mendlog.v1.AllowDates
+	(*DropStore)(nil),              // 31: mendlog.v1.DropStore
+	(*Members)(nil),                // 32: mendlog.v1.Members
+	(*Place)(nil),                  // 33: mendlog.v1.Place
+	(*Machines)(nil),               // 34: mendlog.v1.Machines
+	(*MemberMachine)(nil),          // 35: mendlog.v1.MemberMachine
+	(*MemberAddress)(nil),          // 36: mendlog.v1.MemberAddress
+	(*MemberKey)(nil),              // 37: mendlog.v1.MemberKey
+	(*AcceptDisks)(nil),            // 38: mendlog.v1.AcceptDisks
+	(*RecordStore)(nil),            // 39: mendlog.v1.RecordStore
+	(*StoreRecord)(nil),            // 40: mendlog.v1.StoreRecord
+	(*SetAccess)(nil),              // 41: mendlog.v1.SetAccess
+	(*RequireApproval)(nil),        // 42: mendlog.v1.RequireApproval
+	(*WithdrawProposal)(nil),       // 43: mendlog.v1.WithdrawProposal
+	(*SetLimit)(nil),               // 44: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 45: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 46: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 47: mendlog.v1.ApplyControlsRequest
+	(*ProposeRequest)(nil),         // 48: mendlog.v1.ProposeRequest
+	(*ApproveRequest)(nil),         // 49: mendlog.v1.ApproveRequest
+	(*Proposal)(nil),               // 50: mendlog.v1.Proposal
+	(*ListProposalsRequest)(nil),   // 51: mendlog.v1.ListProposalsRequest
+	(*ListProposalsResponse)(nil),  // 52: mendlog.v1.ListProposalsResponse
+	(*WriteResponse)(nil),          // 53: mendlog.v1.WriteResponse
+	(*Repeat)(nil),                 // 54: mendlog.v1.Repeat
+	(*CheckTransfersRequest)(nil),  // 55: mendlog.v1.CheckTransfersRequest
+	(*CheckTransfersResponse)(nil), // 56: mendlog.v1.CheckTransfersResponse
+	(*Entry)(nil),                  // 57: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 58: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 59: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 60: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 61: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 62: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 63: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 64: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 65: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 66: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 67: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 68: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 69: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 70: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 71: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 72: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 73: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 74: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 75: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 76: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 77: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 78: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 79: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 80: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 81: mendlog.v1.BankState
+	(*Debt)(nil),                   // 82: mendlog.v1.Debt
+	(*BankPosition)(nil),           // 83: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 84: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 85: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 86: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 87: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 88: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 89: mendlog.v1.ReadLogResponse
+	(*GetIncarnationRequest)(nil),  // 90: mendlog.v1.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil), // 91: mendlog.v1.GetIncarnationResponse
+	(*GetReceiptRequest)(nil),      // 92: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 93: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 94: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 95: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 96: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 97: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 98: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 99: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 100: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 101: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 102: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 103: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 104: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 105: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 106: mendlog.v1.EndWaitResponse
+	(*ChangeMembersRequest)(nil),   // 107: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 108: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 109: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 110: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 111: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 112: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 113: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 114: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	8,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,   // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
 	11,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	43,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	27,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	28,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	22,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	23,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	24,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	25,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
-	26,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	44,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	28,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	29,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	23,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	24,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	25,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	26,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
+	27,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
 	13,  // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
 	14,  // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
 	15,  // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
 	16,  // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
 	18,  // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
 	20,  // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	21,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	22,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
 	19,  // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	29,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	30,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
 	17,  // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
-	38,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
-	30,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
-	37,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
-	31,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
-	35,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
-	36,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
-	33,  // 27: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
-	40,  // 28: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
-	41,  // 29: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
-	42,  // 30: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
-	1,   // 31: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	32,  // 32: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
-	34,  // 33: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
-	39,  // 34: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
-	2,   // 35: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
-	3,   // 36: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	8,   // 37: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	10,  // 38: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	12,  // 39: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	8,   // 40: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
-	10,  // 41: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
-	12,  // 42: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
-	49,  // 43: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
-	4,   // 44: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	53,  // 45: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
-	5,   // 46: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
-	4,   // 47: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
-	10,  // 48: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	53,  // 49: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
-	4,   // 50: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	8,   // 51: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	10,  // 52: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	12,  // 53: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	10,  // 54: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
-	9,   // 55: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	56,  // 56: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	61,  // 57: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
-	6,   // 58: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	56,  // 59: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	62,  // 60: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	62,  // 61: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	9,   // 62: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	9,   // 63: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	56,  // 64: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	75,  // 65: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	76,  // 66: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	3,   // 67: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	80,  // 68: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,   // 69: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	81,  // 70: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	77,  // 71: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	77,  // 72: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	11,  // 73: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	56,  // 74: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
-	56,  // 75: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	56,  // 76: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	7,   // 77: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	98,  // 78: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	99,  // 79: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	96,  // 80: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	102, // 81: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	108, // 82: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
-	97,  // 83: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	39,  // 84: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	7,   // 85: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	106, // 86: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
-	44,  // 87: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	45,  // 88: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	45,  // 89: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	46,  // 90: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	47,  // 91: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
-	48,  // 92: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
-	50,  // 93: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
-	57,  // 94: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	59,  // 95: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	54,  // 96: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
-	63,  // 97: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	65,  // 98: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	67,  // 99: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	69,  // 100: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	71,  // 101: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	73,  // 102: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	78,  // 103: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	82,  // 104: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	84,  // 105: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	86,  // 106: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	86,  // 107: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
-	88,  // 108: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
-	90,  // 109: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	92,  // 110: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	94,  // 111: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	100, // 112: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	111, // 113: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	103, // 114: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	109, // 115: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	105, // 116: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	52,  // 117: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	52,  // 118: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	52,  // 119: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	52,  // 120: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	52,  // 121: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
-	52,  // 122: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
-	51,  // 123: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
-	58,  // 124: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	60,  // 125: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	55,  // 126: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
-	64,  // 127: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	66,  // 128: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	68,  // 129: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	70,  // 130: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	72,  // 131: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	74,  // 132: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	79,  // 133: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	83,  // 134: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	85,  // 135: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	87,  // 136: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	87,  // 137: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
-	89,  // 138: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
-	91,  // 139: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	93,  // 140: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	95,  // 141: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	101, // 142: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	112, // 143: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	104, // 144: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	110, // 145: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	107, // 146: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	117, // [117:147] is the sub-list for method output_type
-	87,  // [87:117] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	39,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	31,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	38,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	32,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
+	36,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
+	37,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
+	34,  // 27: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
+	41,  // 28: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	42,  // 29: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
+	43,  // 30: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
+	21,  // 31: mendlog.v1.Control.settle_cycle:type_name -> mendlog.v1.SettleCycle
+	1,   // 32: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	33,  // 33: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
+	35,  // 34: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
+	40,  // 35: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,   // 36: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,   // 37: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	8,   // 38: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 39: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 40: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	8,   // 41: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 42: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 43: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
+	50,  // 44: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
+	4,   // 45: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	54,  // 46: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
+	5,   // 47: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
+	4,   // 48: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
+	10,  // 49: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	54,  // 50: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
+	4,   // 51: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	8,   // 52: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	10,  // 53: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	12,  // 54: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	10,  // 55: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
+	9,   // 56: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	57,  // 57: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	62,  // 58: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	6,   // 59: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	57,  // 60: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	63,  // 61: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	63,  // 62: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	9,   // 63: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	9,   // 64: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	57,  // 65: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	76,  // 66: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	77,  // 67: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,   // 68: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	81,  // 69: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,   // 70: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	83,  // 71: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	82,  // 72: mendlog.v1.BankState.debts:type_name -> mendlog.v1.Debt
+	78,  // 73: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	78,  // 74: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	11,  // 75: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	57,  // 76: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
+	57,  // 77: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	57,  // 78: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	7,   // 79: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	100, // 80: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	101, // 81: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	98,  // 82: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	104, // 83: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	110, // 84: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	99,  // 85: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	40,  // 86: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	7,   // 87: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	108, // 88: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	45,  // 89: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	46,  // 90: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	46,  // 91: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	47,  // 92: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	48,  // 93: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
+	49,  // 94: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
+	51,  // 95: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
+	58,  // 96: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	60,  // 97: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	55,  // 98: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
+	64,  // 99: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	66,  // 100: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	68,  // 101: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	70,  // 102: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	72,  // 103: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	74,  // 104: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	79,  // 105: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	84,  // 106: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	86,  // 107: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	88,  // 108: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	88,  // 109: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
+	90,  // 110: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
+	92,  // 111: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	94,  // 112: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	96,  // 113: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	102, // 114: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	113, // 115: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	105, // 116: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	111, // 117: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	107, // 118: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	53,  // 119: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	53,  // 120: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	53,  // 121: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	53,  // 122: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	53,  // 123: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	53,  // 124: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	52,  // 125: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	59,  // 126: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	61,  // 127: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	56,  // 128: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
+	65,  // 129: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	67,  // 130: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	69,  // 131: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	71,  // 132: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	73,  // 133: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	75,  // 134: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	80,  // 135: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	85,  // 136: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	87,  // 137: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	89,  // 138: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	89,  // 139: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
+	91,  // 140: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
+	93,  // 141: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	95,  // 142: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	97,  // 143: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	103, // 144: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	114, // 145: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	106, // 146: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	112, // 147: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	109, // 148: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	119, // [119:149] is the sub-list for method output_type
+	89,  // [89:119] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -9776,43 +9968,45 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_SetAccess)(nil),
 		(*Control_RequireApproval)(nil),
 		(*Control_WithdrawProposal)(nil),
+		(*Control_SettleCycle)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 		(*Entry_Note)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[78].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[81].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[90].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[97].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[101].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[102].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[89].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[92].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[99].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[103].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[104].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   105,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
