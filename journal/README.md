@@ -176,6 +176,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [one-machine.md](one-machine.md) | One machine for each member |
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |
 | [unsettled-cycles.md](unsettled-cycles.md) | Counting a closed cycle against the cap until it is settled |
+| [sweeps.md](sweeps.md) | Moving up to an amount, and passing a freeze |
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |
 | [restore-fence.md](restore-fence.md) | Fencing the retries that are older than a restore |

@@ -704,6 +704,32 @@ cases:
       - {as: bank-1, positions: {}, expect: {banks: [{positions: [{unsettled: 0}], debts: []}]}}
       - {as: bank-1, pay: {debit: 1, credit: 2, amount: 100}}
 
+  - name: a sweep's answer, its repeat and its entry say what it moved
+    steps:
+      - create_accounts: [{id: 70, bank: 1, currency: GBP}]
+      - pay: {debit: 1, credit: 70, amount: 80}
+      - as: bank-1
+        submit:
+          - {debit: 70, credit: 2, amount: 30, up_to: true}
+          - &sweep {id: $id-a, debit: 70, credit: 2, amount: 500, up_to: true}
+          - {debit: 70, credit: 2, amount: 500, up_to: true}
+        expect: [{outcome: accepted, moved: 30}, {outcome: accepted, moved: 50}, insufficient_funds]
+      - {as: bank-1, submit: [*sweep], expect: [{outcome: accepted, earlier: true, moved: 50}]}
+      - {as: bank-1, submit: [{id: $id-a, debit: 70, credit: 2, amount: 50}], expect: [duplicate_id]}
+      - {as: bank-2, transfers: {ids: [$id-a]}, expect: {entries: [{transfer: {amount: 50, up_to: 500}}]}}
+      - {submit: [{debit: 70, credit: 2, amount: 5, hold_seconds: 9, up_to: true}], expect: {error: invalid}}
+
+  - name: only the operator takes money from a frozen account
+    steps:
+      - apply_controls: [{kind: freeze_account, account: 2, debits: true, credits: false}]
+      - {as: bank-1, submit: [{debit: 1, credit: 2, amount: 80}], save: fraud}
+      - {as: bank-2, submit: [{debit: 2, credit: 1, amount: 5, despite_freeze: true}], expect: [not_permitted]}
+      - submit:
+          - {debit: 2, credit: 1, amount: 5}
+          - {debit: 2, credit: 1, amount: 5, despite_freeze: true}
+          - {return: $fraud.0.position, amount: 80, up_to: true, despite_freeze: true}
+        expect: [account_frozen, accepted, {outcome: accepted, moved: 75}]
+
   - name: funding is the operator's, and stays out of positions and caps
     steps:
       - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP, cap: 10}]

@@ -14,6 +14,8 @@ type Receipt struct {
 	Outcome api.Outcome
 	// Earlier says that the same transfer had been sent before, and that the position and outcome are from that time.
 	Earlier bool
+	// Moved is what an accepted sweep moved, and 0 for any other item. See [UpTo].
+	Moved uint64
 }
 
 // Accepted says whether the item took effect.
@@ -48,6 +50,9 @@ func receiptsOf(answer *api.WriteResponse, firstOutcomes bool) []Receipt {
 	receipts := make([]Receipt, len(answer.Outcomes))
 	for index, outcome := range answer.Outcomes {
 		receipts[index] = Receipt{Position: answer.FirstPosition + uint64(index), Outcome: outcome}
+		if index < len(answer.Moved) {
+			receipts[index].Moved = answer.Moved[index]
+		}
 	}
 	if !firstOutcomes {
 		return receipts
@@ -60,7 +65,7 @@ func receiptsOf(answer *api.WriteResponse, firstOutcomes bool) []Receipt {
 		case repeat.Kind == api.RepeatKind_REPEAT_KIND_PROVISIONAL:
 			receipt.Outcome = api.Outcome_OUTCOME_TOO_MANY_UNDATED_IDS
 		case repeat.FirstPosition != 0:
-			*receipt = Receipt{Position: repeat.FirstPosition, Outcome: repeat.FirstOutcome, Earlier: true}
+			*receipt = Receipt{Position: repeat.FirstPosition, Outcome: repeat.FirstOutcome, Earlier: true, Moved: repeat.FirstMoved}
 		}
 	}
 	return receipts

@@ -79,6 +79,15 @@ func NamedByDate(transfer *api.Transfer, id string, originalDate time.Time) *api
 	return transfer
 }
 
+// UpTo makes an immediate transfer or a return a sweep, whose amount is only the most that it may move, and returns it.
+//
+// It moves no more than the debit account has and does not hold, and is refused if that is nothing. What it moved is
+// its receipt's Moved, and the Amount of its entry in the log.
+func UpTo(transfer *api.Transfer) *api.Transfer {
+	transfer.UpTo, transfer.Amount = max(transfer.UpTo, transfer.Amount), 0
+	return transfer
+}
+
 // PaymentIn returns an entry's transfer if it moved money, and otherwise nil. An accepted hold, void or expiry has
 // accounts and an amount too, but moves nothing. It fails for a kind that is newer than this client.
 func PaymentIn(entry *api.Entry) (*api.Transfer, error) {

@@ -74,6 +74,10 @@ def describe(error: mendlog.Error) -> Json:
 
 def transfer(client: Client, given: Json) -> api.Transfer:
     options = dict(given)
+    for term in ("up_to", "despite_freeze"):
+        if options.pop(term, False):
+            made: api.Transfer = getattr(mendlog, term)(transfer(client, options))
+            return made
     if options.pop("named_by_date", False):
         name = options.pop("id"), options.pop("created_at")
         return mendlog.named_by_date(transfer(client, options), *name)

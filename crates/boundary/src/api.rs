@@ -83,7 +83,8 @@ pub enum Reply {
     Written(Receipt),
     /// Like `Written`, for transfers with outcomes that [hide their first ones](Receipt::repeats).
     /// Each of those is explained.
-    Repeated(Receipt, Vec<Repeat>),
+    /// The last field has what the repeated sweeps moved then.
+    Repeated(Receipt, Vec<Repeat>, mendlog_state::Moved),
     /// An answer to [`Call::Deny`]. The request itself may have made the change.
     DenialsChanged,
     /// An answer to [`Call::Deny`]. This call has logged nothing, but an earlier one may have.
@@ -115,7 +116,7 @@ impl Reply {
     #[inline]
     pub fn receipt(&self) -> Option<&Receipt> {
         match self {
-            Self::Written(receipt) | Self::Repeated(receipt, _) => Some(receipt),
+            Self::Written(receipt) | Self::Repeated(receipt, ..) => Some(receipt),
             _ => None,
         }
     }

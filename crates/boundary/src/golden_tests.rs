@@ -440,6 +440,7 @@ fn transfer(kind: TransferKind) -> Transfer {
         created_at: None,
         named_by_date: false,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
     }
 }
 
@@ -899,6 +900,7 @@ fn bodies() -> Vec<Body> {
     let receipt = Receipt {
         first: Position(3),
         outcomes: (0..=27).filter_map(Outcome::from_number).collect(),
+        moved: Default::default(),
     };
     let mut bodies = vec![
         Body::Gossip(Box::new(gossip())),

@@ -20,6 +20,9 @@ pub struct WriteResult {
     pub position: Option<u64>,
     /// Whether an earlier run wrote the item.
     pub earlier: bool,
+    /// What an accepted sweep moved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moved: Option<u64>,
 }
 
 impl From<Receipt> for WriteResult {
@@ -28,6 +31,7 @@ impl From<Receipt> for WriteResult {
             outcome: receipt.outcome,
             position: Some(receipt.position),
             earlier: receipt.earlier,
+            moved: receipt.moved,
         }
     }
 }
@@ -120,6 +124,7 @@ async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Optio
         .map(|state| (state.account.id, &state.account))
         .collect();
     let result = WriteResult {
+        moved: None,
         outcome: Outcome::Accepted,
         position: None,
         earlier: true,

@@ -193,6 +193,23 @@ pub fn span(length: Duration) -> String {
     }
 }
 
+/// The `up_to` of a sweep that takes all that there is.
+pub const ALL: u64 = i64::MAX as u64;
+
+/// Says in a few words that a transfer is a sweep or passes a freeze, if it is or does.
+pub fn terms(transfer: &Transfer) -> Option<String> {
+    let most = transfer.up_to.map(|most| match most {
+        ALL => "up to all".to_owned(),
+        most => format!("up to {most}"),
+    });
+    let freeze = transfer
+        .despite_freeze
+        .then(|| "despite a freeze".to_owned());
+    most.into_iter()
+        .chain(freeze)
+        .reduce(|a, b| format!("{a}, {b}"))
+}
+
 /// Like [`kind`], but tells funding from a payment.
 pub fn kind_of(transfer: &Transfer) -> &'static str {
     if transfer.funding {

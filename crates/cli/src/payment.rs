@@ -35,6 +35,38 @@ pub struct Movement {
     pub amount: u64,
 }
 
+/// The flags with which a payment or a return moves up to an amount, or passes a freeze.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Terms {
+    /// Instead of --amount: move what the debit account has and does not hold, up to this many minor
+    /// units, or `all`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_most, allow_negative_numbers = true, conflicts_with = "amount")]
+    up_to: Option<u64>,
+    /// Take the money although the debit account is frozen, but not from its overdraft. Only the
+    /// operator may
+    #[arg(long)]
+    despite_freeze: bool,
+}
+
+impl Terms {
+    /// Puts `transfer` on these terms.
+    pub fn apply(self, transfer: Transfer) -> Transfer {
+        Transfer {
+            amount: self.up_to.map_or(transfer.amount, |_| 0),
+            up_to: self.up_to,
+            despite_freeze: self.despite_freeze,
+            ..transfer
+        }
+    }
+}
+
+fn parse_most(text: &str) -> Result<u64, &'static str> {
+    match text {
+        "all" => Ok(output::ALL),
+        amount => parse_amount(amount),
+    }
+}
+
 /// Parses an amount in minor units.
 pub fn parse_amount(text: &str) -> Result<u64, &'static str> {
     text.parse()
@@ -381,6 +413,10 @@ async fn report(
     result: WriteResult,
     format: Format,
 ) -> Result {
+    let transfer = &Transfer {
+        amount: result.moved.unwrap_or(transfer.amount),
+        ..transfer.clone()
+    };
     if result.outcome == Outcome::Accepted || format.json {
         format.print_one_written(&Sent { transfer, result }, || sentence(transfer, result))?;
     }
@@ -573,7 +609,10 @@ fn sentence(transfer: &Transfer, result: WriteResult) -> String {
         TransferKind::Return { .. } => "returned",
         TransferKind::Void { .. } | TransferKind::Expire { .. } => "released",
     };
-    format!("{already}{verb} {amount} from {debit} to {credit} at position {position}, as {id}")
+    let terms = output::terms(transfer).map_or(String::new(), |it| format!(" ({it})"));
+    format!(
+        "{already}{verb} {amount}{terms} from {debit} to {credit} at position {position}, as {id}"
+    )
 }
 
 fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpen>) -> Error {
@@ -638,7 +677,7 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             "see `mendlog limits show`; close some holds, or ask the operator for more".to_owned()
         }
         (Outcome::NetDebitCapExceeded, _) => {
-            "see `mendlog bank show`; incoming payments and the next cycle make room".to_owned()
+            "see `mendlog bank show`; incoming payments make room, and so does a cycle's close or settlement".to_owned()
         }
         (Outcome::BankSuspended, _) => "see `mendlog bank show`, and ask the operator".to_owned(),
         (Outcome::CounterpartyUnavailable, _) => "ask the other bank, or the operator; that bank may have signed off, or take only `mendlog hold --firm`".to_owned(),
@@ -652,6 +691,12 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             format!("`mendlog statement {debit}` shows the earlier returns; give a lower --amount")
         }
         (Outcome::ReturnTooLate, _) => "pay it back with `mendlog pay`".to_owned(),
+        (Outcome::NotPermitted, _) if transfer.despite_freeze => {
+            "only the operator may use --despite-freeze".to_owned()
+        }
+        (Outcome::InsufficientFunds, _) if output::terms(transfer).is_some() => {
+            format!("--up-to and --despite-freeze use no overdraft, and no money on hold; see `mendlog account show {debit}`")
+        }
         (Outcome::NotPermitted, _) if transfer.funding => {
             "only the operator may send funding".to_owned()
         }

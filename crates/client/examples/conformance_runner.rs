@@ -287,6 +287,12 @@ fn with_options(mut made: Transfer, with: &Value) -> Transfer {
     if with["linked"] == true {
         made = made.linked();
     }
+    if with["up_to"] == true {
+        made = made.up_to();
+    }
+    if with["despite_freeze"] == true {
+        made = made.despite_freeze();
+    }
     made
 }
 

@@ -195,6 +195,9 @@ pub struct Receipt {
     /// Whether the same transfer had been sent before with its ID. If so, the position and the
     /// outcome are the original ones, and this call had no further effect.
     pub earlier: bool,
+    /// What the transfer moved, if it is an accepted [sweep](Transfer::up_to()).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moved: Option<u64>,
     /// With [`Outcome::HoldNotOpen`] from [`Client::pay`](crate::Client::pay), the cause, if it could
     /// be found.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -213,6 +216,8 @@ pub struct Receipts {
     pub outcomes: Vec<Outcome>,
     /// The original positions of the transfers that had been sent before, by index.
     earlier: BTreeMap<usize, u64>,
+    /// What each accepted sweep moved, now or earlier, by index.
+    moved: BTreeMap<usize, u64>,
     /// The indexes of the transfers that did not run now, and whose first outcomes the replica did not
     /// give. No caller is shown receipts that have any.
     unexplained: BTreeSet<usize>,
@@ -229,12 +234,14 @@ impl Receipts {
                     position,
                     outcome,
                     earlier: true,
+                    moved: self.moved.get(&index).copied(),
                     why_not_open: None,
                 },
                 None => Receipt {
                     position: self.first_position + index as u64,
                     outcome,
                     earlier: false,
+                    moved: self.moved.get(&index).copied(),
                     why_not_open: None,
                 },
             })
@@ -249,11 +256,15 @@ impl Receipts {
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
         let start = items.start;
         let earlier = self.earlier.range(items.clone());
+        let moved = self.moved.range(items.clone());
         let unexplained = self.unexplained.range(items.clone());
         Self {
             first_position: self.first_position + start as u64,
             outcomes: self.outcomes[items].to_vec(),
             earlier: earlier.map(|(index, &at)| (index - start, at)).collect(),
+            moved: moved
+                .map(|(index, &amount)| (index - start, amount))
+                .collect(),
             unexplained: unexplained.map(|index| index - start).collect(),
         }
     }
@@ -272,6 +283,9 @@ impl Receipts {
             first_position: wire.first_position,
             outcomes: outcomes.collect::<Option<_>>()?,
             earlier: BTreeMap::new(),
+            moved: (wire.moved.iter().copied().enumerate())
+                .filter(|it| it.1 > 0)
+                .collect(),
             unexplained: BTreeSet::new(),
         };
         if are_transfers {
@@ -293,6 +307,7 @@ impl Receipts {
             if let Some(first) = Receipt::of_repeat(repeat, given) {
                 self.unexplained.remove(&index);
                 self.outcomes[index] = first.outcome;
+                self.moved.extend(first.moved.map(|amount| (index, amount)));
                 if first.earlier {
                     self.earlier.insert(index, first.position);
                 }
@@ -319,6 +334,7 @@ impl Receipt {
             position: wire.first_position,
             outcome,
             earlier,
+            moved: Some(wire.first_moved).filter(|&amount| amount > 0),
             why_not_open: None,
         })
     }

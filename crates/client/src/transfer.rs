@@ -131,6 +131,13 @@ pub struct Transfer {
     /// Whether an immediate transfer is funding. See [`Transfer::funding`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub funding: bool,
+    /// The most that a [sweep](Self::up_to()) may move. Its `amount` is 0 when it is sent. In an
+    /// [`Entry`](crate::Entry), its `amount` is what it moved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub up_to: Option<u64>,
+    /// Whether it [passes a freeze](Self::despite_freeze()) of its debit account.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub despite_freeze: bool,
     /// The sender's own text, at most 35 characters.
     pub reference: String,
     /// The sender's opaque message, of at most 4,096 bytes. As JSON it is in Base64.
@@ -172,6 +179,8 @@ impl Transfer {
             linked: false,
             firm: false,
             funding: false,
+            up_to: None,
+            despite_freeze: false,
             reference: String::new(),
             attachment: Vec::new(),
             reason: String::new(),
@@ -316,6 +325,35 @@ impl Transfer {
         }
     }
 
+    /// Makes an immediate transfer or a return a *sweep*, whose amount is only the most that it may move.
+    /// It moves no more than the debit account has and does not hold, and is refused if that is nothing.
+    /// [`Receipt::moved`](crate::Receipt::moved) says what it moved. It needs level 6.
+    ///
+    /// ```no_run
+    /// # use mendlog_client::{AccountId, Client, Transfer};
+    /// # async fn example(client: Client) -> mendlog_client::Result<()> {
+    /// let sweep = Transfer::new(AccountId(1), AccountId(2), 5000).up_to();
+    /// let receipts = client.submit(vec![sweep]).await?;
+    /// let moved = receipts.iter().next().and_then(|receipt| receipt.moved);
+    /// # Ok(()) }
+    /// ```
+    pub fn up_to(self) -> Self {
+        Self {
+            up_to: self.up_to.or(Some(self.amount)),
+            amount: 0,
+            ..self
+        }
+    }
+
+    /// Lets an immediate transfer or a return take money from an account whose debits are frozen, but
+    /// never from its overdraft. Only the operator may send it, and it needs level 6.
+    pub fn despite_freeze(self) -> Self {
+        Self {
+            despite_freeze: true,
+            ..self
+        }
+    }
+
     pub(crate) fn to_wire(&self) -> api::Transfer {
         self.to_wire_as(IdForm::Text)
     }
@@ -355,6 +393,8 @@ impl Transfer {
             linked: self.linked,
             firm: self.firm,
             funding: self.funding,
+            up_to: self.up_to.unwrap_or(0),
+            despite_freeze: self.despite_freeze,
             reference: self.reference.clone(),
             original,
             reason: self.reason.clone(),
@@ -390,6 +430,8 @@ impl Transfer {
             linked: wire.linked,
             firm: wire.firm,
             funding: wire.funding,
+            up_to: Some(wire.up_to).filter(|&most| most != 0),
+            despite_freeze: wire.despite_freeze,
             reference: wire.reference.to_owned(),
             reason: wire.reason.to_owned(),
             attachment: wire.attachment.to_vec(),

@@ -124,8 +124,21 @@ impl Transfer {
             "the debit and credit accounts must differ",
         )?;
         require(
-            (1..=i64::MAX as u64).contains(&self.amount) || self.kind == TransferKind::Note,
+            (1..=i64::MAX as u64).contains(&self.up_to.unwrap_or(self.amount))
+                || self.kind == TransferKind::Note,
             "the amount must be from 1 to 2^63 - 1",
+        )?;
+        require(
+            self.up_to.is_none() || self.amount == 0,
+            "a transfer that moves up to an amount has no other amount",
+        )?;
+        require(
+            self.up_to.is_none() && !self.despite_freeze
+                || matches!(
+                    self.kind,
+                    TransferKind::Immediate | TransferKind::Return { .. }
+                ),
+            "only an immediate transfer or a return can move up to an amount, or pass a freeze",
         )?;
         require(
             self.reference.chars().count() <= MAX_REFERENCE_CHARACTERS,

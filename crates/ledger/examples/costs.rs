@@ -276,6 +276,7 @@ impl Bench {
                 created_at: None,
                 named_by_date: false,
                 id_checked: false,
+                terms: mendlog_ledger::Terms::NONE,
                 reference: Reference::EMPTY,
             })
         };

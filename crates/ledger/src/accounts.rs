@@ -56,6 +56,13 @@ impl Record {
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
     }
 
+    /// How much the account can pay without an overdraft.
+    #[inline]
+    pub fn unheld_balance(&self) -> u64 {
+        let Balances { balance, held, .. } = self.balances;
+        balance.max(0).cast_unsigned().saturating_sub(held)
+    }
+
     /// Returns the account's attributes and balances, with a link to the newest transfer on its
     /// statement.
     pub fn account_head(&self) -> AccountHead {

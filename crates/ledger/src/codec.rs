@@ -14,7 +14,7 @@ use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 use crate::{
     Account, AccountId, AccountRange, BankId, BankStatus, CertificateSerial, Control, Currency,
     CursorLimits, GaveUp, Horizon, IdWindow, Limit, Operation, Original, Reason, Reference,
-    Restored, SetLimit, Settlement, Subject, Transfer, TransferId, TransferKind,
+    Restored, SetLimit, Settlement, Subject, Terms, Transfer, TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -31,6 +31,8 @@ const FIRM_HOLD: u8 = 129;
 const NOTE: u8 = 132;
 /// From level 6, this byte comes before a transfer whose [ID has been checked](Transfer::id_checked).
 const ID_CHECKED: u8 = 135;
+/// From level 6, this byte and one of bits come first in a transfer that has [`Terms`].
+const TERMS: u8 = 134;
 const LINKED: u8 = 8;
 /// Two flags, either of which says that the transfer has a `created_at` date after its amount. The
 /// date takes four bytes if it is a whole number of seconds that fits in them, and otherwise eight
@@ -107,9 +109,9 @@ const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
 
 impl Operation {
     /// The size in bytes of the longest encoded operation: a dated return of the largest amount,
-    /// with a checked ID, a reason and the longest reference.
+    /// with terms, a checked ID, a reason and the longest reference.
     pub const MAX_SIZE: usize =
-        2 + 16 + 8 + 8 + 9 + 8 + MAX_ORIGINAL_SIZE + 4 + Reference::MAX_LENGTH;
+        4 + 16 + 8 + 8 + 9 + 8 + MAX_ORIGINAL_SIZE + 4 + Reference::MAX_LENGTH;
 
     /// Appends the operation's encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -287,11 +289,12 @@ impl Operation {
         let operation = match *bytes.split_off_first()? {
             ACCOUNT => Self::Account(Account::take(&mut bytes).filter(|_| bytes.is_empty())?),
             CONTROL => Self::Control(Control::take(&mut bytes).filter(|_| bytes.is_empty())?),
-            ID_CHECKED => Self::Transfer(Transfer {
-                id_checked: true,
-                ..Transfer::decode(*bytes.split_off_first()?, bytes)?
-            }),
-            flags => Self::Transfer(Transfer::decode(flags, bytes)?),
+            TERMS => {
+                let [bits, first] = take_array(&mut bytes)?;
+                let transfer = Transfer::decode_from(first, bytes)?.with_terms(bits);
+                Self::Transfer(Some(transfer).filter(|it| bits != 0 && it.terms.bits() == bits)?)
+            }
+            first => Self::Transfer(Transfer::decode_from(first, bytes)?),
         };
         operation.flaw().is_none().then_some(operation)
     }
@@ -301,7 +304,8 @@ impl Operation {
     /// skipped the entry would silently diverge from newer replicas.
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
-            [] | [ACCOUNT | ID_CHECKED, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
+            [TERMS, bits, ..] => bits > Terms::UP_TO | Terms::DESPITE_FREEZE,
+            [] | [TERMS] | [ACCOUNT | ID_CHECKED, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
             [
                 CONTROL,
                 ARCHIVED | ACCEPT_ARCHIVE_LOSS | RESTORED | OPEN,
@@ -585,6 +589,9 @@ impl Transfer {
             Some(Some(_)) => DATED_IN_SECONDS,
             Some(None) => DATED_IN_NANOS,
         };
+        if self.terms != Terms::NONE {
+            out.extend([TERMS, self.terms.bits()]);
+        }
         if self.id_checked {
             out.push(ID_CHECKED);
         }
@@ -594,7 +601,7 @@ impl Transfer {
         }
         out.extend_from_slice(&self.debit.0.to_le_bytes());
         out.extend_from_slice(&self.credit.0.to_le_bytes());
-        varint::put(out, self.amount);
+        varint::put(out, self.asked_amount());
         if let Some(date) = self.created_at {
             match whole_seconds(date).filter(|_| dated == DATED_IN_SECONDS) {
                 Some(seconds) => out.extend_from_slice(&seconds.to_le_bytes()),
@@ -614,6 +621,18 @@ impl Transfer {
             out.extend_from_slice(&reason.0);
         }
         out.extend_from_slice(self.reference.as_str().as_bytes());
+    }
+
+    /// Decodes a transfer with no terms, given its `first` byte and the rest.
+    #[inline(always)]
+    fn decode_from(first: u8, mut bytes: &[u8]) -> Option<Self> {
+        match first {
+            ID_CHECKED => Some(Self {
+                id_checked: true,
+                ..Self::decode(*bytes.split_off_first()?, bytes)?
+            }),
+            flags => Self::decode(flags, bytes),
+        }
     }
 
     fn decode(flags: u8, mut bytes: &[u8]) -> Option<Self> {
@@ -639,6 +658,7 @@ impl Transfer {
             },
             named_by_date: flags & NAMED_BY_DATE == NAMED_BY_DATE,
             id_checked: false,
+            terms: crate::Terms::NONE,
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
                 FUNDING => TransferKind::Funding,

@@ -141,6 +141,7 @@ mod tests {
             created_at: Some(Timestamp(NOW * SECOND)),
             named_by_date: false,
             id_checked: false,
+            terms: crate::Terms::NONE,
             reference: Reference::EMPTY,
         }
     }

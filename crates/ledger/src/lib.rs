@@ -77,7 +77,7 @@ pub use ledger::{
 pub use limits::{Limit, Limits, MAX_UNSETTLED_CYCLES, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};
 pub use operation::{
-    Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,
+    Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference, Terms,
     Transfer, TransferKind,
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};

@@ -1,10 +1,13 @@
 //! The operations that a log entry can hold, their outcomes, and the types of their fields.
 
+mod terms;
+
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Level, Position, Timestamp};
 
+pub use self::terms::Terms;
 use crate::{AccountId, BankId, Control, Currency, TransferId};
 
 /// An account's attributes. Only its overdraft limit can change once it is open.
@@ -289,7 +292,8 @@ pub struct Transfer {
     pub debit: AccountId,
     /// The account that is paid.
     pub credit: AccountId,
-    /// The amount, in the currency's smallest unit.
+    /// The amount, in the currency's smallest unit. For a [sweep](Terms::up_to) it is what has moved,
+    /// and so 0 in a request.
     pub amount: u64,
     /// Whether this transfer forms a chain with the next transfer in its request. A chain succeeds
     /// or fails as a whole.
@@ -307,6 +311,8 @@ pub struct Transfer {
     /// From level 6, whether the sender has searched all history for the ID, so that it need not be
     /// refused as [unverifiable](Outcome::IdUnverifiable).
     pub id_checked: bool,
+    /// From level 6, whether it moves up to an amount, and whether it passes a freeze.
+    pub terms: Terms,
 }
 
 impl Transfer {

@@ -85,6 +85,8 @@ pub struct Posting {
     pub debit: Option<StatementLink>,
     /// The transfer's place in the credit account's statement.
     pub credit: Option<StatementLink>,
+    /// How much went from the debit account to the credit account.
+    pub moved: u64,
     /// The position of the hold that the entry closed.
     pub closed_hold: Option<Position>,
     /// Whether the entry owns its transfer ID for good, and not only within the ID window.
@@ -97,6 +99,7 @@ impl From<Outcome> for Posting {
             outcome,
             debit: None,
             credit: None,
+            moved: 0,
             closed_hold: None,
             keeps_id: false,
         }

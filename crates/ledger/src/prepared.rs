@@ -13,8 +13,8 @@ use mendlog_base::memory::prefetch_beyond;
 
 use crate::compact::{self, Surroundings};
 use crate::{
-    Account, AccountId, Control, Operation, Original, Reason, Reference, Transfer, TransferId,
-    TransferKind,
+    Account, AccountId, Control, Operation, Original, Reason, Reference, Terms, Transfer,
+    TransferId, TransferKind,
 };
 
 /// The operations of one batch.
@@ -61,7 +61,7 @@ pub struct PreparedTransfer {
     pub debit: AccountId,
     /// The account that is paid.
     pub credit: AccountId,
-    /// See [`Transfer::amount`].
+    /// See [`Transfer::amount`]. For a sweep, it is the most that may move.
     pub amount: u64,
     created_at: Option<NonZeroU64>,
     /// Where the debit and credit accounts probably are. The ledger searches again if a slot has
@@ -74,9 +74,12 @@ pub struct PreparedTransfer {
     /// See [`Transfer::linked`].
     pub linked: bool,
     pub(crate) naming: Naming,
-    /// Whether an operator sent it over TLS.
-    pub(crate) has_author: bool,
+    /// [`HAS_AUTHOR`], and the [bits](Terms::bits) of its terms.
+    pub(crate) marks: u8,
 }
+
+/// The mark of a transfer that an operator sent over TLS.
+const HAS_AUTHOR: u8 = 128;
 
 /// What a sender says of its transfer's ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,7 +142,25 @@ impl PreparedTransfer {
     /// The account whose bank shares this transfer's ID from level 5, if the operator sent it for a bank.
     #[inline]
     pub fn shared_with(&self) -> Option<AccountId> {
-        (self.has_author && !self.closes_hold()).then_some(self.debit)
+        (self.has_author() && !self.closes_hold()).then_some(self.debit)
+    }
+
+    /// Whether an operator sent it over TLS.
+    #[inline(always)]
+    pub(crate) fn has_author(&self) -> bool {
+        self.marks & HAS_AUTHOR != 0
+    }
+
+    /// Whether it has any [`Terms`].
+    #[inline(always)]
+    pub(crate) fn has_terms(&self) -> bool {
+        self.marks & !HAS_AUTHOR != 0
+    }
+
+    /// See [`Transfer::is_sweep`].
+    #[inline(always)]
+    pub fn is_sweep(&self) -> bool {
+        self.marks & Terms::UP_TO != 0
     }
 
     /// See [`Transfer::created_at`].
@@ -175,7 +196,9 @@ impl PreparedTransfer {
             created_at: self.created_at(),
             named_by_date: self.named_by_date(),
             id_checked: self.id_checked(),
+            terms: Terms::NONE,
         }
+        .with_terms(self.marks)
     }
 }
 
@@ -279,7 +302,7 @@ impl PreparedBatch {
     pub fn note_author(&mut self, operations: std::ops::Range<usize>) {
         for operation in &mut self.operations[operations] {
             if let Prepared::Transfer(transfer) = operation {
-                transfer.has_author = true;
+                transfer.marks |= HAS_AUTHOR;
             }
         }
     }
@@ -318,7 +341,7 @@ impl PreparedBatch {
             hold: transfer.kind.closes().unwrap_or(transfer.id),
             debit: transfer.debit,
             credit: transfer.credit,
-            amount: transfer.amount,
+            amount: transfer.asked_amount(),
             created_at: transfer
                 .created_at
                 .map(|date| NonZeroU64::new(date.0).expect("a date is after 1970")),
@@ -331,7 +354,7 @@ impl PreparedBatch {
                 (_, true) => Naming::Checked,
                 _ => Naming::Plain,
             },
-            has_author: false,
+            marks: transfer.terms.bits(),
         }));
     }
 }
@@ -365,6 +388,7 @@ mod tests {
                 created_at: None,
                 named_by_date: false,
                 id_checked: false,
+                terms: crate::Terms::NONE,
             })
         };
         for hints in [[0, 1], [1, 0], [2, 2], [3, Slot::MAX]] {

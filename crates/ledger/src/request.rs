@@ -72,7 +72,7 @@ struct Bulk {
     message_bytes: u32,
     /// Whether a transfer has an annex, or is of a kind from level 4.
     needs_level_4: bool,
-    /// Whether a transfer is named by its date, or has a checked ID.
+    /// Whether a transfer is named by its date, or has a checked ID or terms.
     needs_level_6: bool,
     has_returns: bool,
 }
@@ -106,7 +106,8 @@ impl Sizes {
             return Err(Invalid(format!("transfers[{index}].{flaw}")));
         }
         self.bulk.needs_level_4 |= annex.size() > 0 || crate::codec::is_level_4_transfer(item);
-        self.bulk.needs_level_6 |= transfer.named_by_date || transfer.id_checked;
+        self.bulk.needs_level_6 |=
+            transfer.named_by_date || transfer.id_checked || transfer.terms != crate::Terms::NONE;
         self.bulk.has_returns |= matches!(transfer.kind, TransferKind::Return { .. });
         let is_note = matches!(transfer.kind, TransferKind::Note);
         self.bulk.annex_bytes += annex.size() as u32;

@@ -7,7 +7,7 @@ use mendlog_base::Roster;
 
 use crate::{
     Account, BankId, Control, Currency, Holder, Limit, MAX_UNSETTLED_CYCLES, Operation, Reference,
-    SetLimit, Settlement, Subject, Transfer, TransferId, TransferKind,
+    SetLimit, Settlement, Subject, Terms, Transfer, TransferId, TransferKind,
 };
 
 /// The largest amount, balance or overdraft limit.
@@ -177,6 +177,11 @@ impl Transfer {
     /// Returns what is invalid about the transfer, if anything.
     #[inline(always)]
     pub(crate) fn flaw(&self) -> Option<Flaw> {
+        if self.terms != Terms::NONE
+            && let Some(flaw) = self.flaw_in_terms()
+        {
+            return Some(flaw);
+        }
         Some(match self.kind {
             TransferKind::Expire { .. } if !self.has_no_client_fields() => {
                 "kind is an expiry, which has no ID, link or text"
@@ -220,7 +225,7 @@ impl Transfer {
             "credit_account must differ from debit_account"
         } else if is_note && self.amount != 0 {
             "amount must be 0 on a note"
-        } else if !is_note && !(1..=MAX_AMOUNT).contains(&self.amount) {
+        } else if !is_note && !(1..=MAX_AMOUNT).contains(&self.asked_amount()) {
             "amount must be from 1 to 2^63 - 1"
         } else if self.kind.closes() == Some(TransferId::NIL) {
             "hold_id must be a UUID other than nil"
@@ -228,6 +233,26 @@ impl Transfer {
             "created_at must be after 1970, or left out"
         } else {
             return None;
+        })
+    }
+
+    /// Returns what is invalid about the terms of a transfer that has some, if anything.
+    #[cold]
+    fn flaw_in_terms(&self) -> Option<Flaw> {
+        let pays_at_once = matches!(
+            self.kind,
+            TransferKind::Immediate | TransferKind::Funding | TransferKind::Return { .. }
+        );
+        Some(match self.terms.up_to {
+            Some(_) if !pays_at_once => {
+                "up_to must be set only on an immediate transfer or a return"
+            }
+            None if !pays_at_once => {
+                "despite_freeze must be set only on an immediate transfer or a return"
+            }
+            Some(_) if self.amount != 0 => "amount must be left out with up_to",
+            Some(most) if most.get() > MAX_AMOUNT => "up_to must be from 1 to 2^63 - 1",
+            _ => return None,
         })
     }
 

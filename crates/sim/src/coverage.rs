@@ -300,6 +300,10 @@ pub enum Mark {
     RetryAnswered,
     /// A transfer that was sent again in a new request was given its first outcome.
     RepeatGotFirstOutcome,
+    /// A sweep that was sent again in a new request was told what it had moved.
+    RepeatGotSweptAmount,
+    /// A sweep moved less than it might have.
+    SweepMovedLess,
     /// A transfer was told that a different one had used its ID.
     RepeatWasConflict,
     /// A transfer that was too old was told that it had never run.

@@ -1,11 +1,12 @@
 //! Annotations: extra facts about a few of a segment's entries, for which the fixed-size outcome
 //! records have no room.
 //!
-//! There are two kinds:
+//! There are three kinds:
 //!
 //! - A transfer that has a skip key (an index entry from which a [statement](crate::statement) can
 //!   start) is annotated with the account's balance. Statements compute their running balances from
 //!   these annotations.
+//! - An accepted sweep is annotated with what it moved, since the log has only the most that it could.
 //! - A hold that closes soon, as most do, is annotated with the position of the entry that closed it,
 //!   in that entry's segment. The annotation takes two to four bytes, whereas an index key would take
 //!   twenty and be rewritten by every compaction.
@@ -32,7 +33,8 @@ pub(crate) const NEAR_SEGMENTS: u32 = 3;
 const PAGE_HOLDS: u64 = 1024;
 
 /// Identifies an annotation. The high bits are an entry's position. The two low bits give the kind:
-/// 0 for the debit account's balance, 1 for the credit account's, and 2 for the closing of a hold.
+/// 0 for the debit account's balance, 1 for the credit account's, 2 for the closing of a hold, and 3
+/// for what a sweep moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct AnnotationKey(u64);
 
@@ -46,6 +48,11 @@ impl AnnotationKey {
     /// that closed it.
     fn closing(hold: Position) -> Self {
         Self(hold.0 << 2 | 2)
+    }
+
+    /// The key of what a sweep moved.
+    pub fn moved(sweep: Position) -> Self {
+        Self(sweep.0 << 2 | 3)
     }
 
     fn is_closing(self) -> bool {
@@ -63,6 +70,7 @@ pub(crate) struct Closing {
 /// The annotations of a batch. Both lists are in the order in which their entries were applied.
 #[derive(Default)]
 pub(crate) struct Annotations {
+    /// The balances, and what sweeps moved.
     pub balances: Vec<(AnnotationKey, i64)>,
     pub closings: Vec<Closing>,
 }
@@ -108,7 +116,16 @@ impl SegmentAnnotations {
 
     /// Returns the balance after a transfer, if it is annotated.
     pub fn balance(&self, link: Link) -> Option<i64> {
-        let wanted = AnnotationKey::balance(link);
+        self.amount(AnnotationKey::balance(link))
+    }
+
+    /// Returns what the entry at a position moved, if it is an accepted sweep.
+    pub fn moved(&self, sweep: Position) -> Option<u64> {
+        self.amount(AnnotationKey::moved(sweep))
+            .map(i64::cast_unsigned)
+    }
+
+    fn amount(&self, wanted: AnnotationKey) -> Option<i64> {
         let found = self.balances.binary_search_by_key(&wanted, |&(key, _)| key);
         found.ok().map(|nth| self.balances[nth].1)
     }
@@ -181,6 +198,9 @@ impl RowWriter {
     }
 }
 
+/// The keys and values of one leaf.
+pub(crate) type Rows = Vec<(u64, i64)>;
+
 /// The annotations of a segment that has been written.
 pub(crate) struct StoredAnnotations {
     pub table: Table,
@@ -195,12 +215,25 @@ pub(crate) struct StoredAnnotations {
 impl StoredAnnotations {
     /// Returns the balance after a transfer, if it is annotated.
     pub fn balance(&self, store: &Store, link: Link) -> Result<Option<i64>, Damage> {
-        self.find(store, AnnotationKey::balance(link))
+        self.find(store, AnnotationKey::balance(link), &mut Vec::new())
+    }
+
+    /// Returns what an accepted sweep of this segment moved. A page may have many sweeps, so `last` keeps
+    /// the rows of the leaf that was read last.
+    pub fn moved(&self, store: &Store, sweep: Position, last: &mut Rows) -> Result<u64, Damage> {
+        let key = AnnotationKey::moved(sweep);
+        let found = match last.binary_search_by_key(&key.0, |row| row.0) {
+            Ok(nth) => Some(last[nth].1),
+            Err(_) => self.find(store, key, last)?,
+        };
+        let amount = found.filter(|&amount| amount > 0).map(i64::cast_unsigned);
+        amount.ok_or_else(|| malformed(self.table))
     }
 
     /// Returns the position of the entry that closed a hold, if this segment has that annotation.
     pub fn closed_by(&self, store: &Store, hold: Position) -> Result<Option<Position>, Damage> {
-        let Some(distance) = self.find(store, AnnotationKey::closing(hold))? else {
+        let Some(distance) = self.find(store, AnnotationKey::closing(hold), &mut Vec::new())?
+        else {
             return Ok(None);
         };
         let closed_by = hold.0.checked_add_signed(distance).map(Position);
@@ -209,11 +242,12 @@ impl StoredAnnotations {
     }
 
     /// Finds an annotation's value by interpolation search. The search reads one or two leaves if
-    /// the annotations are spread evenly over the segment.
+    /// the annotations are spread evenly over the segment. It leaves the last leaf in `rows`.
     fn find(
         &self,
         store: &Store,
         AnnotationKey(wanted): AnnotationKey,
+        rows: &mut Rows,
     ) -> Result<Option<i64>, Damage> {
         let mut leaves = self.leaves.clone();
         // For a hold of an earlier segment, the first guess is the first leaf, which usually rules it out.
@@ -229,7 +263,7 @@ impl StoredAnnotations {
             guesses += 1;
             let leaf = leaves.start + offset;
             let block = self.table.block(store, leaf)?;
-            let rows = decode(block.body(), self.is_packed).ok_or_else(|| malformed(self.table))?;
+            *rows = decode(block.body(), self.is_packed).ok_or_else(|| malformed(self.table))?;
             match rows.binary_search_by_key(&wanted, |&(key, _)| key) {
                 Ok(nth) => return Ok(Some(rows[nth].1)),
                 Err(0) => {
@@ -249,7 +283,7 @@ impl StoredAnnotations {
 
 /// Decodes a leaf's annotations, as pairs of a key and a value. Returns `None` if the leaf is empty
 /// or malformed.
-fn decode(mut bytes: &[u8], is_packed: bool) -> Option<Vec<(u64, i64)>> {
+fn decode(mut bytes: &[u8], is_packed: bool) -> Option<Rows> {
     let mut rows = Vec::new();
     let mut key = 0u64;
     let mut distance = 0_i64;

@@ -25,11 +25,13 @@ pub(crate) struct AppliedBatch {
     decoded: Arc<Decoded>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
+    /// What each accepted sweep moved, in order.
+    sweeps: Vec<(Position, u64)>,
 }
 
 /// One entry of an [`AppliedBatch`].
 pub(crate) enum EntryView<'a> {
-    /// A transfer that ran, and has no author and no annex.
+    /// A transfer that ran, and has no author, no annex and no terms.
     Transfer(TransferView<'a>),
     /// Any entry, with its whole attachment.
     Other(Entry, Recipients),
@@ -85,11 +87,13 @@ impl AppliedBatch {
         decoded: Arc<Decoded>,
         records: Vec<OutcomeRecord>,
         recipients: Vec<Recipients>,
+        sweeps: Vec<(Position, u64)>,
     ) -> Self {
         Self {
             decoded,
             records,
             recipients,
+            sweeps,
         }
     }
 
@@ -175,7 +179,13 @@ impl AppliedBatch {
                 0 => Vec::new(),
                 _ => payload.piece.joined(blocks[..nth].iter().rev()),
             };
-            let entry = Entry::whole(&payload, attachment, self.records[offset].outcome());
+            let mut entry = Entry::whole(&payload, attachment, self.records[offset].outcome());
+            if let Some(amount) = entry.swept_amount() {
+                let nth = self
+                    .sweeps
+                    .binary_search_by_key(&payload.position, |it| it.0);
+                *amount = self.sweeps[nth.expect("applying it listed it")].1;
+            }
             visit(EntryView::Other(entry, self.recipients[offset]));
         }
     }
@@ -225,6 +235,7 @@ pub(crate) mod tests {
             created_at: Some(Timestamp(1 + nth)),
             named_by_date: nth % 3 == 1,
             id_checked: nth % 3 == 2,
+            terms: mendlog_ledger::Terms::NONE,
         }
     }
 
@@ -266,7 +277,12 @@ pub(crate) mod tests {
             1 => OutcomeRecord::of(&Posting::from(Outcome::InsufficientFunds)),
             _ => OutcomeRecord::of(&Posting::from(Outcome::HoldNotOpen)),
         }));
-        AppliedBatch::new(Arc::new(decoded), records, vec![Recipients::NONE; count])
+        AppliedBatch::new(
+            Arc::new(decoded),
+            records,
+            vec![Recipients::NONE; count],
+            Vec::new(),
+        )
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub(crate) struct Decoded {
     /// The first positions of the requests of transfers that an operator sent over TLS.
     pub authored: BTreeSet<Position>,
     /// The positions, in order, of the entries that have more than `prepared` and `groups` keep: all
-    /// but the transfers that have no author and no annex.
+    /// but the transfers that have no author, no annex and no terms.
     pub unusual: Vec<Position>,
 }
 
@@ -114,7 +114,9 @@ impl Decoder {
             decoded.prepared.push(operation);
         }
         group.operations.end += 1;
-        if !is_transfer || has_author || payload.long_reference.len() + payload.piece.end() > 0 {
+        let is_ordinary =
+            (operation.as_transfer()).is_some_and(|it| it.terms == mendlog_ledger::Terms::NONE);
+        if !is_ordinary || has_author || payload.long_reference.len() + payload.piece.end() > 0 {
             decoded.unusual.push(payload.position);
         }
     }

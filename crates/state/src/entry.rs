@@ -79,7 +79,8 @@ impl From<Annex<'_>> for EntryAnnex {
 }
 
 impl Entry {
-    /// Decodes an entry's payload, and pairs it with its outcome. Any attachment is left out.
+    /// Decodes an entry's payload, and pairs it with its outcome. Any attachment is left out. A sweep
+    /// still needs [what it moved](Self::swept_amount).
     pub(crate) fn new(payload: &Payload, outcome: Option<Outcome>) -> Self {
         Self::with(payload, Vec::new(), payload.piece.end(), outcome)
     }
@@ -111,6 +112,18 @@ impl Entry {
     #[inline]
     pub(crate) fn whole(payload: &Payload, attachment: Vec<u8>, outcome: Option<Outcome>) -> Self {
         Self::with(payload, attachment, 0, outcome)
+    }
+
+    /// The amount of the entry's transfer, if that is an accepted sweep. The log lacks it, so whoever
+    /// decodes an entry must fill it in.
+    #[inline]
+    pub(crate) fn swept_amount(&mut self) -> Option<&mut u64> {
+        match &mut self.result {
+            Some((Operation::Transfer(it), Outcome::Accepted)) if it.is_sweep() => {
+                Some(&mut it.amount)
+            }
+            _ => None,
+        }
     }
 
     /// The reference of the entry's transfer, whatever its length. Other entries have an empty one.

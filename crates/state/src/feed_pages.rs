@@ -94,6 +94,7 @@ pub(crate) fn whole_page(
             entries.push(Entry::whole(payload, attachment, record.outcome()));
         }
     });
+    reader.fill_sweeps(&mut entries)?;
     Ok(Page {
         through: after + entries.len() as u64,
         entries,

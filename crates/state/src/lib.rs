@@ -35,6 +35,7 @@ mod kept_ids;
 mod leaf;
 mod manifest;
 mod memo;
+mod moved;
 mod open_segment;
 mod outcome;
 mod packed_outcomes;
@@ -60,6 +61,7 @@ pub use epoch::Epoch;
 pub use first_use::{FirstOutcomes, FirstUse, Repeat, Stage};
 pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
+pub use moved::Moved;
 pub use payload::{
     MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, is_cut_from, operations, packed, raised_level, seal,
     seal_control, seal_prefix, seal_with, unproposed_controls, weight,

@@ -31,6 +31,8 @@ pub(crate) struct Memo {
     pub attachments: Facts<Position, Vec<u8>>,
     /// The annotated balances, by position and by whether the account is on the debit side.
     pub balances: Facts<(Position, bool), Option<i64>>,
+    /// What accepted sweeps moved.
+    pub moved: Facts<Position, u64>,
     /// For a hold and a position in some segment, the entry there that closed the hold.
     pub closings: Facts<(Position, Position), Option<Position>>,
     /// Whether each entry is in a bank's feed.
@@ -114,6 +116,7 @@ impl Memo {
             + self.attachments.bytes()
             + self.attachments.sum(Vec::len)
             + self.balances.bytes()
+            + self.moved.bytes()
             + self.closings.bytes()
             + self.in_feed.bytes()
             + self.segments.bytes()

@@ -148,6 +148,11 @@ impl OpenSegment {
         self.contents.read().annotations.balance(link)
     }
 
+    /// Returns what the entry at a position moved, if it is an accepted sweep.
+    pub fn moved(&self, sweep: Position) -> Option<u64> {
+        self.contents.read().annotations.moved(sweep)
+    }
+
     /// Returns the position of the entry that closed a hold, if this segment has that annotation.
     pub fn closed_by(&self, hold: Position) -> Option<Position> {
         self.contents.read().annotations.closed_by(hold)

@@ -153,6 +153,7 @@ mod tests {
                 outcome: Outcome::Accepted,
                 debit: link(debit),
                 credit: link(credit),
+                moved: 0,
                 closed_hold: None,
                 keeps_id: false,
             };

@@ -10,7 +10,7 @@ use mendlog_ledger::{
 use crate::Entry;
 use crate::applied_batch::EntryView;
 
-/// The entry of a transfer that is no note or return, and has no author or annex.
+/// The entry of a transfer that is no note or return, and has no author, annex or terms.
 #[derive(Clone, Copy)]
 pub(crate) struct PlainEntry<'a> {
     pub position: Position,
@@ -34,6 +34,7 @@ pub(crate) trait EntrySink {
         match &entry.result {
             Some((Operation::Transfer(transfer), outcome))
                 if is_plain(&transfer.kind)
+                    && transfer.terms == mendlog_ledger::Terms::NONE
                     && entry.author.is_none()
                     && entry.annex.bytes() == 0 =>
             {
@@ -66,6 +67,7 @@ pub(crate) trait EntrySink {
                     created_at: view.transfer.created_at(),
                     named_by_date: view.transfer.named_by_date(),
                     id_checked: view.transfer.id_checked(),
+                    terms: mendlog_ledger::Terms::NONE,
                 };
                 self.plain(PlainEntry {
                     position: view.position,
@@ -145,6 +147,7 @@ impl PlainEntry<'_> {
             created_at: (flat.created_at != 0).then_some(Timestamp(flat.created_at)),
             named_by_date: flat.has(FlatTransfer::NAMED_BY_DATE),
             id_checked: flat.has(FlatTransfer::ID_CHECKED),
+            terms: mendlog_ledger::Terms::NONE,
         };
         Entry {
             position: self.position,

@@ -271,6 +271,8 @@ pub enum Found {
     FirstOutcomes {
         /// In the order of the request.
         repeats: Vec<Repeat>,
+        /// What the sweeps among them moved when they were accepted.
+        moved: crate::Moved,
         /// If the query could not wait, the size of the longest search of the archive that it left
         /// out and that no date limits, as IDs times epochs.
         unsearched: u64,

@@ -12,7 +12,7 @@ use mendlog_receipt::TreeHash;
 use mendlog_store::{Block, BlockRef, Damage, Flaw, LogBlock, Store, Table};
 
 use self::attachments::continued_from;
-use crate::annotations::NEAR_SEGMENTS;
+use crate::annotations::{NEAR_SEGMENTS, Rows};
 use crate::bank_index::{BankKey, RecipientsCache};
 use crate::catalog::Catalog;
 use crate::index::{self, AnyBankKey, Key};
@@ -32,6 +32,7 @@ pub(crate) struct LogReader<'a> {
     pub position: Position,
     last_table: LastLeaf,
     last_records: LastOutcomes,
+    last_annotations: RefCell<Rows>,
     /// The segment list of the pruned epoch that was read most recently. It is kept to avoid
     /// fetching the list from the archive again.
     last_epoch: RefCell<Vec<SegmentIndex>>,
@@ -70,6 +71,7 @@ impl<'a> LogReader<'a> {
             position,
             last_table: LastLeaf::default(),
             last_records: LastOutcomes::default(),
+            last_annotations: RefCell::default(),
             last_epoch: RefCell::default(),
             memo: None,
         }
@@ -351,6 +353,29 @@ impl<'a> LogReader<'a> {
         self.memoized(link.position, |memo| &memo.balances, key, read)
     }
 
+    /// Returns what the accepted sweep at `position` moved.
+    pub fn moved(&self, position: Position) -> Result<u64, Damage> {
+        let read = || match self.source(position)? {
+            Source::Disk(segment) => {
+                let last = &mut self.last_annotations.borrow_mut();
+                segment.annotations().moved(self.store, position, last)
+            }
+            Source::Memory(segment) => Ok(segment.moved(position).expect("it was annotated")),
+        };
+        self.memoized(position, |memo| &memo.moved, position, read)
+    }
+
+    /// Gives each accepted sweep among `entries` the amount that it moved.
+    pub fn fill_sweeps(&self, entries: &mut [Entry]) -> Result<(), Damage> {
+        for entry in entries {
+            let position = entry.position;
+            if let Some(amount) = entry.swept_amount() {
+                *amount = self.moved(position)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the position of the entry that closed a hold, if it was soon enough to be annotated.
     pub fn closed_soon(&self, hold: Position) -> Result<Option<Position>, Damage> {
         let mut within = hold;
@@ -482,6 +507,17 @@ impl<'a> LogReader<'a> {
     /// Like [`entries`](Self::entries), but the caller chooses whether the log blocks that are read
     /// stay in the store's cache.
     pub fn entries_with(
+        &self,
+        wanted: &[(Position, Option<Outcome>)],
+        caching: Caching,
+    ) -> Result<Vec<Entry>, Damage> {
+        let mut entries = self.logged_entries(wanted, caching)?;
+        self.fill_sweeps(&mut entries)?;
+        Ok(entries)
+    }
+
+    /// The entries as the log has them, without what sweeps moved.
+    fn logged_entries(
         &self,
         wanted: &[(Position, Option<Outcome>)],
         caching: Caching,

@@ -347,7 +347,8 @@ const (
 	// The amount does not fit the hold, or the accounts do not fit a hold that the caller placed. Or a void
 	// of a firm hold has no reason.
 	Outcome_OUTCOME_HOLD_MISMATCH Outcome = 7
-	// An immediate transfer or a hold would take `balance - held` below `-overdraft_limit`.
+	// An immediate transfer or a hold would take `balance - held` below `-overdraft_limit`. With `up_to` or
+	// `despite_freeze`, the limit counts as 0.
 	Outcome_OUTCOME_INSUFFICIENT_FUNDS Outcome = 8
 	// An immediate transfer or a post would take the credit account's balance past 2^63 - 1.
 	// So that this cannot be used to read a balance, a bank also gets it, whatever the payee has, if the
@@ -892,6 +893,8 @@ type Transfer struct {
 	DebitAccount  uint64 `protobuf:"varint,3,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
 	CreditAccount uint64 `protobuf:"varint,4,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
 	// The amount in minor units, from 1 to 2^63 - 1, or 0 on a note. For a bank, see also OUTCOME_OVERFLOW.
+	// With `up_to`, leave it out. In an Entry it is then what moved, or 0 if the transfer was refused. With
+	// OUTCOME_PROPOSED it is the same as `up_to`.
 	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The ID of the hold to close, a UUID other than nil. Set when, and only when, the entry closes a
 	// hold. With the two accounts, it names at most one open hold, whoever placed it.
@@ -934,6 +937,15 @@ type Transfer struct {
 	// balance or a top-up. It changes the two balances, but no bank's Totals, so no cap or SetReceiving refuses it and
 	// it frees no cap. It cannot be returned. From a bank it gets OUTCOME_NOT_PERMITTED.
 	Funding bool `protobuf:"varint,18,opt,name=funding,proto3" json:"funding,omitempty"`
+	// From level 6, on an immediate transfer or a return, and in place of `amount`. From 1 to 2^63 - 1. Makes it a *sweep*,
+	// which moves the lesser of this and the debit account's `balance - held` at its turn. A return also moves no more than
+	// remains of its payment. If that is nothing, the outcome is OUTCOME_INSUFFICIENT_FUNDS or OUTCOME_RETURN_EXCEEDS_ORIGINAL.
+	// Every other rule applies to the amount that moves: a cap refuses a sweep, and never makes it smaller. The other
+	// transfers of its chain keep their amounts. See WriteResponse's `moved`.
+	UpTo uint64 `protobuf:"varint,19,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// From level 6, on an immediate transfer or a return. It is not refused for a freeze of the debit account's debits, and
+	// never draws on an overdraft. From a bank it gets OUTCOME_NOT_PERMITTED. See also RequireApproval.
+	DespiteFreeze bool `protobuf:"varint,20,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
 	// From release 0.6. `id` and `hold_id` as the UUID's 16 bytes, in the order of its text. Either form names the same ID,
 	// so a retry may use the other. If both are set, they must agree. An older replica refuses a request with these fields.
 	// Responses have them, in place of the text, only for ReadLogRequest's `compact`.
@@ -1088,6 +1100,20 @@ func (x *Transfer) GetIdChecked() bool {
 func (x *Transfer) GetFunding() bool {
 	if x != nil {
 		return x.Funding
+	}
+	return false
+}
+
+func (x *Transfer) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *Transfer) GetDespiteFreeze() bool {
+	if x != nil {
+		return x.DespiteFreeze
 	}
 	return false
 }
@@ -1709,7 +1735,8 @@ func (*Control_WithdrawProposal) isControl_Kind() {}
 func (*Control_SettleCycle) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
-// post or return. Voids and expiries go on. Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
+// post or return, but see Transfer's `despite_freeze`. Voids and expiries go on.
+// Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
 // OUTCOME_ACCOUNT_CLOSED if there is no such open account.
 type FreezeAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4143,6 +4170,9 @@ type WriteResponse struct {
 	// operator has paid the same transfer, and is otherwise REPEAT_KIND_UNKNOWN, which sending it again does not change.
 	// From level 6, a transfer with a repeat of any kind but that and REPEAT_KIND_PROVISIONAL is never paid later.
 	Repeats []*Repeat `protobuf:"bytes,5,rep,name=repeats,proto3" json:"repeats,omitempty"`
+	// Empty unless a transfer with `up_to` has OUTCOME_ACCEPTED. Then it has a number for each item: what such a
+	// transfer moved, and 0 for any other.
+	Moved []uint64 `protobuf:"varint,190,rep,packed,name=moved,proto3" json:"moved,omitempty"`
 	// Set instead of `client_id` if the request had only this form.
 	BinaryClientId []byte `protobuf:"bytes,15,opt,name=binary_client_id,json=binaryClientId,proto3" json:"binary_client_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -4214,6 +4244,13 @@ func (x *WriteResponse) GetRepeats() []*Repeat {
 	return nil
 }
 
+func (x *WriteResponse) GetMoved() []uint64 {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
 func (x *WriteResponse) GetBinaryClientId() []byte {
 	if x != nil {
 		return x.BinaryClientId
@@ -4230,6 +4267,8 @@ type Repeat struct {
 	// The outcome and the position of that earlier entry, if there is one that the caller may see.
 	FirstOutcome  Outcome `protobuf:"varint,3,opt,name=first_outcome,json=firstOutcome,proto3,enum=mendlog.v1.Outcome" json:"first_outcome,omitempty"`
 	FirstPosition uint64  `protobuf:"varint,4,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// With REPEAT_KIND_SAME, what a transfer with `up_to` moved then.
+	FirstMoved    uint64 `protobuf:"varint,190,opt,name=first_moved,json=firstMoved,proto3" json:"first_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4288,6 +4327,13 @@ func (x *Repeat) GetFirstOutcome() Outcome {
 func (x *Repeat) GetFirstPosition() uint64 {
 	if x != nil {
 		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *Repeat) GetFirstMoved() uint64 {
+	if x != nil {
+		return x.FirstMoved
 	}
 	return 0
 }
@@ -8898,7 +8944,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xe3\x04\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\x9f\x05\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -8921,7 +8967,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"attachment\x12\x1d\n" +
 	"\n" +
 	"id_checked\x18\x10 \x01(\bR\tidChecked\x12\x18\n" +
-	"\afunding\x18\x12 \x01(\bR\afunding\x12\x1c\n" +
+	"\afunding\x18\x12 \x01(\bR\afunding\x12\x13\n" +
+	"\x05up_to\x18\x13 \x01(\x04R\x04upTo\x12%\n" +
+	"\x0edespite_freeze\x18\x14 \x01(\bR\rdespiteFreeze\x12\x1c\n" +
 	"\tbinary_id\x18\xaa\x01 \x01(\fR\bbinaryId\x12%\n" +
 	"\x0ebinary_hold_id\x18\xab\x01 \x01(\fR\fbinaryHoldId\"v\n" +
 	"\bOriginal\x12\x0e\n" +
@@ -9128,19 +9176,22 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x15ListProposalsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
 	"\x11approval_required\x18\x02 \x01(\bR\x10approvalRequired\x122\n" +
-	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\x83\x02\n" +
+	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\x9a\x02\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12/\n" +
 	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\x12,\n" +
-	"\arepeats\x18\x05 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12(\n" +
-	"\x10binary_client_id\x18\x0f \x01(\fR\x0ebinaryClientId\"\xab\x01\n" +
+	"\arepeats\x18\x05 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12\x15\n" +
+	"\x05moved\x18\xbe\x01 \x03(\x04R\x05moved\x12(\n" +
+	"\x10binary_client_id\x18\x0f \x01(\fR\x0ebinaryClientId\"\xcd\x01\n" +
 	"\x06Repeat\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.mendlog.v1.RepeatKindR\x04kind\x128\n" +
 	"\rfirst_outcome\x18\x03 \x01(\x0e2\x13.mendlog.v1.OutcomeR\ffirstOutcome\x12%\n" +
-	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\"\xa5\x01\n" +
+	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x12 \n" +
+	"\vfirst_moved\x18\xbe\x01 \x01(\x04R\n" +
+	"firstMoved\"\xa5\x01\n" +
 	"\x15CheckTransfersRequest\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\x12\x1f\n" +
 	"\vtrust_dates\x18\x02 \x01(\bR\n" +

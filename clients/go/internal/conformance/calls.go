@@ -57,6 +57,9 @@ func transfer(client *mendlog.Client, item any) *api.Transfer {
 	default:
 		made = mendlog.NewTransfer(debit, credit, number(amount))
 	}
+	if take(given, "up_to") == true {
+		made = mendlog.UpTo(made)
+	}
 	if take(given, "named_by_date") == true {
 		made = mendlog.NamedByDate(made, take(given, "id").(string), moment(take(given, "created_at")))
 	}

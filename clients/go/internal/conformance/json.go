@@ -128,7 +128,7 @@ func listToJSON[M proto.Message](messages []M) []object {
 }
 
 func receiptToJSON(receipt mendlog.Receipt) object {
-	return object{"position": receipt.Position, "outcome": outcomeName(receipt.Outcome), "earlier": receipt.Earlier}
+	return object{"position": receipt.Position, "outcome": outcomeName(receipt.Outcome), "earlier": receipt.Earlier, "moved": receipt.Moved}
 }
 
 func checkpointToJSON(checkpoint mendlog.Checkpoint) object {

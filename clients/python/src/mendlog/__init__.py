@@ -36,6 +36,7 @@ from mendlog._errors import (
 from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
 from mendlog._transfers import (
+    despite_freeze,
     firm_hold,
     funding,
     hold,
@@ -46,6 +47,7 @@ from mendlog._transfers import (
     payment_in,
     post,
     transfer,
+    up_to,
     void,
 )
 from mendlog.v1.ledger_pb2 import (
@@ -99,6 +101,7 @@ __all__ = [
     "accept_archive_loss",
     "close_account",
     "close_cycle",
+    "despite_freeze",
     "firm_hold",
     "funding",
     "freeze_account",
@@ -120,6 +123,7 @@ __all__ = [
     "set_receiving",
     "settle_cycle",
     "transfer",
+    "up_to",
     "void",
     "withdraw_proposal",
 ]

@@ -14,11 +14,14 @@ class Receipt(NamedTuple):
 
     `earlier` says that the same transfer had been sent before under its ID, and that the position and outcome
     are those of that first time. `OUTCOME_DUPLICATE_ID` means that a different transfer owns the ID.
+
+    `moved` is what an accepted transfer that is `up_to` an amount moved, and is 0 for any other item.
     """
 
     position: int
     outcome: api.Outcome
     earlier: bool = False
+    moved: int = 0
 
     @property
     def accepted(self) -> bool:
@@ -36,11 +39,13 @@ def explains_every_repeat(answer: api.WriteResponse) -> bool:
 def receipts_of(answer: api.WriteResponse, *, first_outcomes: bool) -> list[Receipt]:
     """The receipt of each item. With `first_outcomes`, the answer must explain every repeat."""
     receipts = [Receipt(position, outcome) for position, outcome in enumerate(answer.outcomes, answer.first_position)]
+    for index, moved in enumerate(answer.moved):
+        receipts[index] = receipts[index]._replace(moved=moved)
     for repeat in answer.repeats if first_outcomes else ():
         if repeat.kind == api.REPEAT_KIND_CONFLICT:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_DUPLICATE_ID)
         elif repeat.kind == api.REPEAT_KIND_PROVISIONAL:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_TOO_MANY_UNDATED_IDS)
         elif repeat.first_position:
-            receipts[repeat.index] = Receipt(repeat.first_position, repeat.first_outcome, earlier=True)
+            receipts[repeat.index] = Receipt(repeat.first_position, repeat.first_outcome, True, repeat.first_moved)
     return receipts

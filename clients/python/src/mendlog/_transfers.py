@@ -93,6 +93,29 @@ def named_by_date(unnamed: api.Transfer, id: Id, original_date: Time) -> api.Tra
     return named
 
 
+def up_to(exact: api.Transfer) -> api.Transfer:
+    """A copy of an immediate transfer or a return, as a sweep: its amount is only the most that it may move.
+
+    It moves no more than the debit account has and does not hold, and is refused if that is nothing. What it moved is
+    its receipt's `moved`, and the `amount` of its entry in the log. It needs level 6.
+    """
+    sweep = api.Transfer()
+    sweep.CopyFrom(exact)
+    sweep.up_to, sweep.amount = exact.up_to or exact.amount, 0
+    return sweep
+
+
+def despite_freeze(plain: api.Transfer) -> api.Transfer:
+    """A copy of an immediate transfer or a return that may take money from a frozen account, but not its overdraft.
+
+    Only the operator may send it, and it needs level 6.
+    """
+    recovery = api.Transfer()
+    recovery.CopyFrom(plain)
+    recovery.despite_freeze = True
+    return recovery
+
+
 def funding(
     debit: int,
     credit: int,

@@ -148,7 +148,19 @@ async fn find(client: &Client, position: u64) -> Result<(Proposal, Vec<Entry>)> 
     while let Some(page) = feed.next().await? {
         entries.extend(page);
     }
+    for entry in &mut entries {
+        set_swept(&mut entry.operation, 0);
+    }
     Ok((proposal, entries))
+}
+
+/// Sets the amount of an operation that is a sweep.
+fn set_swept(operation: &mut Option<mendlog_client::Operation>, moved: u64) {
+    if let Some(mendlog_client::Operation::Transfer(sweep)) = operation
+        && sweep.up_to.is_some()
+    {
+        sweep.amount = moved;
+    }
 }
 
 /// Fails if a proposed transfer has already been decided. The ledger would refuse it only if it
@@ -211,6 +223,9 @@ async fn grant(seen: Seen) -> Result {
     check_not_paid(&client, &entries).await?;
     check_same_holds(&client, &entries).await?;
     let receipts = client.approve(&proposal).await?;
+    for (entry, receipt) in entries.iter_mut().zip(receipts.iter()) {
+        set_swept(&mut entry.operation, receipt.moved.unwrap_or(0));
+    }
     let results = entries
         .iter_mut()
         .zip(receipts.iter())

@@ -185,6 +185,12 @@ fn describe(transfer: &Transfer) -> String {
         reference,
         ..
     } = transfer;
+    // A sweep that has not moved anything, such as a proposed one, has only its terms.
+    let amount = match output::terms(transfer) {
+        Some(terms) if *amount == 0 => terms,
+        Some(terms) => format!("{amount} ({terms})"),
+        None => amount.to_string(),
+    };
     let mut text = format!(
         "{:8}{amount} from {debit} to {credit}",
         output::kind_of(transfer)

@@ -300,6 +300,7 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
         ("from", transfer.debit.to_string()),
         ("to", transfer.credit.to_string()),
         ("amount", transfer.amount.to_string()),
+        ("terms", output::terms(transfer).unwrap_or_default()),
         ("reference", output::reference(transfer)),
         (
             "attachment",

@@ -7,7 +7,9 @@ use mendlog_client::{
 };
 
 use crate::error::{Error, Exit, Result};
-use crate::payment::{SenderFilter, Sending, choose_among, id_conflict, parse_amount, parse_id};
+use crate::payment::{
+    SenderFilter, Sending, Terms, choose_among, id_conflict, parse_amount, parse_id,
+};
 
 /// Pay back some or all of a payment
 #[derive(clap::Args)]
@@ -18,7 +20,8 @@ Its returns cannot together exceed it. For one that has left the ID window, add 
 
 Examples:
   mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --reason AC04
-  mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --position 1207 --amount 500")]
+  mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --position 1207 --amount 500
+  mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --up-to all --despite-freeze --reason FRAD")]
 pub struct Args {
     /// The payment's ID. For one in two steps, that of its hold or its post
     #[arg(value_parser = parse_id, required_unless_present = "position")]
@@ -29,6 +32,8 @@ pub struct Args {
     /// How much to pay back, in minor units [default: the whole payment]
     #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<u64>,
+    #[command(flatten)]
+    terms: Terms,
     /// Why: up to four capital letters or digits, such as AC04
     #[arg(long, value_name = "CODE")]
     reason: Option<String>,
@@ -52,7 +57,7 @@ pub async fn run(args: Args) -> Result {
         amount: args.amount.unwrap_or(payment.amount),
         ..payment.with_reason(args.reason.unwrap_or_default())
     };
-    args.sending.send(&client, transfer).await
+    args.sending.send(&client, args.terms.apply(transfer)).await
 }
 
 /// The return of the whole of the payment that an earlier run returned under `--id`. `error` is the

@@ -223,6 +223,7 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
             .unwrap()
             .unwrap();
         let refusal = Receipt {
+            moved: None,
             why_not_open: None,
             position: first.position,
             outcome: Outcome::NotPermitted,

@@ -48,6 +48,7 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
         position: 2,
         outcome: Outcome::InsufficientFunds,
         earlier: false,
+        moved: None,
         why_not_open: None,
     };
     assert!(matches!(refused, Err(Error::Refused(receipt)) if receipt == refusal));

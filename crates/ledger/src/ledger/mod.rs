@@ -317,6 +317,7 @@ impl Ledger {
             created_at: None,
             named_by_date: false,
             id_checked: false,
+            terms: crate::Terms::NONE,
         }
     }
 

@@ -78,7 +78,9 @@ impl Ledger {
                 continue;
             };
             nth = match transfer.kind {
-                _ if transfer.linked => self.run_links(run, nth, operations),
+                _ if transfer.linked || transfer.has_terms() => {
+                    self.run_links(run, nth, operations)
+                }
                 Kind::Immediate => self.run_alike(run, nth, operations, |_| Kind::Immediate),
                 Kind::Hold => self.run_alike(run, nth, operations, |_| Kind::Hold),
                 Kind::FirmHold => self.run_alike(run, nth, operations, |_| Kind::FirmHold),
@@ -91,8 +93,8 @@ impl Ledger {
         self.applied = Position(first.position.0 - 1) + operations.len() as u64;
     }
 
-    /// Runs the operations from `nth` on, for as long as they are unlinked transfers of the `expected` kind.
-    /// Returns the index of the next.
+    /// Runs the operations from `nth` on, for as long as they are unlinked transfers of the `expected` kind
+    /// with no terms. Returns the index of the next.
     #[inline(never)]
     fn run_alike(
         &mut self,
@@ -104,6 +106,7 @@ impl Ledger {
         while let Some(operation @ Prepared::Transfer(transfer)) = operations.get(nth)
             && transfer.kind == expected(transfer.kind)
             && !transfer.linked
+            && !transfer.has_terms()
         {
             run.batch.reach(self, run.start + nth + 1);
             let context = run.context(nth);
@@ -113,6 +116,7 @@ impl Ledger {
                 taken: run.taken[nth],
                 dating: self.dating_of(context.caller, transfer, context.time),
                 chain_total: 0,
+                terms: 0,
                 hold_hint: run.batch.hold_hint(run.start + nth),
             };
             match self.check_transfer(context, attempt, &run.batch.prepared.originals) {

@@ -19,7 +19,7 @@ use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{
     BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, Posting, Prepared,
-    PreparedTransfer, Side, StatementLink, Transfer, TransferId,
+    PreparedTransfer, Side, StatementLink, Terms, Transfer, TransferId,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -46,6 +46,8 @@ pub(super) struct Attempt<'a> {
     pub chain_total: u64,
     /// Where any hold that it closes probably is.
     pub hold_hint: Slot,
+    /// The [bits](Terms::bits) of its terms, which the compiler may know to be 0.
+    pub terms: u8,
 }
 
 /// The effect of an accepted transfer.
@@ -227,7 +229,7 @@ impl Ledger {
 
     /// Runs a chain of linked transfers in order. If one is refused, those before it are undone,
     /// and the chain's other transfers get `ChainFailed`, unless their own IDs or dates refuse
-    /// them.
+    /// them. A transfer that has [`Terms`] and no link runs here too, as a chain of one.
     pub(super) fn run_chain(
         &mut self,
         first: EntryContext,
@@ -250,6 +252,10 @@ impl Ledger {
         for (index, (transfer, is_taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
             let context = EntryContext { position, ..first };
+            let swept = transfer
+                .is_sweep()
+                .then(|| self.size_sweep(transfer, originals));
+            let transfer = swept.as_ref().unwrap_or(transfer);
             let checked = match transfer.kind {
                 Kind::Note => self.check_note(context, transfer, is_taken).map(|()| None),
                 kind => {
@@ -260,6 +266,7 @@ impl Ledger {
                         dating: self.dating_of(first.caller, transfer, first.time),
                         chain_total,
                         hold_hint: Slot::MAX,
+                        terms: transfer.marks & (Terms::UP_TO | Terms::DESPITE_FREEZE),
                     };
                     self.check_transfer(context, attempt, originals).map(Some)
                 }
@@ -291,6 +298,22 @@ impl Ledger {
             self.scans.preserve(before.balances, before.closed);
             self.record(change, posting);
         }
+    }
+
+    /// Returns a sweep with the amount that it would move now. That is at least 1, so a sweep with nothing
+    /// to move gets the refusal that a transfer of 1 on the same terms would.
+    #[cold]
+    fn size_sweep(&self, sweep: &PreparedTransfer, originals: &[Original]) -> PreparedTransfer {
+        let payer = self.accounts.find_at(sweep.debit, sweep.hints[0]);
+        let free = payer.map_or(0, |slot| self.accounts.records[slot].unheld_balance());
+        let mut amount = sweep.amount.min(free);
+        if sweep.kind == Kind::Return {
+            let original = &originals[sweep.detail as usize];
+            amount = amount.min(original.amount.saturating_sub(self.returned(original)));
+        }
+        let mut sized = *sweep;
+        sized.amount = amount.max(1);
+        sized
     }
 
     /// Reads what a change is about to overwrite.
@@ -374,6 +397,7 @@ impl Ledger {
         let payer = &self.accounts.records[debit];
         let payee = &self.accounts.records[credit];
         let is_funding = kind == Kind::Funding;
+        let despite_freeze = attempt.terms & Terms::DESPITE_FREEZE != 0;
         refuse_if(
             is_funding && self.level < Level::FINALITY,
             Outcome::NotPermitted,
@@ -382,6 +406,7 @@ impl Ledger {
             let permitted =
                 payer.account.bank == bank || kind.closes_hold() && payee.account.bank == bank;
             refuse_if(!permitted || is_funding, Outcome::NotPermitted)?;
+            refuse_if(despite_freeze, Outcome::NotPermitted)?;
         }
         refuse_if(
             payer.account.currency != payee.account.currency,
@@ -407,7 +432,7 @@ impl Ledger {
             refuse_if(!fits, Outcome::HoldMismatch)?;
         }
         if moves || closed.is_none() {
-            self.check_unblocked(context.caller, payer, payee)?;
+            self.check_unblocked(context.caller, payer, payee, despite_freeze)?;
         }
         if kind == Kind::FirmHold {
             let is_late = context.time >= transfer.deadline(context.time);
@@ -424,6 +449,10 @@ impl Ledger {
         if closed.is_none() {
             refuse_if(
                 i128::from(amount) > payer.available(),
+                Outcome::InsufficientFunds,
+            )?;
+            refuse_if(
+                attempt.terms != 0 && amount > payer.unheld_balance(),
                 Outcome::InsufficientFunds,
             )?;
         }
@@ -642,6 +671,7 @@ impl Ledger {
             outcome: Outcome::Accepted,
             debit,
             credit,
+            moved: change.moved,
             closed_hold,
             keeps_id: false,
         }

@@ -255,20 +255,21 @@ impl Ledger {
 
     /// Refuses to move or hold money if either account is closed, is frozen on the side that the
     /// transfer uses, or belongs to a suspended bank. A bank is told the exact reason only if it
-    /// concerns one of its own accounts.
+    /// concerns one of its own accounts. With `despite_freeze`, a freeze of the payer is ignored.
     #[inline(always)]
     pub(super) fn check_unblocked(
         &self,
         caller: Caller,
         payer: &Record,
         payee: &Record,
+        despite_freeze: bool,
     ) -> Result<(), Outcome> {
         let statuses = payer.status.to_bits() | payee.status.to_bits();
         let is_suspended = |record: &Record| self.banks.row(record.row).is_suspended;
         if statuses == 0 && !is_suspended(payer) && !is_suspended(payee) {
             return Ok(());
         }
-        self.check_standings(caller, payer, payee)
+        self.check_standings(caller, payer, payee, despite_freeze)
     }
 
     #[cold]
@@ -277,6 +278,7 @@ impl Ledger {
         caller: Caller,
         payer: &Record,
         payee: &Record,
+        despite_freeze: bool,
     ) -> Result<(), Outcome> {
         let block = |record: &Record, is_frozen: bool| {
             let refusal = if record.status.closed {
@@ -296,7 +298,7 @@ impl Ledger {
             })
         };
         let blocks = [
-            block(payer, payer.status.debits_frozen),
+            block(payer, payer.status.debits_frozen && !despite_freeze),
             block(payee, payee.status.credits_frozen),
         ];
         blocks.into_iter().flatten().min().map_or(Ok(()), Err)

@@ -218,7 +218,7 @@ impl Ledger {
     pub fn block_for_payer(&self, debit: AccountId, credit: AccountId) -> Option<Outcome> {
         let payer = &self.accounts.records[self.accounts.find(debit)?];
         let payee = &self.accounts.records[self.accounts.find(credit)?];
-        self.check_unblocked(Caller::Bank(payer.account.bank), payer, payee)
+        self.check_unblocked(Caller::Bank(payer.account.bank), payer, payee, false)
             .err()
     }
 

@@ -270,7 +270,7 @@ impl Ledger {
         ids: NewIds,
     ) {
         if self.level >= Level::V6 {
-            let is_unshared = |it: &PreparedTransfer| !it.has_author && it.id != TransferId::NIL;
+            let is_unshared = |it: &PreparedTransfer| !it.has_author() && it.id != TransferId::NIL;
             if first.caller == Caller::Operator
                 && let Some(Prepared::Transfer(transfer)) = request.first()
                 && is_unshared(transfer)

@@ -41,6 +41,14 @@ fn one_of_each() -> Vec<Operation> {
         linked(held),
         longest,
         Transfer {
+            amount: 0,
+            terms: Terms {
+                up_to: MAX_AMOUNT.try_into().ok(),
+                despite_freeze: true,
+            },
+            ..longest
+        },
+        Transfer {
             named_by_date: true,
             id_checked: false,
             created_at: Some(mendlog_base::Timestamp(1_000_000_000)),

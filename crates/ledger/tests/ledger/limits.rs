@@ -204,7 +204,8 @@ fn a_control_has_one_encoding_and_a_request_to_itself() {
 #[test]
 fn an_unknown_kind_is_told_from_a_malformed_entry() {
     for unknown in [
-        &[134][..],
+        &[133][..],
+        &[134, 4],
         &[13],
         &[14, 0],
         &[206, 1, 2],

@@ -14,5 +14,6 @@ mod rules;
 mod scheme;
 mod snapshots;
 mod stores;
+mod sweeps;
 mod transfer_ids;
 mod world;

@@ -376,6 +376,7 @@ impl Model {
                     outcome,
                     debit: link(transfer.debit, -moved),
                     credit: link(transfer.credit, moved),
+                    moved: if outcome == Accepted { moved as u64 } else { 0 },
                     closed_hold: closed_hold.map(|it| it.0).filter(|_| outcome == Accepted),
                     keeps_id: is_undated && !duplicate && !is_at_undated_limit,
                 };

@@ -260,6 +260,7 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             outcome: Accepted,
             debit: first(1, -10),
             credit: first(2, 10),
+            moved: 10,
             closed_hold: None,
             keeps_id: false,
         }
@@ -270,6 +271,7 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             outcome: InsufficientFunds,
             debit: None,
             credit: None,
+            moved: 0,
             closed_hold: None,
             keeps_id: false,
         }
@@ -280,6 +282,7 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             outcome: Accepted,
             debit: second(Side::Credit, 2, 10),
             credit: second(Side::Debit, 1, -10),
+            moved: 0,
             closed_hold: None,
             keeps_id: false,
         }

@@ -206,6 +206,7 @@ pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
         created_at: None,
         named_by_date: false,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
     }
 }
 

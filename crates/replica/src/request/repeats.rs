@@ -9,7 +9,7 @@
 //! archive only a short time.
 
 use mendlog_ledger::{Caller, Request};
-use mendlog_state::{Answer, FirstOutcomes, FirstUse, Found, Query, Receipt, Repeat, Stage};
+use mendlog_state::{Answer, FirstOutcomes, FirstUse, Found, Moved, Query, Receipt, Repeat, Stage};
 
 use crate::{Rejection, Reply, Unavailability};
 
@@ -18,6 +18,8 @@ pub(super) struct Repeats {
     request: Request,
     /// Set once the write has been answered.
     known: Option<(Receipt, Vec<Repeat>)>,
+    /// What the repeated sweeps in `known` moved.
+    moved: Moved,
     has_waited: bool,
 }
 
@@ -36,6 +38,7 @@ impl Repeats {
         Box::new(Self {
             request: request.clone(),
             known: None,
+            moved: Moved::default(),
             has_waited: false,
         })
     }
@@ -60,10 +63,16 @@ impl Repeats {
             Ok(Reply::Written(_)) => return Next::Wait,
             Err(Rejection::Unavailable(Unavailability::Denied)) => return Next::Reply(reply),
             Ok(Reply::Read(Answer {
-                found: Found::FirstOutcomes { repeats: found, .. },
+                found:
+                    Found::FirstOutcomes {
+                        repeats: found,
+                        moved,
+                        ..
+                    },
                 ..
             })) => {
                 *repeats = found;
+                self.moved = moved;
                 if !self.has_waited && repeats.iter().any(|it| it.1 == FirstUse::Unknown) {
                     self.has_waited = true;
                     let receipt = receipt.clone();
@@ -73,7 +82,8 @@ impl Repeats {
             Ok(_) | Err(_) => {}
         }
         let repeats = std::mem::take(repeats);
-        Next::Reply(Ok(Reply::Repeated(receipt.clone(), repeats)))
+        let moved = std::mem::take(&mut self.moved);
+        Next::Reply(Ok(Reply::Repeated(receipt.clone(), repeats, moved)))
     }
 
     fn on_write_answered(&mut self, reply: Result<Reply, Rejection>) -> Next {

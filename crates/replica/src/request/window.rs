@@ -398,6 +398,7 @@ mod tests {
             created_at: None,
             named_by_date: false,
             id_checked: false,
+            terms: mendlog_ledger::Terms::NONE,
             reference: Reference::EMPTY,
         };
         Request::new(id, &vec![Operation::Transfer(transfer); transfers]).unwrap()

@@ -161,7 +161,7 @@ impl Host {
     pub fn write(&mut self, request: Request) -> Receipt {
         let founding = self.replica.status().founding.unwrap();
         match self.call(Call::WriteInIncarnation(request, founding.incarnation)) {
-            Reply::Written(receipt) | Reply::Repeated(receipt, _) => receipt,
+            Reply::Written(receipt) | Reply::Repeated(receipt, ..) => receipt,
             other => panic!("a write got {other:?}"),
         }
     }

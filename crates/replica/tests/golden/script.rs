@@ -35,6 +35,7 @@ pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
         created_at: None,
         named_by_date: false,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
     }
 }
 

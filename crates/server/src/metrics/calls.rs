@@ -83,7 +83,7 @@ impl Calls {
     pub fn answered(&self, kind: CallKind, latency: Duration, reply: &Result<Reply, Rejection>) {
         self.by_kind[kind as usize].observe(latency.as_secs_f64());
         match reply {
-            Ok(Reply::Written(receipt) | Reply::Repeated(receipt, _)) => {
+            Ok(Reply::Written(receipt) | Reply::Repeated(receipt, ..)) => {
                 let entries = receipt.outcomes.len() as u64;
                 let refused = receipt
                     .outcomes

@@ -373,6 +373,10 @@ pub fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, 
         created_at: (transfer.created_at != 0).then_some(Timestamp(transfer.created_at)),
         named_by_date: transfer.named_by_date,
         id_checked: transfer.id_checked,
+        terms: mendlog_ledger::Terms {
+            up_to: std::num::NonZeroU64::new(transfer.up_to),
+            despite_freeze: transfer.despite_freeze,
+        },
         // A longer reference is in the annex.
         reference: match transfer.reference {
             "" => Reference::EMPTY,

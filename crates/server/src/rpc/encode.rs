@@ -11,7 +11,7 @@ use mendlog_ledger::{
     TransferId, TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
-use mendlog_state::{Entry, FirstUse, Repeat};
+use mendlog_state::{Entry, FirstUse, Moved, Repeat};
 
 use super::decode::WriteName;
 
@@ -54,8 +54,12 @@ pub fn written(
     };
     let (receipt, repeats) = match reply.map_err(refusal)? {
         Reply::Written(receipt) => (receipt, Vec::new()),
-        Reply::Repeated(receipt, found) => (receipt, repeats(found)),
+        Reply::Repeated(receipt, found, moved) => (receipt, repeats(found, &moved)),
         _ => return Err(mismatch()),
+    };
+    let moved = match receipt.moved.is_empty() {
+        true => Vec::new(),
+        false => Vec::from_iter((0..receipt.outcomes.len()).map(|it| receipt.moved.get(it))),
     };
     Ok(api::WriteResponse {
         client_id,
@@ -64,12 +68,13 @@ pub fn written(
         first_position: receipt.first.0,
         outcomes: receipt.outcomes.iter().copied().map(outcome).collect(),
         repeats,
+        moved,
         ..Default::default()
     })
 }
 
-/// Encodes the first uses of a request's IDs.
-pub fn repeats(repeats: Vec<Repeat>) -> Vec<api::Repeat> {
+/// Encodes the first uses of a request's IDs, with what the sweeps among them `moved`.
+pub fn repeats(repeats: Vec<Repeat>, moved: &Moved) -> Vec<api::Repeat> {
     use api::RepeatKind::*;
     let encode = |(index, first_use): Repeat| {
         let (kind, first) = match first_use {
@@ -87,6 +92,7 @@ pub fn repeats(repeats: Vec<Repeat>) -> Vec<api::Repeat> {
             kind: kind.into(),
             first_outcome: first.map(|it| outcome(it.1)).unwrap_or_default(),
             first_position: first.map_or(0, |it| it.0.0),
+            first_moved: moved.get(index),
             ..Default::default()
         }
     };
@@ -179,7 +185,7 @@ pub fn entry(entry: Entry) -> api::Entry {
                 Some(api::entry::Operation::Note(transfer(note, &entry).into()))
             }
             Operation::Transfer(made) => Some(api::entry::Operation::Transfer(
-                transfer(made, &entry).into(),
+                transfer(made.as_shown(result), &entry).into(),
             )),
             Operation::Control(control) => super::controls::encode(control).into(),
         };
@@ -252,6 +258,8 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
         created_at: transfer.created_at.map_or(0, |date| date.0),
         named_by_date: transfer.named_by_date,
         id_checked: transfer.id_checked,
+        up_to: transfer.terms.up_to.map_or(0, u64::from),
+        despite_freeze: transfer.terms.despite_freeze,
         original,
         reason: transfer.kind.reason().as_str().to_owned(),
         reference: entry.reference().to_owned(),

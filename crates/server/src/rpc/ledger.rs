@@ -535,6 +535,7 @@ impl api::LedgerService for Ledger {
         let answer = self.read(&context, query).await?;
         let Found::FirstOutcomes {
             repeats,
+            moved,
             unsearched,
         } = answer.found
         else {
@@ -542,7 +543,7 @@ impl api::LedgerService for Ledger {
         };
         Response::ok(api::CheckTransfersResponse {
             position: answer.position.0,
-            repeats: encode::repeats(repeats),
+            repeats: encode::repeats(repeats, &moved),
             unsearched,
             ..Default::default()
         })

@@ -63,6 +63,7 @@ fn entries() -> Vec<Entry> {
         created_at: Some(Timestamp(1_798_000_000_000_000_000)),
         named_by_date: false,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
     };
     let of_kind = |kind| Transfer {
         kind,
@@ -1216,4 +1217,33 @@ fn the_vectors_of_receipts_have_not_changed() {
         assert_eq!(made, stored);
     }
     assert!(made == stored, "the list of vectors has changed");
+}
+
+#[test]
+fn a_sweeps_leaf_has_what_it_moved_as_its_amount_unless_it_is_only_proposed() {
+    for (outcome, moved, amount) in [
+        (Outcome::Accepted, 700, 700),
+        (Outcome::InsufficientFunds, 0, 0),
+        (Outcome::Proposed, 0, 90_000),
+    ] {
+        let mut entry = entries().swap_remove(PAID as usize);
+        let mut sweep = *entry.result.unwrap().0.as_transfer().unwrap();
+        sweep.amount = moved;
+        sweep.terms.up_to = 90_000.try_into().ok();
+        sweep.terms.despite_freeze = true;
+        entry.result = Some((Operation::Transfer(sweep), outcome));
+
+        let (leaf, _) = LeafEncoder::new(&SECRET, Some(Position(1))).leaf(&entry);
+
+        entry.redact_for(Caller::Bank(BankId(2)));
+        let decoded = mendlog_api::Entry::decode_from_slice(&leaf[33..]).unwrap();
+        assert_eq!(decoded, encode::entry(entry));
+        let Some(mendlog_api::entry::Operation::Transfer(shown)) = decoded.operation else {
+            panic!("it is a transfer");
+        };
+        assert_eq!(
+            (shown.amount, shown.up_to, shown.despite_freeze),
+            (amount, 90_000, true)
+        );
+    }
 }

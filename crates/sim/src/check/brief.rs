@@ -49,7 +49,7 @@ impl Display for Brief<'_, Call> {
 impl Display for Brief<'_, Response> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         match self.0 {
-            Ok(Reply::Written(receipt) | Reply::Repeated(receipt, _)) => {
+            Ok(Reply::Written(receipt) | Reply::Repeated(receipt, ..)) => {
                 write!(f, "a receipt from position {}", receipt.first)
             }
             Ok(Reply::Read(answer)) => write!(f, "an answer as of position {}", answer.position),

@@ -66,5 +66,5 @@ pub(super) fn check<'a>(
 
 fn transfer_of(entry: &Entry) -> Option<(Transfer, Outcome)> {
     let (operation, outcome) = entry.result?;
-    Some((*operation.as_transfer()?, outcome))
+    Some((operation.as_transfer()?.as_sent(), outcome))
 }

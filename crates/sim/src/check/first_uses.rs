@@ -69,6 +69,21 @@ pub(super) fn check_logged(model: &Model, log: &[Entry], first: Position, repeat
     }
 }
 
+/// Checks that the repeat of each accepted sweep, and no other, says what that moved.
+pub(super) fn check_moved(model: &Model, repeats: &[Repeat], told: &mendlog_state::Moved) {
+    let swept = repeats
+        .iter()
+        .filter_map(|&(index, first_use)| match first_use {
+            FirstUse::Same(position, _) => Some((index, *model.swept.get(&position)?)),
+            _ => None,
+        });
+    ensure!(
+        *told == swept.collect(),
+        Guarantee::Ledger,
+        "{repeats:?} came with {told:?}"
+    );
+}
+
 /// Checks an answer about transfers that have yet to be sent. `log` ends at its position.
 pub(super) fn check_unsent(
     model: &Model,
@@ -241,7 +256,7 @@ impl Asked<'_> {
 }
 
 fn transfer_of(entry: &Entry) -> Option<Transfer> {
-    entry.result?.0.as_transfer().copied()
+    entry.result?.0.as_sent().as_transfer().copied()
 }
 
 fn outcome_of(entry: &Entry) -> Outcome {

@@ -27,7 +27,7 @@ pub struct History {
     writes: BTreeMap<RequestId, Write>,
     reads: Vec<(CallToken, Answer)>,
     /// For each write with repeats: its first position, and what it was told of them.
-    repeats: BTreeMap<CallToken, (Position, Vec<Repeat>)>,
+    repeats: BTreeMap<CallToken, (Position, Vec<Repeat>, mendlog_state::Moved)>,
     hashes: BTreeMap<Position, Hash>,
     /// For each feed subscriber: the caller whose feed it reads, and all the pages that it has
     /// received, joined into one.
@@ -193,16 +193,21 @@ impl History {
                 Call::Write(request)
                 | Call::WriteInIncarnation(request, _)
                 | Call::Deny(request, _),
-                Ok(reply @ (Reply::Written(receipt) | Reply::Repeated(receipt, _))),
+                Ok(reply @ (Reply::Written(receipt) | Reply::Repeated(receipt, ..))),
             ) => {
                 let repeats = match reply {
-                    Reply::Repeated(_, repeats) => &repeats[..],
+                    Reply::Repeated(_, repeats, _) => &repeats[..],
                     _ => &[],
                 };
                 first_uses::check_complete(request, receipt, repeats, coverage);
-                if !repeats.is_empty() {
+                if let Reply::Repeated(_, _, moved) = reply
+                    && !repeats.is_empty()
+                {
+                    if !moved.is_empty() {
+                        coverage.reach(Mark::RepeatGotSweptAmount);
+                    }
                     self.repeats
-                        .insert(token, (receipt.first, repeats.to_vec()));
+                        .insert(token, (receipt.first, repeats.to_vec(), moved.clone()));
                 }
                 let write = self.writes.get_mut(&request.id()).expect("it was sent");
                 coverage.reach(if write.acknowledged.is_some() {
@@ -282,7 +287,7 @@ impl History {
         let last = Position(lost.0 - 1);
         self.seen = self.seen.min(last);
         self.reads.retain(|(_, answer)| answer.position <= last);
-        self.repeats.retain(|_, (first, _)| *first <= last);
+        self.repeats.retain(|_, (first, ..)| *first <= last);
         self.hashes.split_off(&lost);
 
         self.signed_trees.forget_from(lost);
@@ -348,7 +353,8 @@ impl History {
             replay.check_read(*token, (*caller, query), answer);
         }
         replay.run_to(end, coverage);
-        for (first, repeats) in self.repeats.values() {
+        for (first, repeats, moved) in self.repeats.values() {
+            first_uses::check_moved(&replay.model, repeats, moved);
             first_uses::check_logged(&replay.model, log, *first, repeats);
         }
         let answers = self.repeats.values().map(|it| (it.0, &it.1[..]));
@@ -584,7 +590,9 @@ impl Replay<'_> {
             Brief(&id)
         );
         let entries = rest.iter().take_while(|entry| entry.request == Some(id));
-        let operations: Vec<Operation> = entries.map_while(|entry| Some(entry.result?.0)).collect();
+        let operations: Vec<Operation> = entries
+            .map_while(|entry| Some(entry.result?.0.as_sent()))
+            .collect();
         let step = rest[0]
             .author
             .as_ref()
@@ -643,6 +651,10 @@ impl Replay<'_> {
         if outcomes.len() == mendlog_ledger::MAX_ITEMS {
             coverage.reach(Mark::LargestRequest);
         }
+        let swept = self.model.swept.range(first..);
+        let moved = swept
+            .map(|(&at, &amount)| ((at - first) as usize, amount))
+            .collect();
         self.ran.insert(
             id,
             (
@@ -650,6 +662,7 @@ impl Replay<'_> {
                 Receipt {
                     first,
                     outcomes: outcomes.into(),
+                    moved,
                 },
             ),
         );
@@ -745,6 +758,19 @@ impl Replay<'_> {
                 Guarantee::Ledger,
                 "the model gives {outcome:?} for {entry:?}"
             );
+            if let Some((Operation::Transfer(sweep), _)) = entry.result
+                && let Some(most) = sweep.terms.up_to
+            {
+                let moved = self.model.swept.get(&entry.position).copied().unwrap_or(0);
+                ensure!(
+                    sweep.amount == moved,
+                    Guarantee::Ledger,
+                    "the model moves {moved} for {entry:?}"
+                );
+                if (1..most.get()).contains(&moved) {
+                    coverage.reach(Mark::SweepMovedLess);
+                }
+            }
         }
         outcomes
     }
@@ -757,9 +783,10 @@ impl Replay<'_> {
             "call {call} saw half a request, at {position}"
         );
         let (model, log) = (&self.model, &self.log[..self.done]);
-        if let (Query::FirstOutcomes(question), Found::FirstOutcomes { repeats, .. }) =
+        if let (Query::FirstOutcomes(question), Found::FirstOutcomes { repeats, moved, .. }) =
             (query, found)
         {
+            first_uses::check_moved(model, repeats, moved);
             return first_uses::check_unsent(model, log, caller, question, repeats);
         }
         ensure!(

@@ -49,6 +49,8 @@ pub(crate) struct Model {
     /// What the debited bank would have been told, for each of the operator's transfers that an
     /// account's or a bank's standing stopped from level 5.
     pub(crate) told_to_payer: BTreeMap<Position, Outcome>,
+    /// What each accepted sweep moved.
+    pub(crate) swept: BTreeMap<Position, u64>,
     cycles: Vec<Cycle>,
     /// Each accepted immediate transfer and post, by position, with the time and the log
     /// incarnation in which it was logged.
@@ -514,6 +516,8 @@ impl Model {
         let may_be_operators = |it: Transfer| {
             it.kind.closes().is_none() && !it.id_checked && unshared.contains(&it.id)
         };
+        // The operations, with the amount that each sweep came to.
+        let mut sized = operations.to_vec();
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let start = outcomes.len();
@@ -572,6 +576,8 @@ impl Model {
                         id_refusal.unwrap_or(Outcome::ChainFailed)
                     }
                     Operation::Transfer(transfer) => {
+                        let transfer = self.money.size_sweep(transfer);
+                        sized[outcomes.len()] = Operation::Transfer(transfer);
                         if !matches!(transfer.kind, TransferKind::Void { .. }) {
                             chain_total += i128::from(transfer.amount);
                         }
@@ -608,7 +614,12 @@ impl Model {
         {
             self.old_ids.unshared_through = first + (operations.len() as u64 - 1);
         }
-        for (nth, (operation, &outcome)) in operations.iter().zip(&outcomes).enumerate() {
+        for (nth, (operation, &outcome)) in sized.iter().zip(&outcomes).enumerate() {
+            if let (Operation::Transfer(sweep), Outcome::Accepted) = (operation, outcome)
+                && sweep.terms.up_to.is_some()
+            {
+                self.swept.insert(first + nth as u64, sweep.amount);
+            }
             if let (Operation::Transfer(transfer), 16..=18) = (operation, outcome as u8)
                 && author.is_some()
                 && withheld[nth].is_none()
@@ -1201,6 +1212,23 @@ impl Money {
         has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
     }
 
+    /// Gives a sweep the amount that it comes to now. If that is nothing, it is tried with 1, and refused.
+    fn size_sweep(&self, transfer: Transfer) -> Transfer {
+        let Some(most) = transfer.terms.up_to else {
+            return transfer;
+        };
+        let mut bounds = vec![i128::from(most.get())];
+        let debit = self.accounts.get(&transfer.debit);
+        bounds.extend(debit.map(|it| i128::from(it.balance) - i128::from(it.held)));
+        if let TransferKind::Return { original, .. } = transfer.kind {
+            bounds.push(i128::from(original.amount) - self.scheme.returned(original) as i128);
+        }
+        Transfer {
+            amount: bounds.into_iter().min().map_or(1, |it| it.max(1) as u64),
+            ..transfer
+        }
+    }
+
     /// Applies one transfer. `chain_total` is the amount that the transfer's chain moves or holds,
     /// up to and including this transfer. `is_genuine` says whether the transfer is a return of a
     /// real payment.
@@ -1313,15 +1341,26 @@ impl Money {
             (hold.debit, hold.credit) == (transfer.debit, transfer.credit)
                 && (in_part || transfer.amount == hold.amount)
         };
-        let available = i128::from(debit.balance) - i128::from(debit.held)
-            + i128::from(debit.account.overdraft_limit);
+        let has_terms = transfer.terms != mendlog_ledger::Terms::NONE;
+        assert!(
+            !has_terms || self.level >= Level::V6,
+            "{transfer:?} was logged too soon"
+        );
+        let overdraft = if has_terms {
+            0
+        } else {
+            debit.account.overdraft_limit
+        };
+        let available = i128::from(debit.balance) - i128::from(debit.held) + i128::from(overdraft);
+        let mut thawed = debit;
+        thawed.status.debits_frozen &= !transfer.terms.despite_freeze;
         let room = i128::from(i64::MAX) - i128::from(credit.balance);
         let overdrawn = amount + i128::from(debit.held) - i128::from(debit.balance);
         let beyond_banks = chain_total > BANK_RANGE || closes.is_none() && overdrawn > BANK_RANGE;
         let is_release = closes.is_some() && !moves_money(transfer);
         let status_refusal = self
             .scheme
-            .status_refusal(caller, debit, credit)
+            .status_refusal(caller, thawed, credit)
             .filter(|_| !is_release);
         let original = match transfer.kind {
             TransferKind::Return { original, .. } => Some(original),
@@ -1339,7 +1378,7 @@ impl Money {
             (
                 Outcome::NotPermitted,
                 !(owns(caller, debit) || closes.is_some() && owns(caller, credit))
-                    || is_funding && caller != Caller::Operator,
+                    || (is_funding || transfer.terms.despite_freeze) && caller != Caller::Operator,
             ),
             (
                 Outcome::CurrencyMismatch,

@@ -1,5 +1,5 @@
 //! A simulated operator and banks that use the payment scheme's features during a random run: they
-//! freeze and close accounts, suspend banks, set net debit caps, close and settle cycles, return
+//! freeze and close accounts, suspend banks, set net debit caps, close and settle cycles, sweep accounts, return
 //! payments, and read the results.
 //!
 //! They make one call at a time, concurrently with the other clients and on the same accounts. Most
@@ -9,7 +9,7 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, ClientId, Control, Currency,
     Limit, MAX_AMOUNT, Operation, Original, Reason, Request, RequestId, SetLimit, Settlement,
-    Transfer, TransferId, TransferKind,
+    Terms, Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query, Returnable};
@@ -36,6 +36,8 @@ pub(super) struct SchemeTraffic {
     /// The log position of the first entry of this client's latest write.
     last_written: Position,
     returnable: Vec<Returnable>,
+    /// The latest request of sweeps, which may be sent again under a new number.
+    swept: Option<(Caller, Vec<Operation>)>,
 }
 
 impl SchemeTraffic {
@@ -47,6 +49,7 @@ impl SchemeTraffic {
             cycles: 0,
             last_written: Position(0),
             returnable: Vec::new(),
+            swept: None,
         }
     }
 
@@ -65,7 +68,8 @@ impl SchemeTraffic {
 
     /// Draws the next call.
     pub(super) fn next_call(&mut self) -> Call {
-        match self.rng.below(12) {
+        match self.rng.below(15) {
+            12.. => self.sweep(),
             0..=2 => {
                 let mut controls = Vec::new();
                 for _ in 0..self.rng.within(1..=4) {
@@ -191,13 +195,57 @@ impl SchemeTraffic {
         self.write(Caller::Bank(bank), &accounts)
     }
 
+    /// Draws transfers that move up to an amount or pass a freeze, or repeats the last ones. The first
+    /// often pays the account that the others empty.
+    fn sweep(&mut self) -> Call {
+        if let Some((caller, again)) = self.swept.take().filter(|_| self.rng.one_in(2)) {
+            return self.write(caller, &again);
+        }
+        let emptied = self.rng.within(1..=BUSY_ACCOUNTS);
+        let other = 1 + (emptied + self.rng.within(0..=BUSY_ACCOUNTS - 2)) % BUSY_ACCOUNTS;
+        let count = self.rng.within(1..=4);
+        let mut transfers = Vec::new();
+        for nth in 1..=count {
+            let amount = self.rng.of(&[1, 40, 700, 100_000]);
+            let mut transfer = match nth < count && self.rng.one_in(2) {
+                true => crate::transfer(other, emptied, amount),
+                false => self.with_terms(crate::transfer(emptied, other, amount)),
+            };
+            transfer.id = TransferId(self.rng.uuid());
+            transfer.linked = nth < count && self.rng.one_in(3);
+            if self.rng.one_in(8) {
+                transfer.kind = TransferKind::Funding;
+            }
+            transfers.push(Operation::Transfer(transfer));
+        }
+        let caller = match self.rng.one_in(3) {
+            true => Caller::Bank(BankId(1 + (emptied % BANKS) as u32)),
+            false => Caller::Operator,
+        };
+        self.swept = Some((caller, transfers.clone()));
+        self.write(caller, &transfers)
+    }
+
+    fn with_terms(&mut self, exact: Transfer) -> Transfer {
+        let most = self.rng.of(&[0, exact.amount, exact.amount, MAX_AMOUNT]);
+        let terms = Terms {
+            up_to: std::num::NonZeroU64::new(most),
+            despite_freeze: most == 0 || self.rng.one_in(3),
+        };
+        Transfer { terms, ..exact }.as_sent()
+    }
+
     /// Draws a request with one to three returns of the same payment. Each return may be linked to
     /// the next, and may deliberately misquote the payment's details.
     fn return_payment(&mut self) -> Call {
         let payment = self.returnable[self.rng.below(self.returnable.len())];
         let count = self.rng.within(1..=3);
+        let has_terms = self.rng.one_in(3);
         let returns = (1..=count).map(|nth| {
             let mut transfer = self.return_of(payment);
+            if has_terms {
+                transfer = self.with_terms(transfer);
+            }
             transfer.linked = nth < count && self.rng.one_in(2);
             Operation::Transfer(transfer)
         });

@@ -567,7 +567,7 @@ impl World {
         self.history.end(token, &response, &mut self.coverage);
         // The history has checked the first outcomes, and keeps them for the tests that want them.
         let response = response.map(|reply| match reply {
-            mendlog_replica::Reply::Repeated(receipt, _) => {
+            mendlog_replica::Reply::Repeated(receipt, ..) => {
                 mendlog_replica::Reply::Written(receipt)
             }
             other => other,

@@ -80,6 +80,8 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::ForgottenIdReused,
         Mark::NumberLapsed,
         Mark::ServedOnSlowDisks,
+        Mark::SweepMovedLess,
+        Mark::RepeatGotSweptAmount,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }

@@ -319,5 +319,6 @@ fn transfer(
         created_at: None,
         named_by_date: false,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
     }
 }

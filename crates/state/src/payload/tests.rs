@@ -74,6 +74,7 @@ fn transfer(rng: &mut Rng, now: Timestamp, accounts: &[u64]) -> Transfer {
         created_at,
         named_by_date,
         id_checked: !named_by_date && rng.u8(..16) == 0,
+        terms: mendlog_ledger::Terms::NONE,
     }
 }
 
@@ -204,6 +205,7 @@ fn example() -> [Request; 2] {
         created_at: Some(Timestamp(1_800_000_000_100_000_000)),
         named_by_date: true,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
     };
     let post = Transfer {
         id: TransferId(1_800_000_000_120 << 80 | 0x7abc_8def_0123_4567_89ab),

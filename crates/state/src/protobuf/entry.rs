@@ -13,6 +13,7 @@ struct Extras<'a> {
     reference: &'a [u8],
     original: Option<&'a Original>,
     attachment: &'a [u8],
+    terms: mendlog_ledger::Terms,
 }
 
 impl Message<'_> {
@@ -50,8 +51,10 @@ impl Message<'_> {
                     _ => None,
                 },
                 attachment,
+                terms: transfer.terms,
             };
-            m.nested(field, |m| m.transfer(&transfer.into(), extras, ids));
+            let shown = outcome.map_or(*transfer, |it| transfer.as_shown(it));
+            m.nested(field, |m| m.transfer(&(&shown).into(), extras, ids));
         };
 
         self.number(5, outcome.map_or(0, |outcome| outcome as u8));
@@ -126,5 +129,7 @@ impl Message<'_> {
         self.text(15, extras.attachment);
         self.number(16, transfer.has(FlatTransfer::ID_CHECKED));
         self.number(18, transfer.has(FlatTransfer::FUNDING));
+        self.number(19, extras.terms.up_to.map_or(0, u64::from));
+        self.number(20, extras.terms.despite_freeze);
     }
 }

@@ -175,7 +175,12 @@ impl Writer {
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
         open.append_cycles(&state.ledger.take_closed_cycles());
-        let applied = AppliedBatch::new(decoded.clone(), results.records, results.recipients);
+        let applied = AppliedBatch::new(
+            decoded.clone(),
+            results.records,
+            results.recipients,
+            results.sweeps,
+        );
         let applied = Arc::new(applied);
         self.shared.recent_batches.push(&applied);
         if state.level >= Level::RECEIPTS
@@ -511,6 +516,7 @@ mod tests {
             created_at: None,
             named_by_date: false,
             id_checked: false,
+            terms: mendlog_ledger::Terms::NONE,
             reference: Reference::EMPTY,
         };
         let id = RequestId {

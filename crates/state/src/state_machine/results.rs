@@ -1,10 +1,13 @@
 //! What applying a batch produces: answers for its requests, and records for the open segment.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Few, Position};
 use mendlog_ledger::{AccountId, Applied, Link, Outcome, Prepared, Side, StatementLink};
 
+use crate::Moved;
 use crate::annotations::{AnnotationKey, Annotations, Closing};
 use crate::bank_index::Recipients;
 use crate::catalog::Catalog;
@@ -14,12 +17,14 @@ use crate::outcome::OutcomeRecord;
 
 /// The answer to a write request: where its entries are in the log, and their outcomes. It is not a
 /// signed receipt, which is [`mendlog_receipt::Receipt`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
     /// The position of the request's first entry. The others follow it.
     pub first: Position,
     /// The outcome of each entry, in order.
     pub outcomes: Few<Outcome, 8>,
+    /// What each of its accepted sweeps moved.
+    pub moved: Moved,
 }
 
 impl Receipt {
@@ -27,6 +32,43 @@ impl Receipt {
     #[inline]
     pub fn repeats(&self) -> impl Iterator<Item = usize> {
         crate::first_use::repeats(&self.outcomes)
+    }
+}
+
+/// The bit of an encoded receipt's first position which says that a [`Moved`] follows the outcomes. No
+/// position is that high, and no sweep is below level 6, so an older peer never meets it.
+const HAS_MOVED: u64 = 1 << 63;
+
+impl BorshSerialize for Receipt {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.moved.is_empty() {
+            (self.first, &self.outcomes).serialize(writer)
+        } else {
+            (self.first.0 | HAS_MOVED, &self.outcomes, &self.moved).serialize(writer)
+        }
+    }
+}
+
+impl BorshDeserialize for Receipt {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first = u64::deserialize_reader(reader)?;
+        let mut receipt = Self {
+            first: Position(first & !HAS_MOVED),
+            outcomes: BorshDeserialize::deserialize_reader(reader)?,
+            moved: Moved::default(),
+        };
+        if first & HAS_MOVED != 0 {
+            receipt.moved = Moved::deserialize_reader(reader)?;
+            if receipt.moved.is_empty() {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "no sweep is listed",
+                ));
+            }
+        }
+        Ok(receipt)
     }
 }
 
@@ -53,6 +95,8 @@ pub(super) struct Results {
     /// The entries that own their transfer IDs for good.
     pub kept: Vec<Position>,
     pub annotations: Annotations,
+    /// What each accepted sweep moved, in order.
+    pub sweeps: Vec<(Position, u64)>,
     /// See [`Catalog::annotates_holds_after`].
     annotates_holds_after: Position,
     /// The position of the batch's first entry.
@@ -73,6 +117,7 @@ impl Results {
                 balances: Vec::new(),
                 closings: Vec::with_capacity(decoded.entries()),
             },
+            sweeps: Vec::new(),
             first: decoded.batch.stamp().first,
             annotates_holds_after: catalog.annotates_holds_after(),
             skip_key_gap: catalog.geometry.skip_key_gap.into(),
@@ -97,6 +142,9 @@ impl Results {
         if let Some((debit, credit)) = posting.debit.zip(posting.credit) {
             self.add_link(transfer.debit, position, Side::Debit, debit);
             self.add_link(transfer.credit, position, Side::Credit, credit);
+            if transfer.is_sweep() {
+                self.add_sweep(position, posting.moved);
+            }
         }
         prefetch_beyond(&self.annotations.closings);
         match posting.closed_hold {
@@ -109,6 +157,13 @@ impl Results {
             Some(hold) => self.keys.push((Key::closing(hold), position)),
             None => {}
         }
+    }
+
+    #[cold]
+    fn add_sweep(&mut self, position: Position, moved: u64) {
+        self.sweeps.push((position, moved));
+        let key = AnnotationKey::moved(position);
+        self.annotations.balances.push((key, moved.cast_signed()));
     }
 
     /// Adds a skip key and a balance, if a page of the account's statement can start at this link.
@@ -135,9 +190,14 @@ impl Results {
         let records =
             &self.records[(group.first - self.first) as usize..][..group.operations.len()];
         let outcome = |record: &OutcomeRecord| record.outcome().expect("the entry has run");
+        let moved = match &self.sweeps[self.sweeps.partition_point(|it| it.0 < group.first)..] {
+            [] => Moved::default(),
+            own => (own.iter().map(|it| ((it.0 - group.first) as usize, it.1))).collect(),
+        };
         self.request_results.push(RequestResult::Ran(Receipt {
             first: group.first,
             outcomes: records.iter().map(outcome).collect(),
+            moved,
         }));
     }
 }

@@ -132,12 +132,23 @@ fn compare(
     if !same || expected.is_some() {
         return Ok(named.then_some(RetryLookup::OtherContents));
     }
-    let outcomes: Option<_> = reader
-        .records(stretch)?
-        .iter()
-        .map(|record| record.outcome())
-        .collect();
-    Ok(outcomes.map(|outcomes| RetryLookup::Same(Receipt { first, outcomes })))
+    let records = reader.records(stretch)?;
+    let Some(outcomes) = records.iter().map(|record| record.outcome()).collect() else {
+        return Ok(None);
+    };
+    let mut moved = Vec::new();
+    if request.level() >= mendlog_base::Level::V6 {
+        for (nth, (operation, record)) in request.operations().zip(&records).enumerate() {
+            if record.is_accepted() && operation.as_transfer().is_some_and(|it| it.is_sweep()) {
+                moved.push((nth, reader.moved(first + nth as u64)?));
+            }
+        }
+    }
+    Ok(Some(RetryLookup::Same(Receipt {
+        first,
+        outcomes,
+        moved: moved.into_iter().collect(),
+    })))
 }
 
 #[cfg(test)]

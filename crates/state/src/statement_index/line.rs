@@ -88,8 +88,10 @@ pub(super) fn encode_entry(payload: &Payload, out: &mut Vec<u8>) -> Option<Entry
     }
     payload.put_long_form(out);
 
-    let entry = Some(Entry::new(payload, Some(Outcome::Accepted)));
-    if decode_entry(payload.position, &out[start..]) != entry {
+    let mut entry = Entry::new(payload, Some(Outcome::Accepted));
+    let is_sweep = entry.swept_amount().is_some();
+    let entry = Some(entry);
+    if is_sweep || decode_entry(payload.position, &out[start..]) != entry {
         out.truncate(start);
         return None;
     }

@@ -129,6 +129,7 @@ impl Model {
             }
         }
         Receipt {
+            moved: Default::default(),
             first,
             outcomes: postings.iter().map(|posting| posting.outcome).collect(),
         }

@@ -47,6 +47,7 @@ pub fn transfer(id: u128, debit: u64, credit: u64) -> Transfer {
         created_at: None,
         named_by_date: false,
         id_checked: false,
+        terms: mendlog_ledger::Terms::NONE,
         reference: Reference::EMPTY,
     }
 }

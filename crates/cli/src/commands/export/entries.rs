@@ -204,6 +204,8 @@ pub const COLUMNS: Columns<Row> = &[
     ("proposal_position", Unsigned(|row| row.entry.proposal_position.unwrap_or(0))),
     ("detail", Text(Row::detail)),
     ("named_by_date", Flag(|row| row.transfer(|it| it.named_by_date))),
+    ("up_to", Signed(|row| row.transfer(|it| it.up_to.unwrap_or(0).cast_signed()))),
+    ("despite_freeze", Flag(|row| row.transfer(|it| it.despite_freeze))),
 ];
 
 fn timeout_seconds(transfer: &Transfer) -> u32 {

@@ -396,6 +396,8 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         )?,
     };
     let mut transfer = Transfer {
+        up_to: None,
+        despite_freeze: false,
         firm: false,
         id: Uuid::nil(),
         kind,

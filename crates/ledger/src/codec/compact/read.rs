@@ -108,6 +108,7 @@ pub(crate) fn decode_apart<'a>(
         created_at,
         named_by_date,
         id_checked: false,
+        terms: crate::Terms::NONE,
     };
     let text = fields.rest()?;
     let is_text =

@@ -98,6 +98,7 @@ mod tests {
             created_at: None,
             named_by_date: false,
             id_checked: false,
+            terms: mendlog_ledger::Terms::NONE,
         });
         let id = RequestId {
             caller: Caller::Operator,

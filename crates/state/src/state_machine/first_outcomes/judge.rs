@@ -39,7 +39,7 @@ impl Asked<'_> {
             created_at: self.transfer.created_at,
             named_by_date: self.transfer.named_by_date,
             id_checked: self.transfer.id_checked,
-            ..it
+            ..it.as_sent()
         });
         redated == Some(self.transfer)
             && entry.annex.get().long_reference == self.annex.long_reference
@@ -87,6 +87,15 @@ impl Asked<'_> {
     pub fn has_paid_leg(&self) -> bool {
         let mut uses = self.uses.iter();
         uses.any(|it| it.outcome == Outcome::Accepted && it.transfer.debit == self.transfer.debit)
+    }
+
+    /// What this transfer moved, if it is a sweep and `first_use` says that it was accepted.
+    pub fn moved_by(&self, first_use: FirstUse) -> Option<u64> {
+        let FirstUse::Same(position, Outcome::Accepted) = first_use else {
+            return None;
+        };
+        let first = self.uses.iter().find(|it| it.position == position)?;
+        first.transfer.is_sweep().then_some(first.transfer.amount)
     }
 
     /// Whether the same transfer was accepted.
@@ -226,6 +235,7 @@ mod tests {
             created_at: None,
             named_by_date: false,
             id_checked: false,
+            terms: mendlog_ledger::Terms::NONE,
             reference: Reference::EMPTY,
         };
         let uses = history

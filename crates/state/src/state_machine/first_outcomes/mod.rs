@@ -65,7 +65,10 @@ impl StateMachine {
         };
         self.withhold_unless_final(position, question, &asked, &mut repeats)?;
         let unsearched = search.unsearched;
+        let sweeps = repeats.iter();
+        let sweeps = sweeps.filter_map(|&(nth, it)| Some((nth, asked[nth].moved_by(it)?)));
         let found = Found::FirstOutcomes {
+            moved: sweeps.collect(),
             repeats,
             unsearched,
         };

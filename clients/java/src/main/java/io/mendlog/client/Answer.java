@@ -29,7 +29,9 @@ final class Answer {
       Outcome outcome = Wire.decode(given);
       boolean hidesFirst = outcome == Outcome.DUPLICATE_ID || outcome == Outcome.TOO_OLD;
       unexplained.set(receipts.size(), isTransfers && hidesFirst);
-      receipts.add(new Receipt(response.getFirstPosition() + receipts.size(), outcome, false));
+      int index = receipts.size();
+      long moved = index < response.getMovedCount() ? response.getMoved(index) : 0;
+      receipts.add(new Receipt(response.getFirstPosition() + index, outcome, false, moved));
     }
     response.getRepeatsList().forEach(this::explain);
   }
@@ -43,7 +45,8 @@ final class Answer {
     if (!unexplained.get(index) && given.outcome() != Outcome.ID_UNVERIFIABLE) {
       return;
     }
-    var first = new Receipt(repeat.getFirstPosition(), Wire.decode(repeat.getFirstOutcome()), true);
+    Outcome firstOutcome = Wire.decode(repeat.getFirstOutcome());
+    var first = new Receipt(repeat.getFirstPosition(), firstOutcome, true, repeat.getFirstMoved());
     Receipt known =
         switch (repeat.getKind()) {
           case REPEAT_KIND_SAME -> first;

@@ -7,8 +7,14 @@ package io.mendlog.client;
  * @param outcome whether the item was accepted, and if not, why
  * @param earlier whether the same transfer had been sent before with its ID; if so, the position
  *     and the outcome are the original ones, and this call had no further effect
+ * @param moved what an accepted {@linkplain Transfer#asSweep sweep} moved, or 0 for any other item
  */
-public record Receipt(long position, Outcome outcome, boolean earlier) {
+public record Receipt(long position, Outcome outcome, boolean earlier, long moved) {
+  /** The receipt of an item that is not an accepted sweep. */
+  public Receipt(long position, Outcome outcome, boolean earlier) {
+    this(position, outcome, earlier, 0);
+  }
+
   /** Whether the item took effect. */
   public boolean accepted() {
     return outcome == Outcome.ACCEPTED;

@@ -21,7 +21,8 @@ import java.util.UUID;
  * @param kind what it does
  * @param debitAccount the account that pays
  * @param creditAccount the account that is paid
- * @param amount the amount in minor units: 0 for a note, and otherwise at least 1
+ * @param amount the amount in minor units: 0 for a note, and otherwise at least 1; for a
+ *     {@linkplain #asSweep sweep}, 0 when it is sent, and what it moved in an {@link Entry}
  * @param holdId the hold that a post, a void or an expiry closes
  * @param timeout how long a hold stays open, from one second to 30 days
  * @param firm whether a hold is {@linkplain #firmHold firm}
@@ -34,6 +35,8 @@ import java.util.UUID;
  * @param namedByDate whether the ID and that date {@linkplain #withIdAndOriginalDate together name
  *     the payment}
  * @param attachment the sender's opaque message, at most 4,096 bytes
+ * @param upTo the most that a {@linkplain #asSweep sweep} may move, or 0 for any other transfer
+ * @param despiteFreeze whether it {@linkplain #evenIfFrozen passes a freeze} of its debit account
  */
 public record Transfer(
     UUID id,
@@ -51,7 +54,9 @@ public record Transfer(
     String reason,
     Optional<Instant> createdAt,
     boolean namedByDate,
-    ByteString attachment) {
+    ByteString attachment,
+    long upTo,
+    boolean despiteFreeze) {
 
   /** What a transfer does. */
   public enum Kind {
@@ -203,6 +208,45 @@ public record Transfer(
   }
 
   /**
+   * Makes an immediate transfer or a return a sweep, whose amount is only the most that it may
+   * move. It moves no more than the debit account has and does not hold, and is refused if that is
+   * nothing. {@link Receipt#moved} says what it moved. It needs level 6.
+   */
+  public Transfer asSweep() {
+    return withTerms(0, upTo == 0 ? amount : upTo, despiteFreeze);
+  }
+
+  /**
+   * Lets an immediate transfer or a return take money from an account whose debits are frozen, but
+   * never from its overdraft. Only the operator may send it, and it needs level 6.
+   */
+  public Transfer evenIfFrozen() {
+    return withTerms(amount, upTo, true);
+  }
+
+  private Transfer withTerms(long amount, long upTo, boolean despiteFreeze) {
+    return new Transfer(
+        id,
+        kind,
+        debitAccount,
+        creditAccount,
+        amount,
+        holdId,
+        timeout,
+        firm,
+        funding,
+        original,
+        linked,
+        reference,
+        reason,
+        createdAt,
+        namedByDate,
+        attachment,
+        upTo,
+        despiteFreeze);
+  }
+
+  /**
    * A transfer with a new ID. It is dated in whole seconds, which take the least room in the log.
    */
   static Transfer create(
@@ -242,7 +286,9 @@ public record Transfer(
         "",
         Optional.of(Instant.now().truncatedTo(firm ? ChronoUnit.NANOS : ChronoUnit.SECONDS)),
         false,
-        ByteString.EMPTY);
+        ByteString.EMPTY,
+        0,
+        false);
   }
 
   private Transfer copy(
@@ -274,6 +320,8 @@ public record Transfer(
         Objects.requireNonNull(reason, "reason"),
         createdAt,
         namedByDate,
-        attachment);
+        attachment,
+        upTo,
+        despiteFreeze);
   }
 }

@@ -67,7 +67,7 @@ final class Validation {
     if (kind == Transfer.Kind.NOTE) {
       require(transfer.amount() == 0, "a note's amount must be 0");
     } else {
-      require(transfer.amount() >= 1, "the amount must be at least 1");
+      require(transfer.amount() >= 1 || transfer.upTo() >= 1, "the amount must be at least 1");
     }
     require(
         transfer.attachment().size() <= MAX_ATTACHMENT,
@@ -102,6 +102,14 @@ final class Validation {
     require(
         !transfer.funding() || kind == Transfer.Kind.IMMEDIATE,
         "only an immediate transfer can be funding");
+    require(
+        transfer.upTo() == 0 || transfer.amount() == 0,
+        "a transfer that moves up to an amount has no other amount");
+    require(
+        (transfer.upTo() == 0 && !transfer.despiteFreeze())
+            || kind == Transfer.Kind.IMMEDIATE
+            || kind == Transfer.Kind.RETURN,
+        "only an immediate transfer or a return can move up to an amount, or pass a freeze");
     require(
         !transfer.firm() || transfer.createdAt().isPresent(),
         "a firm hold needs a date, from which its deadline runs");

@@ -135,6 +135,8 @@ final class Wire {
             .setLinked(transfer.linked())
             .setFirm(transfer.firm())
             .setFunding(transfer.funding())
+            .setUpTo(transfer.upTo())
+            .setDespiteFreeze(transfer.despiteFreeze())
             .setNamedByDate(transfer.namedByDate())
             .setAttachment(transfer.attachment())
             .setReference(transfer.reference())
@@ -251,7 +253,9 @@ final class Wire {
         wire.getReason(),
         optionalTime(wire.getCreatedAt()),
         wire.getNamedByDate(),
-        wire.getAttachment());
+        wire.getAttachment(),
+        wire.getUpTo(),
+        wire.getDespiteFreeze());
   }
 
   static Returnable.Original decode(io.mendlog.v1.Original wire) {

@@ -306,6 +306,8 @@ public final class ConformanceRunner {
             made,
             "attachment",
             (it, bytes) -> it.withAttachment(Base64.getDecoder().decode(bytes.text())));
+    made = with.flag("up_to") ? made.asSweep() : made;
+    made = with.flag("despite_freeze") ? made.evenIfFrozen() : made;
     return with.flag("linked") ? made.linkedToNext() : made;
   }
 
