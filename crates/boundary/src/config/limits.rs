@@ -368,6 +368,8 @@ pub const MAX_TIMED_PULLS: usize = 128;
 pub const MAX_PULL_TIME: Duration = Duration::from_secs(60);
 /// How many jobs of point reads may run at once.
 pub const MAX_POINT_READ_JOBS: usize = 6;
+/// How many jobs may read the first outcomes of writes' repeats at once.
+pub const MAX_REPEAT_JOBS: usize = 12;
 /// How many searches of the archive may run at once. A search keeps a store busy for as long as its
 /// caller asks, so more would let a few callers slow the store for everyone.
 pub const MAX_SEARCH_JOBS: usize = 8;

@@ -20,7 +20,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_base::{Head, Instant, Position, ReplicaId, Timestamp, View};
 use mendlog_ledger::{Caller, Credentials, Denials, Request};
 use mendlog_state::{Query, Receipt, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
@@ -58,7 +58,11 @@ pub(crate) struct Frontend {
     resend_at: Instant,
     /// Refused writes that must be looked up, and have yet to ask for a read index.
     refused: Vec<(CallId, Request, Rejection)>,
-    /// Questions about answered writes' first outcomes, which have yet to ask for a read index.
+    /// Questions about the first outcomes of writes that the primary has just answered. Each waits
+    /// only until the state machine has applied its write, which ends at this position.
+    unexplained: VecDeque<(Position, CallId, Lookup)>,
+    /// Other questions about first outcomes, which have yet to ask for a read index. The primary has
+    /// not vouched for this replica's denials in the case of a retry that is answered here.
     questions: Vec<(CallId, Lookup)>,
     /// When to stop waiting for the first outcomes of requests that have new payments too, in order.
     hurried: VecDeque<(Instant, CallId)>,
@@ -262,13 +266,17 @@ impl Frontend {
         let held = held.expect("a write has its request");
         match held.on_reply(reply) {
             Next::Reply(reply) => self.end_call(cx, call, reply),
-            Next::Ask(caller, query) => {
+            Next::Ask(caller, query, last) => {
                 if was_forwarded && held.delays_others() {
                     let limit = cx.now + cx.tuning.max_queue_delay;
                     self.hurried.push_back((limit, call));
                 }
-                self.questions
-                    .push((call, Lookup::Query(call, caller, query)));
+                let question = Lookup::Query(call, caller, query);
+                if was_forwarded {
+                    self.unexplained.push_back((last, call, question));
+                } else {
+                    self.questions.push((call, question));
+                }
                 cx.wake = cx.now;
             }
             Next::Wait => {}
@@ -463,6 +471,11 @@ impl Frontend {
             .pop_front_if(|(_, call, _)| call.0 < self.first)
             .is_some()
         {}
+        while self
+            .unexplained
+            .pop_front_if(|(_, call, _)| call.0 < self.first)
+            .is_some()
+        {}
     }
 
     /// Forwards admitted writes to this view's primary, and resends those that seem lost. A write
@@ -521,6 +534,12 @@ impl Frontend {
             );
         }
         let (state_machine, applied) = applied?;
+        if let Some((.., question)) = self
+            .unexplained
+            .pop_front_if(|(last, ..)| applied.position >= *last)
+        {
+            return Some(question);
+        }
         loop {
             match self
                 .unapplied
@@ -566,6 +585,10 @@ impl Frontend {
     ) {
         let is_beyond = |point: u64| reach.is_none_or(|it| point > it.blocks);
         while let Some((_, call, _)) = self.unapplied.pop_back_if(|it| is_beyond(it.0)) {
+            self.answer(cx, call, Err(Rejection::Unavailable(cause)));
+        }
+        let is_beyond = |last: Position| reach.is_none_or(|it| last > it.position);
+        while let Some((_, call, _)) = self.unexplained.pop_back_if(|it| is_beyond(it.0)) {
             self.answer(cx, call, Err(Rejection::Unavailable(cause)));
         }
     }

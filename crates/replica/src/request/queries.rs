@@ -2,11 +2,12 @@
 //! the payments that returns quote.
 //! A look-up that meets a damaged block waits for the repair, and then runs again.
 //!
-//! Look-ups start in one of three queues, each [fair](super::fair_queue) between banks. *Point* reads
+//! Look-ups start in one of four queues, each [fair](super::fair_queue) between banks. *Point* reads
 //! ask for a few accounts or a write's first answer, and are never throttled. Reads of a few
 //! *entries*, such as status checks, may each need the disk. *Scans* are statements, pages of the log
 //! and large look-ups. Disk reads compete with the log's flushes, so the [budget](crate::budget)
-//! limits how many jobs of the last two kinds run at once.
+//! limits how many jobs of those two kinds run at once. The first outcomes of a write's few *repeats*
+//! delay the payments beside them, so they wait neither for the budget nor behind status checks.
 //!
 //! A look-up that needs pruned history moves to another queue, and runs again through the archive.
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
@@ -22,7 +23,7 @@ use std::collections::VecDeque;
 
 use mendlog_base::{Hash, Instant, Position};
 use mendlog_ledger::Caller;
-use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, SearchStep, StateMachine};
+use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, SearchStep, Stage, StateMachine};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Interrupt, Store};
 
 use super::fair_queue::{FairQueue, SMALL_ITEMS, Size, Tenant};
@@ -32,8 +33,8 @@ use super::searches::SavedSearches;
 use super::{Answers, Frontend, Lookup, Origin};
 use crate::apply::CheckpointSet;
 use crate::config::{
-    MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_SEARCH_JOBS, MAX_SMALL_OLD_READ_ITEMS,
-    SCAN_JOB_ITEMS,
+    MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_REPEAT_JOBS, MAX_SEARCH_JOBS,
+    MAX_SMALL_OLD_READ_ITEMS, SCAN_JOB_ITEMS,
 };
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
@@ -71,6 +72,7 @@ pub(crate) struct Capacity {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Point,
+    Repeats,
     Entries,
     Scan,
 }
@@ -89,6 +91,7 @@ impl Kind {
             | Query::Receipt { .. }
             | Query::Consistency { .. } => Self::Scan,
             _ if query.items() > MAX_POINT_READ_ITEMS => Self::Scan,
+            Query::FirstOutcomes(it) if matches!(it.stage, Stage::Logged(..)) => Self::Repeats,
             Query::Transfers(_)
             | Query::TransfersFrom(..)
             | Query::TransfersOrKept { .. }
@@ -102,7 +105,7 @@ impl Kind {
 
     fn overload(self) -> Rejection {
         Rejection::Overloaded(match self {
-            Self::Point | Self::Entries => Overload::PointReads,
+            Self::Point | Self::Repeats | Self::Entries => Overload::PointReads,
             Self::Scan => Overload::Scans,
         })
     }
@@ -147,6 +150,7 @@ struct Waiting {
 #[derive(Default)]
 pub(crate) struct QueryScheduler {
     points: Queue,
+    repeats: Queue,
     entries: Queue,
     scans: Queue,
     old: OldReadQueue<Waiting>,
@@ -359,11 +363,13 @@ impl QueryScheduler {
             old.items += status.items;
             old.delay = old.delay.max(status.delay);
         }
-        let [mut points, entries, scans] =
-            [&self.points, &self.entries, &self.scans].map(|queue| queue.waiting.status(now));
-        points.items += entries.items;
-        points.delay = points.delay.max(entries.delay);
-        [points, scans, old]
+        let mut points = QueueStatus::default();
+        for queue in [&self.points, &self.repeats, &self.entries] {
+            let status = queue.waiting.status(now);
+            points.items += status.items;
+            points.delay = points.delay.max(status.delay);
+        }
+        [points, self.scans.waiting.status(now), old]
     }
 
     /// How many jobs of scans are running, and how many that read a few entries.
@@ -393,6 +399,7 @@ impl QueryScheduler {
             .points
             .waiting
             .drain(cx.now)
+            .chain(self.repeats.waiting.drain(cx.now))
             .chain(self.entries.waiting.drain(cx.now))
             .chain(self.scans.waiting.drain(cx.now));
         for waiting in blocked.chain(queued).chain(old.into_iter().flatten()) {
@@ -433,6 +440,7 @@ impl QueryScheduler {
         self.poll_old(cx, state_machine, generation, frontend, capacity.archive);
         for (kind, jobs) in [
             (Kind::Point, MAX_POINT_READ_JOBS),
+            (Kind::Repeats, MAX_REPEAT_JOBS),
             (Kind::Entries, capacity.look_up_jobs),
             (Kind::Scan, capacity.scan_jobs),
         ] {
@@ -736,6 +744,7 @@ impl QueryScheduler {
     fn queue(&mut self, kind: Kind) -> &mut Queue {
         match kind {
             Kind::Point => &mut self.points,
+            Kind::Repeats => &mut self.repeats,
             Kind::Entries => &mut self.entries,
             Kind::Scan => &mut self.scans,
         }
@@ -807,7 +816,7 @@ impl Queue {
         // Waking a thread costs more than a small read, so only scans are spread over all free jobs.
         let wanted = match kind {
             Kind::Point => MAX_POINT_READ_ITEMS,
-            Kind::Entries => ENTRY_JOB_ITEMS,
+            Kind::Repeats | Kind::Entries => ENTRY_JOB_ITEMS,
             Kind::Scan => self
                 .waiting
                 .items()

@@ -6,8 +6,10 @@
 //! those reads, the caller gets its receipt with as much as is known by then.
 //!
 //! New payments in the same request wait meanwhile, so the first answer to such a request gives the
-//! archive only a short time.
+//! archive only a short time. Nor does its first read wait a round trip for a read index. It is about
+//! entries up to the write's own, so any state that includes the write can answer it.
 
+use mendlog_base::Position;
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::{Answer, FirstOutcomes, FirstUse, Found, Moved, Query, Receipt, Repeat, Stage};
 
@@ -27,8 +29,8 @@ pub(super) struct Repeats {
 pub(super) enum Next {
     /// Ends it.
     Reply(Result<Reply, Rejection>),
-    /// Runs this read for it.
-    Ask(Caller, Query),
+    /// Runs this read for it. The position is that of the write's last entry.
+    Ask(Caller, Query, Position),
     /// Goes on waiting for the read that it has begun.
     Wait,
 }
@@ -106,6 +108,7 @@ impl Repeats {
             may_wait: self.has_waited,
         };
         let caller = self.request.id().caller;
-        Next::Ask(caller, Query::FirstOutcomes(Box::new(question)))
+        let last = receipt.first + (receipt.outcomes.len() as u64 - 1);
+        Next::Ask(caller, Query::FirstOutcomes(Box::new(question)), last)
     }
 }

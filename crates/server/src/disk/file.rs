@@ -4,7 +4,7 @@
 //! has its own descriptor, a [`RingFile`].
 
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
+use std::io::{self, IoSlice, Seek, SeekFrom};
 use std::num::NonZero;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -128,12 +128,17 @@ impl OpenFile {
     /// `None` if it cannot be opened, or if `name` now refers to another file.
     pub fn buffered(&self, directory: &Directory, name: FileName) -> Option<&BufferedFile> {
         if self.buffered.get().is_none() {
-            let file = directory.open(&name.to_string(), OFlags::RDONLY).ok()?;
-            if file.metadata().ok()?.ino() == self.inode {
-                self.buffered.get_or_init(|| BufferedFile::new(file));
-            }
+            let file = self.reopen(directory, name, OFlags::RDONLY)?;
+            self.buffered.get_or_init(|| BufferedFile::new(file));
         }
         self.buffered.get()
+    }
+
+    /// Another descriptor of this file. `None` if it cannot be opened, or if `name` now refers to
+    /// another file.
+    pub fn reopen(&self, directory: &Directory, name: FileName, flags: OFlags) -> Option<File> {
+        let file = directory.open(&name.to_string(), flags).ok()?;
+        (file.metadata().ok()?.ino() == self.inode).then_some(file)
     }
 
     /// Reads up to `blocks` blocks from the device. The result is short if the file ends sooner.
@@ -175,14 +180,9 @@ impl OpenFile {
         match &self.pattern {
             Pattern::Log(growth) => return self.append(start, blocks, growth),
             Pattern::Superblock { cached } => cached.write_all_at(&blocks.concat(), start)?,
-            Pattern::Table => {
-                let piece_blocks = unhurried::piece_blocks(TABLE_PIECE_BLOCKS);
-                let starts = (start..).step_by(piece_blocks * BLOCK_SIZE);
-                let mut pieces = blocks.chunks(piece_blocks).zip(starts);
-                pieces.try_for_each(|(piece, start)| {
-                    unhurried::in_turn(|| self.write_padded(start, piece, 0))
-                })?
-            }
+            Pattern::Table => in_pieces(start, blocks, |start, piece| {
+                self.write_padded(start, piece, 0)
+            })?,
         }
         Ok(0)
     }
@@ -233,6 +233,41 @@ impl OpenFile {
         }
         Ok(())
     }
+}
+
+/// Writes a table's blocks with a descriptor that uses the page cache. Like a direct write, it waits
+/// until the device has each piece, and the blocks are not durable until [`OpenFile::flush`].
+pub fn write_through_cache(file: &File, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+    in_pieces(offset(first_block)?, blocks, |start, piece| {
+        let mut slices = Vec::from_iter(piece.iter().map(|block| IoSlice::new(block)));
+        let mut rest = slices.as_mut_slice();
+        let mut end = start;
+        while !rest.is_empty() {
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, end))?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut rest, written);
+            end += written as u64;
+        }
+        // This only spaces the writes out. The flush uses another descriptor, which is told of any error too.
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer.
+        unsafe { libc::sync_file_range(file.as_raw_fd(), start as _, (end - start) as _, flags) };
+        Ok(())
+    })
+}
+
+/// Calls `write` for each piece of a table's `blocks`, with its offset, when it is this thread's turn.
+fn in_pieces(
+    start: u64,
+    blocks: &[Bytes],
+    write: impl Fn(u64, &[Bytes]) -> io::Result<()>,
+) -> io::Result<()> {
+    let piece_blocks = unhurried::piece_blocks(TABLE_PIECE_BLOCKS);
+    let starts = (start..).step_by(piece_blocks * BLOCK_SIZE);
+    let mut pieces = blocks.chunks(piece_blocks).zip(starts);
+    pieces.try_for_each(|(piece, start)| unhurried::in_turn(|| write(start, piece)))
 }
 
 /// A file that the [io_uring writer](super::ring) may write: its directory entry is durable, and it

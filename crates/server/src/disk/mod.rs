@@ -1,7 +1,7 @@
 //! [`FileDisk`], the implementation of the store's [`Disk`] trait on a directory of real files.
 //!
 //! Reads and writes use direct I/O where the file system allows it, because a scrub that read the
-//! page cache would not check the device. Only [point look-ups](page_cache) use the cache. An
+//! page cache would not check the device. Only [look-ups](page_cache) use the cache. An
 //! accident or an operator may delete or replace a file while the replica runs, so every call first
 //! checks that the file's name still refers to the open descriptor.
 
@@ -33,13 +33,14 @@ use std::time::Instant;
 use bytes::Bytes;
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, TableName};
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
 use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile, RingFile};
-use page_cache::BufferedFile;
+use page_cache::{BufferedFile, WriteThrough};
 pub(crate) use recycled_files::RecycledFiles;
 use space::Space;
 use unflushed::Unflushed;
@@ -71,6 +72,7 @@ pub struct FileDisk {
     ballast: Ballast,
     space: Space,
     usage: Arc<DiskUsage>,
+    write_through: WriteThrough,
     /// Whether this process has written a superblock. Until then the directory may be the wrong
     /// one, and no other file is made in it.
     is_own: AtomicBool,
@@ -151,6 +153,7 @@ impl FileDisk {
             max_open: max_open as usize,
             space: Space::default(),
             usage: Arc::default(),
+            write_through: WriteThrough::default(),
             directory,
             access,
             handles: Mutex::default(),
@@ -304,7 +307,13 @@ impl FileDisk {
         // next flush fails. Record it again afterwards, in case a concurrent flush cleared the
         // first record.
         self.unflushed.record_write(name);
-        let zeros = (self.usage).while_busy(|| file.write(first_block, blocks))?;
+        let cached = (self.write_through.take(name, blocks.len()))
+            .then(|| file.reopen(&self.directory, name, OFlags::WRONLY))
+            .flatten();
+        let zeros = self.usage.while_busy(|| match cached {
+            Some(cached) => file::write_through_cache(&cached, first_block, blocks).map(|()| 0),
+            None => file.write(first_block, blocks),
+        })?;
         self.usage.written.add(name, blocks.len() * BLOCK_SIZE);
         self.usage.written.add(Data::Zeros, zeros);
         self.unflushed.record_write(name);
@@ -356,6 +365,7 @@ impl Disk for FileDisk {
     }
 
     fn read_buffered(&self, name: FileName, block: u64) -> Option<Bytes> {
+        self.write_through.count_read();
         self.find(name)
             .ok()??
             .buffered(&self.directory, name)?
@@ -414,10 +424,7 @@ impl Disk for FileDisk {
         };
         let mut unlinked = None;
         if recycled.is_none() {
-            unlinked = self
-                .directory
-                .open(&name.to_string(), rustix::fs::OFlags::RDWR)
-                .ok();
+            unlinked = self.directory.open(&name.to_string(), OFlags::RDWR).ok();
             self.directory.unlink(&name.to_string())?;
         }
         self.forget(name, &file);
@@ -466,9 +473,7 @@ impl Disk for FileDisk {
 
     fn read_watermark_file(&self) -> io::Result<Vec<u8>> {
         let read = || {
-            let mut note = self
-                .directory
-                .open(WATERMARK_PATH_FILE, rustix::fs::OFlags::RDONLY)?;
+            let mut note = self.directory.open(WATERMARK_PATH_FILE, OFlags::RDONLY)?;
             let mut path = Vec::new();
             note.read_to_end(&mut path)?;
             read_watermark_file(OsString::from_vec(path).as_ref())

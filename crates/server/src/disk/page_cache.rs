@@ -5,6 +5,9 @@
 //! of blocks are too much for the replica's own cache, but fit in the machine's spare memory, which
 //! the page cache uses and releases on demand.
 //!
+//! While look-ups are frequent, new runs and segment indexes are also written through the
+//! cache. Otherwise nearly every block would be read back from the device, one request at a time.
+//!
 //! The cache is not trusted. The store checks each block against its expected hash, and reads the
 //! device on any mismatch or error. Scrubs never use the cache.
 
@@ -18,10 +21,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mendlog_base::{Rate, TokenBucket};
-use mendlog_store::BLOCK_SIZE;
+use mendlog_store::{BLOCK_SIZE, FileName};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
+
+use super::usage::Data;
 
 /// When a scan's block of a frequently read file misses the page cache, this many neighboring blocks are
 /// read together. That is one request in place of many, but may be bandwidth that the log needs.
@@ -42,6 +47,14 @@ const CLUSTER_RATE: Rate = Rate::per_second(1024, 128);
 /// A busy file earns a cluster for each read that the page cache has served. That saved the device about
 /// as much work as a cluster adds, so clusters go on only while they pay. A file can save up this many.
 const MAX_SAVED_HITS: u32 = 256;
+
+/// Each block that is read lets this many be written through the cache. A read from the device takes
+/// about as much time as that does.
+const CACHED_BLOCKS_PER_READ: u32 = 8;
+/// The most blocks that can be saved up, which is a few segments' worth.
+const MAX_SAVED_BLOCKS: u32 = 16_384;
+/// A shorter write may be a repair, among blocks that are in use, and never goes through the cache.
+const MIN_CACHED_BLOCKS: usize = 16;
 
 static CLUSTER_BUDGET: LazyLock<Mutex<TokenBucket<Instant>>> = LazyLock::new(Mutex::default);
 
@@ -122,6 +135,30 @@ fn offset(block: u64) -> Option<u64> {
 fn blocks_in(file: &File) -> u64 {
     file.metadata()
         .map_or(0, |metadata| metadata.len() / BLOCK_SIZE as u64)
+}
+
+/// Decides which writes go through the page cache. The log's never do: the kernel may write back more
+/// than the blocks that changed, and a power cut could then destroy committed ones.
+#[derive(Default)]
+pub struct WriteThrough {
+    saved_blocks: AtomicU32,
+}
+
+impl WriteThrough {
+    /// Counts a block that a look-up has read. Any file's count, since the newest runs are read from
+    /// the replica's own memory at first, and a table that has been written is too late to cache.
+    pub fn count_read(&self) {
+        let add = |saved| (saved < MAX_SAVED_BLOCKS).then_some(saved + CACHED_BLOCKS_PER_READ);
+        self.saved_blocks.fetch_update(Relaxed, Relaxed, add).ok();
+    }
+
+    /// Whether a write of `blocks` blocks should go through the cache. If so, they are charged for.
+    pub fn take(&self, file: FileName, blocks: usize) -> bool {
+        let spend = |saved: u32| saved.checked_sub(blocks.try_into().ok()?);
+        matches!(Data::from(file), Data::Runs | Data::SegmentIndexes)
+            && blocks >= MIN_CACHED_BLOCKS
+            && (self.saved_blocks.fetch_update(Relaxed, Relaxed, spend)).is_ok()
+    }
 }
 
 /// A file's hits in the page cache that have not been spent on clusters.

@@ -38,7 +38,7 @@ fn width(lane: Lane) -> usize {
     match lane {
         Lane::Log | Lane::Superblock | Lane::Apply => 1,
         Lane::Resolve => 8,
-        Lane::Read => 62,
+        Lane::Read => 74,
         Lane::Background => 30,
         Lane::Archive => 30,
         Lane::OldRead => 208,

@@ -11,7 +11,7 @@ use crate::fixtures::*;
 use crate::late_posts::place;
 
 /// The primary and B are in one site, and C and D in another, with a round trip of 20 ms.
-fn two_sites() -> Cluster {
+pub fn two_sites() -> Cluster {
     let mut cluster = six();
     cluster.stop([E, F]);
     cluster.delay([A, B], [C, D], millis(10));
@@ -20,7 +20,7 @@ fn two_sites() -> Cluster {
     cluster
 }
 
-fn wait_for(cluster: &mut Cluster, frontend: u8, transfer: Transfer) -> Duration {
+pub fn wait_for(cluster: &mut Cluster, frontend: u8, transfer: Transfer) -> Duration {
     let began = cluster.world.now();
     let token = cluster.submit(frontend, transfer);
     while !cluster.run_for(millis(1)).is_answered(token) {}

@@ -2,10 +2,11 @@
 
 use mendlog_ledger::{Operation, Outcome, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane};
-use mendlog_sim::{Clock, Cluster, Paid, transfer};
+use mendlog_sim::{Clock, Cluster, Paid, millis, transfer};
 use mendlog_state::FirstUse;
 
 use crate::fixtures::*;
+use crate::hold_gate::{two_sites, wait_for};
 use crate::id_window::{forget, with_window};
 use crate::pruning::cut_off_from_archive;
 
@@ -70,6 +71,30 @@ fn a_write_without_repeats_reads_nothing_and_one_with_them_is_answered_even_if_r
     assert_eq!(repeats, [FirstUse::Unknown]);
     cluster.unstall([B], Lane::Read);
     assert_eq!(repeat(&mut cluster, B, &[paid.transfer]), [same(paid)]);
+}
+
+#[test]
+fn a_repeat_waits_for_no_more_round_trips_than_a_new_payment() {
+    let mut cluster = two_sites();
+    let paid = cluster.commit(transfer(1, 2, 5));
+    for frontend in [A, B, C] {
+        let new = wait_for(cluster.run_for(millis(100)), frontend, transfer(1, 2, 1));
+        let repeated = wait_for(&mut cluster, frontend, paid.transfer);
+        assert!(repeated <= new + millis(5), "{repeated:?} against {new:?}");
+    }
+}
+
+#[test]
+fn a_replica_that_is_behind_explains_a_repeat_only_once_it_has_applied_the_write() {
+    let mut cluster = six();
+    cluster.stall([B], Lane::Log);
+    let paid = cluster.commit(transfer(1, 2, 5));
+    let request = cluster.request(paid.transfer);
+    let token = cluster.call(B, Call::Write(request));
+    cluster.run_for(millis(50)).unstall([B], Lane::Log);
+
+    cluster.response(token).unwrap();
+    assert_eq!(cluster.world.history.repeats(token), [(0, same(paid))]);
 }
 
 #[test]
