@@ -14,16 +14,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::{BufMut, Bytes};
 use mendlog_store::{BLOCK_SIZE, Extent, FileName};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
 use super::page_cache::BufferedFile;
-use super::{prezero, unhurried};
+use super::prezero::{self, Ahead};
+use super::unhurried;
 
 /// Tables are written in pieces of this many blocks, so that a log write never queues behind a
 /// larger write at the device.
 const TABLE_PIECE_BLOCKS: usize = 64;
+
+/// The numbers by which `statfs` names file systems.
+const EXT4_MAGIC: u32 = 0xef53;
+const XFS_MAGIC: u32 = 0x5846_5342;
 
 /// The mode in which a file is opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -204,9 +209,26 @@ impl OpenFile {
             drop(growth);
             return self.write_padded(start, blocks, 0).map(|()| 0);
         }
-        // If the disk has no room for the zeros, write the blocks alone.
+        // If the disk has no room for what goes ahead, write the blocks alone.
         let write = |zeros| self.write_padded(start, blocks, zeros).map(|()| zeros);
-        write(growth.zeros_after(start, bytes)).or_else(|_| write(0))
+        match growth.plan(start, bytes) {
+            Ahead::Zeros(zeros) => write(zeros).or_else(|_| write(0)),
+            Ahead::Space(length) => {
+                if self.allocate(start, length) {
+                    growth.on_allocated(length);
+                }
+                write(0)
+            }
+        }
+    }
+
+    /// Tries to lengthen the file with space that reads as zeros, from `start` to `length`. Only ext4
+    /// and XFS are known to gain by that. A file system in memory would clear all the pages now.
+    fn allocate(&self, start: u64, length: u64) -> bool {
+        let gains = rustix::fs::fstatfs(&self.file)
+            .is_ok_and(|it| matches!(it.f_type as u32, EXT4_MAGIC | XFS_MAGIC));
+        let flags = FallocateFlags::empty();
+        gains && rustix::fs::fallocate(&self.file, flags, start, length - start).is_ok()
     }
 
     fn write_padded(&self, start: u64, blocks: &[Bytes], zeros: usize) -> io::Result<()> {

@@ -6,7 +6,9 @@
 //! Unwritten space reads as zeros anyway, so higher layers see no difference.
 //!
 //! The zeros double the bytes that the log writes, so they stop while most of the log comes in large
-//! appends. A few small appends among those would otherwise cause zeros for them all.
+//! appends. A few small appends among those would otherwise cause zeros for them all. Space is then only
+//! allocated ahead. That moves no data, halves what each append costs in the file system's journal, and
+//! lets the [ring](super::ring) send an append's extents to the device together.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -21,6 +23,18 @@ const SMOOTHING: u64 = 8;
 /// The minimum number of zero blocks written ahead of the log. The actual number is random, up to
 /// twice this.
 const SHORTEST_BLOCKS: u64 = 64;
+/// The least and the most space that is allocated at a time. A file is lengthened to a multiple of it,
+/// so that none is left over at the end of a full one.
+const ALLOCATION_STEPS: (u64, u64) = (1 << 20, 4 << 20);
+
+/// What to put after a write that extends a log file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ahead {
+    /// This many bytes of zeros, which may be none.
+    Zeros(usize),
+    /// Unwritten space, until the file has this length.
+    Space(u64),
+}
 
 /// What is known of how one log file has grown.
 #[derive(Default)]
@@ -31,27 +45,47 @@ pub struct Growth {
     usual_bytes: Option<u64>,
     /// The offset at which the last of them ended, if it got no zeros.
     bare_end: Option<u64>,
+    /// Whether space was allocated after the last of them.
+    has_allocated: bool,
 }
 
 impl Growth {
-    /// How many bytes of zeros should follow a write that extends the file. An append ends with a
-    /// separate write of one end mark, which gets no zeros if the rest of the append got none.
-    pub fn zeros_after(&mut self, start: u64, bytes: u64) -> usize {
+    /// What should follow a write that extends the file. An append ends with a separate write of one
+    /// end mark, which gets no zeros if the rest of the append got none.
+    pub fn plan(&mut self, start: u64, bytes: u64) -> Ahead {
         if self.bare_end.take() == Some(start) {
-            return 0;
+            return Ahead::Zeros(0);
         }
         // A bulk request must deprive only a few of the small appends after it.
         let counted = bytes.min(HUGE);
         let usual = self.usual_bytes.get_or_insert(counted);
-        *usual = (*usual * (SMOOTHING - 1) + counted) / SMOOTHING;
+        // The first append to pass allocated space stands for all those that fitted in it.
+        let smoothing = if std::mem::take(&mut self.has_allocated) {
+            2
+        } else {
+            SMOOTHING
+        };
+        *usual = (*usual * (smoothing - 1) + counted) / smoothing;
+        let end = start + bytes;
         if bytes >= HUGE || *usual >= LARGE {
-            self.bare_end = Some(start + bytes);
-            return 0;
+            self.bare_end = Some(end);
+            let (least, most) = ALLOCATION_STEPS;
+            // One bulk request at the start of a file says nothing of the appends after it.
+            if *usual < LARGE || start < least {
+                return Ahead::Zeros(0);
+            }
+            return Ahead::Space(end.next_multiple_of(most.min(1 << start.ilog2())));
         }
         // The length is random, so that replicas extend their files at different batches, and a quorum
         // can commit without waiting for the replica that is extending its file.
         let blocks = SHORTEST_BLOCKS + RandomState::new().hash_one(bytes) % SHORTEST_BLOCKS;
-        blocks as usize * BLOCK_SIZE
+        Ahead::Zeros(blocks as usize * BLOCK_SIZE)
+    }
+
+    /// Notes that space has been allocated until the file has this length.
+    pub fn on_allocated(&mut self, length: u64) {
+        self.length = length;
+        self.has_allocated = true;
     }
 }
 
@@ -71,9 +105,13 @@ mod tests {
             let before = growth.length;
             for (start, bytes) in [(end, size + BLOCK), (end + size + BLOCK, BLOCK)] {
                 if start + bytes > growth.length {
-                    let added = growth.zeros_after(start, bytes) as u64;
-                    growth.length = start + bytes + added;
-                    zeros += added;
+                    match growth.plan(start, bytes) {
+                        Ahead::Zeros(added) => {
+                            growth.length = start + bytes + added as u64;
+                            zeros += added as u64;
+                        }
+                        Ahead::Space(length) => growth.on_allocated(length),
+                    }
                 }
             }
             slow += u32::from(size < LARGE && growth.length > before);
@@ -92,5 +130,17 @@ mod tests {
     fn small_appends_seldom_extend_the_file_even_beside_bulk_requests() {
         assert!(append(&[1, 2, 3, 4]).1 < 0.05);
         assert!(append(&[[2; 99].as_slice(), &[120]].concat()).1 < 0.1);
+    }
+
+    #[test]
+    fn zeros_come_back_within_a_few_steps_once_appends_are_small() {
+        let mut growth = Growth::default();
+        assert_eq!(growth.plan(0, HUGE), Ahead::Zeros(0));
+        assert_eq!(growth.plan(5 << 20, HUGE), Ahead::Space(8 << 20));
+        let plans = [8, 12, 16].map(|mebibytes| {
+            growth.on_allocated(mebibytes << 20);
+            growth.plan(mebibytes << 20, BLOCK_SIZE as u64)
+        });
+        assert!(matches!(plans[2], Ahead::Zeros(1..)), "{plans:?}");
     }
 }

@@ -15,8 +15,8 @@ use mendlog_store::{BLOCK_SIZE, DurableWrite, Extent};
 use super::FileDisk;
 use super::file::{Pages, RingFile};
 
-/// The largest write that the ring accepts, in blocks. A larger one nearly always extends its file.
-const MAX_BLOCKS: usize = 128;
+/// The largest write that the ring accepts, in blocks. A larger one often extends its file.
+const MAX_BLOCKS: usize = 256;
 /// The most extents in one write. A superblock update has three, for two slots and the stamp, and
 /// an append within one file has two.
 const MAX_EXTENTS: u32 = 3;
