@@ -4,6 +4,8 @@
 use std::collections::BTreeSet;
 
 const PRIMARY: usize = 0;
+/// The replica that is a standby, if a [`Rule`] has one.
+const STANDBY: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Clock {
@@ -30,6 +32,15 @@ struct Rule {
     /// Whether the readings are upper bounds, and not wall clocks.
     reads_bounds: bool,
     counts_carried: bool,
+    standby: Standby,
+}
+
+/// The promise is about the voters' clocks, so a standby's may be wrong beside two of them.
+#[derive(Clone, Copy, PartialEq)]
+enum Standby {
+    Absent,
+    Ignored,
+    Counted,
 }
 
 impl Rule {
@@ -42,8 +53,9 @@ impl Rule {
                 .filter(|_| self.counts_carried && peer == frontend);
             carried.into_iter().chain(state.replies[peer]).any(is_low)
         };
+        let counted = (1..4).filter(|&it| it != STANDBY || self.standby != Standby::Ignored);
         state.clocks[PRIMARY] == Clock::Stopped
-            && 1 + (1..4).filter(has_low_reading).count() >= self.needed
+            && 1 + counted.filter(has_low_reading).count() >= self.needed
     }
 
     fn is_safe(self) -> bool {
@@ -87,7 +99,13 @@ fn successors(rule: Rule, state: State, frontend: usize) -> Vec<State> {
         }
     }
     add(&|it| it.carried = it.carried.or(Some(it.clocks[frontend])));
-    all.retain(|it| it.clocks.iter().filter(|&&it| it != Clock::Right).count() <= 2);
+    let voters = if rule.standby == Standby::Absent {
+        4
+    } else {
+        STANDBY
+    };
+    let is_wrong = |it: &&Clock| **it != Clock::Right;
+    all.retain(|it| it.clocks[..voters].iter().filter(is_wrong).count() <= 2);
     all
 }
 
@@ -104,6 +122,7 @@ fn three_upper_bounds_or_three_fresh_clocks_cover_an_arrival_and_nothing_less_do
             needed,
             reads_bounds,
             counts_carried,
+            standby: Standby::Absent,
         };
         assert_eq!(
             rule.is_safe(),
@@ -111,4 +130,17 @@ fn three_upper_bounds_or_three_fresh_clocks_cover_an_arrival_and_nothing_less_do
             "{needed} {reads_bounds} {counts_carried}"
         );
     }
+}
+
+/// A standby in the primary's site would save holds a round trip, but the whole site can be suspended.
+#[test]
+fn a_standbys_upper_bound_cannot_stand_in_for_a_voters() {
+    let rule = |standby| Rule {
+        needed: 3,
+        reads_bounds: true,
+        counts_carried: true,
+        standby,
+    };
+    assert!(rule(Standby::Ignored).is_safe());
+    assert!(!rule(Standby::Counted).is_safe());
 }
