@@ -133,6 +133,29 @@ fn a_flush_that_loses_its_writes_is_reported_and_they_can_be_made_again() {
     });
 }
 
+#[test]
+fn a_run_that_is_written_through_the_page_cache_is_flushed_and_checked_like_any_other() {
+    VolatileStorage::run(|storage| {
+        let (_root, path) = new_path();
+        let disk = FileDisk::open(&path).unwrap();
+        for _ in 0..100 {
+            disk.read_buffered(run(0), 0);
+        }
+        let write_durably = |byte| {
+            disk.write(run(0), 0, &vec![block(byte); 100])
+                .and_then(|()| disk.flush(run(0)))
+        };
+        storage.fail_flushes(0);
+        write_durably(1).unwrap_err();
+        write_durably(2).unwrap();
+        storage.corrupt_medium(&path.join(run(0).to_string()), BLOCK_SIZE);
+        assert_eq!(first_bytes(&disk, run(0)), [2, !2]);
+
+        let disk = after_power_cut(storage, disk, &path);
+        assert_eq!(first_bytes::<100>(&disk, run(0))[2..], [2; 98]);
+    });
+}
+
 /// If reads came from the page cache, a scrub would miss corruption on the device.
 #[test]
 fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
