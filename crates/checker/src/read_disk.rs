@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, OVERFLOW_BLOCKS, Store,
-    TableKind, check_overflow_access, damaged_overflow_index, overflowed_blocks,
+    Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, Store, TableKind,
+    check_overflow_access, damaged_overflow_index, overflowed_blocks,
 };
 
 use crate::sources::Sources;
@@ -83,7 +83,7 @@ impl DiskReader {
         let rebuilt =
             overflowed_blocks(disk).filter_map(|it| log_block(ledger, it.bytes().clone()));
         self.loose.extend(rebuilt.map(Found::Intact));
-        for place in 0..OVERFLOW_BLOCKS {
+        for place in 0..disk.overflow_places() {
             let read = || disk.try_read_overflow(place);
             let bytes = match read().or_else(|_| read()) {
                 Ok(None) => continue,

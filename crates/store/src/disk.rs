@@ -67,6 +67,12 @@ pub trait Disk: Send + Sync {
         Ok(self.read_overflow(index))
     }
 
+    /// How many places of the overflow area, from the first, a search must read. The area is usually
+    /// empty. If it cannot be examined, that is all of them, so that the reads report the failure.
+    fn overflow_places(&self) -> u64 {
+        crate::OVERFLOW_BLOCKS
+    }
+
     /// Reads the watermark file of the machine on which this disk last served. It is empty if the disk
     /// names none, or if this machine has no such file.
     fn read_watermark_file(&self) -> io::Result<Vec<u8>> {

@@ -54,7 +54,7 @@ impl Store {
 /// Every log block in a disk's overflow area that is intact, or can be rebuilt from its own bytes.
 /// Some may have been abandoned long ago.
 pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
-    (0..OVERFLOW_BLOCKS).filter_map(|index| {
+    (0..disk.overflow_places()).filter_map(|index| {
         let block = verify_or_rebuild(disk.read_overflow(index)?)?;
         matches!(block.address(), Address::Log(_)).then_some(block)
     })
@@ -70,7 +70,7 @@ pub fn damaged_overflow_blocks(
     ledger: LedgerId,
     end: u64,
 ) -> impl Iterator<Item = (Address, Bytes)> {
-    (0..OVERFLOW_BLOCKS).filter_map(move |at| {
+    (0..disk.overflow_places()).filter_map(move |at| {
         let bytes = disk.read_overflow(at).filter(|it| !is_blank(it))?;
         if verify_or_rebuild(bytes.clone()).is_some() {
             return None;

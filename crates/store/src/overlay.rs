@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{BLOCK_SIZE, Disk, FileName, Geometry, LedgerId, OVERFLOW_BLOCKS, Store, overflow};
+use crate::{BLOCK_SIZE, Disk, FileName, Geometry, LedgerId, Store, overflow};
 
 /// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
 /// reads return that saved block.
@@ -48,7 +48,7 @@ impl RepairOverlay {
     ) -> io::Result<(Arc<dyn Disk>, Option<io::Error>)> {
         let mut area = BTreeMap::new();
         let mut bad_sector = None;
-        for index in 0..OVERFLOW_BLOCKS {
+        for index in 0..disk.overflow_places() {
             let mut read = disk.try_read_overflow(index);
             if read.is_err() {
                 overflow::check_overflow_access(&*disk)?;
@@ -127,6 +127,13 @@ impl Disk for RepairOverlay {
         match &self.area {
             Some(area) => area.get(&index).cloned(),
             None => self.disk.read_overflow(index),
+        }
+    }
+
+    fn overflow_places(&self) -> u64 {
+        match &self.area {
+            Some(area) => area.last_key_value().map_or(0, |it| it.0 + 1),
+            None => self.disk.overflow_places(),
         }
     }
 

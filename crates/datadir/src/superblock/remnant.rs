@@ -48,7 +48,8 @@ impl Remnants {
             remnants.consider(&block);
         }
         remnants.mend(disk, geometry);
-        let places = (0..OVERFLOW_BLOCKS).filter_map(|at| Some((at, area.read_overflow(at)?)));
+        let places =
+            (0..area.overflow_places()).filter_map(|at| Some((at, area.read_overflow(at)?)));
         remnants.garbled_overflow = places.filter(|it| is_garbled(&it.1)).collect();
         Ok((remnants, failure.or(bad_sector.map(|it| it.to_string()))))
     }

@@ -8,9 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, ReplicaId};
 use mendlog_datadir::note;
-use mendlog_store::{
-    Address, BLOCK_SIZE, Disk, FORMAT_VERSION, FileName, NoteKind, OVERFLOW_BLOCKS, TableKind,
-};
+use mendlog_store::{Address, BLOCK_SIZE, Disk, FORMAT_VERSION, FileName, NoteKind, TableKind};
 
 use super::sparse::{Blocks, STRIDE, add, read_file};
 use super::survey::Evidence;
@@ -73,7 +71,7 @@ impl Survey {
             add(files.entry(name).or_default(), 0, &note.concat());
         }
         let mut overflow = Blocks::new();
-        for place in 0..OVERFLOW_BLOCKS {
+        for place in 0..self.disk.overflow_places() {
             match self.disk.try_read_overflow(place) {
                 Ok(bytes) => add(&mut overflow, place, &bytes.unwrap_or_default()),
                 Err(_) => _ = overflow.insert(place, Vec::new()),

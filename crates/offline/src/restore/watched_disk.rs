@@ -67,6 +67,10 @@ impl Disk for WatchedDisk {
         self.try_read_overflow(index).ok()?
     }
 
+    fn overflow_places(&self) -> u64 {
+        self.disk.overflow_places()
+    }
+
     fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
         self.disk.try_read_overflow(index).or_else(|_| {
             if let Err(error) = check_overflow_access(&*self.disk) {

@@ -467,6 +467,10 @@ impl Disk for FileDisk {
         self.try_read_overflow(index).ok()?
     }
 
+    fn overflow_places(&self) -> u64 {
+        overflow::places(&self.directory)
+    }
+
     fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
         overflow::read(&self.directory, index)
     }

@@ -49,6 +49,16 @@ pub fn write(directory: &Directory, blocks: &[(u64, Bytes)]) -> io::Result<()> {
     directory.flush()
 }
 
+/// How many blocks the file has, or the whole area if that cannot be told.
+pub fn places(directory: &Directory) -> u64 {
+    let opened = directory.open(FILE, OFlags::RDONLY);
+    match opened.and_then(|file| file.metadata()) {
+        Ok(found) if found.is_file() => found.len().div_ceil(BLOCK).min(OVERFLOW_BLOCKS),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+        _ => OVERFLOW_BLOCKS,
+    }
+}
+
 /// Reads the block at this index, unless the file is absent or ends before it. One that the file's
 /// end cuts short is padded with zeros, since its entries may all be there.
 pub fn read(directory: &Directory, index: u64) -> io::Result<Option<Bytes>> {
