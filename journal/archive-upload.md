@@ -92,5 +92,6 @@ In a production run of 140 s the archive ended 124 s behind, where two seconds a
 | Mark in its key an object that was put ahead of another, so that readers take a hole before it for the log's end | The right end state: it is exactly as strong as serial puts. It changes the restore's search and the checker, and was not built |
 | **Overlap only while the log outruns the puts** | Chosen. A restore keeps all that precedes a hole, which is at least what serial puts would have stored. The price is a report of a hole, where serial puts would have shown only a lag |
 
-A backlog after an outage does not count, since serial puts clear it unless the log itself is too fast. A failure resets the count that allows the overlap, though puts that are still in flight can raise it again. No scripted test fails a put during an overlap.
+A backlog after an outage does not count, since serial puts clear it unless the log itself is too fast. A failure resets the count that allows the overlap, and the puts that were in flight no longer raise it again.
+The tests in `crates/sim/tests/cluster/archive/overlapping_puts.rs` refuse one put among overlapping ones. No replica's status ever counts an entry beyond the hole, a restore lists what follows it, and a restart fills it. They passed before that one change, so the hole was never passed over.
 In the simulator, with a log of three objects for each put, the lag stays at 0.27 s. With an archive, the cache now grows to hold a second of the log, so the uploader reads nothing back.

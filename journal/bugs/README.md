@@ -842,3 +842,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S221](S221.md) | A forgotten version 7 ID that had two uses is paid again | open |
 | [S222](S222.md) | The operator's duplicate from an account that is not open yet is paid by that account's bank | open |
 | [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |
+| [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
+| [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |

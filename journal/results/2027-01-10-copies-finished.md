@@ -26,7 +26,7 @@ After a very fast upgrade it may still list three or fewer. The start then waits
 
 The raise should wait for that record, but it trusts the verdict of the last review, which is up to a second old and may be "ready" for a record of three. So a disk can come to need level 6 while the record is short.
 If the power fails before the raise is in a log that the next view keeps, the start waits, and that disk refuses 0.5.0. Nothing is lost, and `recover` ends it.
-[A patch](2027-01-10-copies-finished.patch) makes the verdict need a majority in the record. **It has been neither built nor tested.**
+It was later reproduced and fixed, as [S280](../bugs/S280.md).
 
 ## The upgrade, and the outside scripts
 

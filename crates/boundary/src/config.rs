@@ -13,6 +13,7 @@
 mod limits;
 mod timeouts;
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -224,6 +225,9 @@ pub struct Tuning {
     pub refusals_per_second: u64,
     /// How often the background scrubber rereads and verifies every stored block.
     pub scrub_period: Duration,
+    /// The most bytes a second that the replicas together download from each bucket to scrub it, if the
+    /// operator has set a limit.
+    pub archive_scrub_rate: Option<NonZero<u64>>,
     /// How long after a start the routine surveys of the archive begin. One lists thousands of objects,
     /// and would slow the start of a replica that has a large archive.
     pub first_survey_delay: Duration,
@@ -232,6 +236,9 @@ pub struct Tuning {
     /// The disk space to keep in reserve. With fewer free bytes than this, a replica reports its
     /// disk as full. With fewer than half as many, it stops growing its log and tables.
     pub reserve_bytes: u64,
+    /// For how long the disk should have room for new history while nothing is pruned, as when a store
+    /// is down. Archived history is pruned early to keep that room.
+    pub outage_room: Duration,
     /// Whether history may be deleted from the disk although the archive has only one bucket.
     pub prunes_with_one_store: bool,
     /// Whether the operator wants this replica to lead when it can.
@@ -273,6 +280,8 @@ impl Default for Tuning {
             first_survey_delay: Duration::from_secs(3),
             throttles_background_work: true,
             reserve_bytes: 512 << 20,
+            archive_scrub_rate: None,
+            outage_room: Duration::from_secs(10 * 3600),
             prunes_with_one_store: true,
             is_preferred_primary: false,
             slow_write: Duration::from_millis(500),

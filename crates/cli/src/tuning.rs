@@ -34,6 +34,10 @@ pub struct TuningFlags {
     #[arg(long, value_name = "TIME", env = "MENDLOG_SCRUB_PERIOD", value_parser = parse_period)]
     #[arg(default_value = format_duration(Tuning::default().scrub_period))]
     scrub_period: Duration,
+    /// The most that the replicas together download from each store in a second, to scrub it. Give
+    /// every replica the same [default: 24MB, or as fast as the archive grows if that is more]
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_ARCHIVE_SCRUB_RATE", value_parser = parse_scrub_rate)]
+    archive_scrub_rate: Option<NonZero<u64>>,
     /// Let catch-up, scrubbing and checkpoints run at full speed, even if that slows live traffic
     #[arg(long, env = "MENDLOG_NO_BUDGET", value_parser = clap::builder::BoolishValueParser::new())]
     no_budget: bool,
@@ -41,6 +45,11 @@ pub struct TuningFlags {
     #[arg(long, value_name = "SIZE", env = "MENDLOG_RESERVE")]
     #[arg(default_value_t = ByteSize(Tuning::default().reserve_bytes))]
     reserve: ByteSize,
+    /// Keep room on the disk for this much time's new history, so that payments outlast a store's outage.
+    /// Archived history is deleted before --keep has passed, if that is needed
+    #[arg(long, value_name = "TIME", env = "MENDLOG_OUTAGE_ROOM", value_parser = humantime::parse_duration)]
+    #[arg(default_value = format_duration(Tuning::default().outage_room))]
+    outage_room: Duration,
     /// The size of the block cache
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
@@ -98,6 +107,8 @@ impl TuningFlags {
             scrub_period: self.scrub_period,
             throttles_background_work: !self.no_budget,
             reserve_bytes: self.reserve.0,
+            archive_scrub_rate: self.archive_scrub_rate,
+            outage_room: self.outage_room,
             cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
             statement_index_bytes: self.statement_index.0,
             max_window_entries: self.max_window_entries.map(NonZero::get),
@@ -116,6 +127,13 @@ impl TuningFlags {
 
 fn format_duration(time: Duration) -> String {
     humantime::format_duration(time).to_string()
+}
+
+/// A scrub also mends the blocks that reads have missed, which a slower one would keep waiting for minutes.
+fn parse_scrub_rate(text: &str) -> Result<NonZero<u64>, String> {
+    let rate = text.parse::<ByteSize>()?.0;
+    let rate = NonZero::new(rate).filter(|it| it.get() >= 1_000_000);
+    rate.ok_or("it must be at least 1MB".into())
 }
 
 fn parse_period(text: &str) -> Result<Duration, String> {

@@ -179,6 +179,9 @@ impl Setup {
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
             throttles_background_work: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
+            archive_scrub_rate: None,
+            // This takes no draw, so that each seed keeps its history.
+            outage_room: seconds([0, 10, 36_000][(seed % 3) as usize]),
             prunes_with_one_store: true,
             is_preferred_primary: false,
             slow_write: Duration::MAX,

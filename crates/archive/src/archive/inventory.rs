@@ -1,8 +1,9 @@
 //! Finds out from listings alone whether a bucket lacks any of a large set of blocks.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use mendlog_store::Address;
+use mendlog_store::{Address, TableName};
 
 use super::Archive;
 use crate::bucket::LIST_PAGE;
@@ -25,6 +26,31 @@ impl Archive {
         let mut wanted = wanted.to_vec();
         wanted.sort_by_cached_key(|it| self.prefix.directory(self.geometry, it.0));
         wanted.dedup();
+        let (listed, calls) = self.list_directories(&wanted)?;
+        let is_complete = (wanted.into_iter().zip(listed))
+            .all(|((first, count), listed)| reach(first.index(), listed) >= first.index() + count);
+        Ok(Stock { is_complete, calls })
+    }
+
+    /// Those of these tables of which no object is listed, by the same few calls.
+    pub fn absent_tables(&self, tables: &[TableName]) -> Result<BTreeSet<TableName>, Outage> {
+        let mut wanted = Vec::from_iter(tables.iter().map(|&it| (Address::Table(it, 0), 1)));
+        wanted.sort_by_cached_key(|it| self.prefix.directory(self.geometry, it.0));
+        wanted.dedup();
+        let (listed, _) = self.list_directories(&wanted)?;
+        let absent = wanted.into_iter().zip(listed).filter_map(|it| match it {
+            ((Address::Table(name, _), _), listed) if listed.is_empty() => Some(name),
+            _ => None,
+        });
+        Ok(absent.collect())
+    }
+
+    /// The blocks that are listed in the directory of each item of `wanted`, which must be in the
+    /// order of those directories, and how many calls that took.
+    fn list_directories(
+        &self,
+        wanted: &[(Address, u64)],
+    ) -> Result<(Vec<Vec<Range<u64>>>, u32), Outage> {
         let mut listed: Vec<Vec<Range<u64>>> = vec![Vec::new(); wanted.len()];
         let mut calls = 0;
         for ancestor in self.ancestry()? {
@@ -44,9 +70,7 @@ impl Archive {
             }
             calls += pages.calls;
         }
-        let is_complete = (wanted.into_iter().zip(listed))
-            .all(|((first, count), listed)| reach(first.index(), listed) >= first.index() + count);
-        Ok(Stock { is_complete, calls })
+        Ok((listed, calls))
     }
 }
 

@@ -175,8 +175,12 @@ pub const STRAINED_UPLOAD_STEPS: usize = 2;
 /// it can catch up. The log is always uploaded in full.
 pub const UPLOAD_ALL_EPOCHS_WITHIN: u32 = 4;
 
+/// How many of the newest base checkpoints stay on the disk until they are archived. An upload begins
+/// with one of the last [`UPLOAD_ALL_EPOCHS_WITHIN`], and the rest are for its readers.
+pub const KEPT_UNARCHIVED_BASES: usize = UPLOAD_ALL_EPOCHS_WITHIN as usize * 2;
+
 /// How fast the whole cluster may read from each bucket to scrub it, in bytes a second, unless the
-/// archive grows faster than this. The value comes to 2 TB a day.
+/// archive grows faster than this or the operator has chosen a rate. The value comes to 2 TB a day.
 pub const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 
 /// How long a replica rests after a survey of a bucket, for each listing call that it made. At this
@@ -197,9 +201,23 @@ pub const UNREADABLE_REPORT_PERIOD: Duration = Duration::from_secs(600);
 /// before the replica replays the whole log instead. Its disk may have no room for that.
 pub const BASE_SEARCH_ATTEMPTS: u32 = 10;
 
-/// How often a bucket is probed, which costs three requests. A probe is how a cluster learns that a
+/// How often a bucket is probed, which costs five requests. A probe is how a cluster learns that a
 /// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
+
+/// A ledger is idle once nothing has been committed, and nothing has troubled a bucket, for this long.
+pub const IDLE_AFTER: Duration = Duration::from_secs(60);
+
+/// How often each replica of an idle ledger probes and audits a bucket. One still probes it at the
+/// usual pace.
+pub const IDLE_BUCKET_PERIOD: Duration = Duration::from_secs(90);
+
+/// If that replica's probe takes longer than this, its peers probe too. They can then still answer a
+/// roll call within [`ROLL_CALL_WAIT`].
+pub const IDLE_PROBE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The least time in which one replica of an idle ledger surveys every epoch of a bucket.
+pub const IDLE_SURVEY_ROUND: Duration = Duration::from_secs(3 * 3600);
 
 /// How long a cold start that has a majority of the anchors still waits for a silent store, which may
 /// hold payments that the disks lack.

@@ -39,6 +39,7 @@ pub(crate) use reload_action::{BaseSearch, ReloadAction, ReloadActions, Situatio
 pub(crate) use stepper::Stepped;
 pub(crate) use sweep::Sweep;
 
+use crate::config::KEPT_UNARCHIVED_BASES;
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
 use crate::log::Log;
@@ -214,13 +215,14 @@ impl CheckpointSet {
         &self.epochs()[..self.epochs().len().min(count as usize)]
     }
 
-    /// The base checkpoints (those that end an epoch) from the newest archived one onward, each
-    /// identified by its segment count.
+    /// The base checkpoints (those that end an epoch) that the archive needs on the disk, each
+    /// identified by its segment count: the newest archived one, and the last few after it. A store that
+    /// is further behind skips the others, which would fill the disk while it was down.
     pub fn unarchived_bases(&self) -> impl Iterator<Item = u32> {
-        self.epochs()
-            .iter()
-            .skip(self.archived_epochs().len().saturating_sub(1))
-            .map(|epoch| epoch.span().end)
+        let unarchived = &self.epochs()[self.archived_epochs().len()..];
+        let newest = unarchived.iter().rev().take(KEPT_UNARCHIVED_BASES);
+        let kept = self.archived_epochs().last().into_iter().chain(newest);
+        kept.map(|epoch| epoch.span().end)
     }
 
     /// How many epochs are marked as archived in both the current checkpoint and the previous one.

@@ -19,6 +19,7 @@ pub(super) use upkeep::StoreFacts;
 pub(crate) use upkeep::{Readiness, Serving};
 use writing::{Change, Failure};
 
+use super::idle::Attention;
 use super::{ArchiveJob, JobResult, draw};
 use crate::config::{
     ANCHOR_DROP_LIFE, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, MAX_BUCKET_RETRY_WAIT,
@@ -136,7 +137,12 @@ impl Anchors {
     }
 
     /// Starts the reads that are due. They come more often in a view that `is_starting`.
-    pub fn poll(&mut self, cx: &mut Context, is_starting: bool) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        is_starting: bool,
+        attention: [Attention; ArchiveConfig::MAX_BUCKETS],
+    ) {
         self.dropped.retain(|it| it.is_serving || is_starting);
         let Some(founding) = cx
             .founding
@@ -149,8 +155,13 @@ impl Anchors {
             let is_eager = is_starting || !slot.is_named || slot.missed.is_some();
             let period = if is_eager {
                 MAX_BUCKET_RETRY_WAIT
-            } else {
+            } else if slot.answer(cx.now).is_none() {
                 BUCKET_PROBE_PERIOD
+            } else if slot.is_store {
+                BUCKET_PROBE_PERIOD + attention[nth].routine_delay()
+            } else {
+                // Nothing probes the third anchor, and a plan may reach no other.
+                BUCKET_PROBE_PERIOD + attention[0].probe_delay()
             };
             let last = slot
                 .answer

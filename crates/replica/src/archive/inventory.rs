@@ -14,7 +14,7 @@ use mendlog_store::Address;
 
 use super::draw;
 use super::task::{EpochContents, Tools};
-use crate::config::{BUCKET_PROBE_PERIOD, SURVEY_REST_PER_LISTING};
+use crate::config::{BUCKET_PROBE_PERIOD, IDLE_SURVEY_ROUND, SURVEY_REST_PER_LISTING};
 use crate::context::Context;
 
 /// How far each replica's cursor moves at a step. Each is a prime above any count of epochs, so the
@@ -40,6 +40,8 @@ pub(super) struct Inventory {
     state: State,
     /// `None` until the first survey has been scheduled.
     due_at: Option<Instant>,
+    /// When the last survey ended, if it left nothing in doubt.
+    rested_at: Option<Instant>,
     /// The epochs with blocks that no bucket has and that were given up. Mending them is futile.
     given_up: BTreeSet<u32>,
 }
@@ -89,12 +91,19 @@ impl Inventory {
         }
     }
 
-    /// The epoch to survey now, of the first `verified`, if a survey is due.
-    pub fn next(&mut self, cx: &Context, verified: u32) -> Option<u32> {
+    /// The epoch to survey now, of the first `verified`, if a survey is due. While the ledger `is_idle`,
+    /// a small archive is not listed again and again.
+    pub fn next(&mut self, cx: &Context, verified: u32, is_idle: bool) -> Option<u32> {
         let due_at = *self
             .due_at
             .get_or_insert(cx.now + cx.tuning.first_survey_delay);
         if self.state != State::Idle || cx.now < due_at || verified == 0 {
+            return None;
+        }
+        let is_routine = self.sweep.is_none() && self.urgent.is_none();
+        let has_rested =
+            (self.rested_at).is_none_or(|at| cx.now - at >= IDLE_SURVEY_ROUND / verified);
+        if is_idle && is_routine && !has_rested {
             return None;
         }
         let epoch = match self.urgent.take().filter(|&it| it < verified) {
@@ -132,6 +141,7 @@ impl Inventory {
             return;
         };
         if self.sweep.is_none() && self.urgent.is_none() {
+            self.rested_at = Some(now);
             self.due_at = Some(now + SURVEY_REST_PER_LISTING * surveyed.listings);
         }
         if !surveyed.is_whole && !self.given_up.contains(&epoch) {

@@ -126,7 +126,12 @@ impl LogAudit {
             .is_some_and(|(_, since)| self.is_ahead || is_settled(since));
     }
 
-    /// The audit that is due, if any. `marked` is the end of the newest epoch that has a marker in
+    /// When the next audit is due, unless the ledger is idle.
+    pub fn due_at(&self) -> Instant {
+        self.due_at
+    }
+
+    /// The next audit, if it can be made. `marked` is the end of the newest epoch that has a marker in
     /// the bucket, and `supposed_end` is how far the bucket's log is thought to go.
     pub fn next(
         &mut self,
@@ -136,7 +141,7 @@ impl LogAudit {
         marked: u64,
         supposed_end: u64,
     ) -> Option<AuditRequest> {
-        if cx.now < self.due_at || !replica.checkpoints.knows_tail() {
+        if !replica.checkpoints.knows_tail() {
             return None;
         }
         let is_relist = cx.now >= self.relist_at;

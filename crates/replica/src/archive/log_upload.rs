@@ -59,8 +59,8 @@ pub(super) struct LogUpload {
 struct Put {
     blocks: Range<u64>,
     started_at: Instant,
-    /// The length of the committed log at that time.
-    committed_then: u64,
+    /// The length of the committed log at that time, unless another put has failed since.
+    committed_then: Option<u64>,
     /// Whether the bucket has taken the object, which may not have been read back yet.
     is_stored: bool,
     finished: Option<LogEnd>,
@@ -201,7 +201,7 @@ impl LogUpload {
         self.puts.push(Put {
             blocks,
             started_at: cx.now,
-            committed_then: commit.blocks,
+            committed_then: Some(commit.blocks),
             is_stored: false,
             finished: None,
         });
@@ -234,7 +234,8 @@ impl LogUpload {
         let part = mendlog_archive::part_blocks(cx.store.geometry());
         for put in self.puts.iter_mut().filter(|it| it.blocks.start == first) {
             put.is_stored = true;
-            let was_outrun = self.committed.saturating_sub(put.committed_then) >= part * 3 / 4;
+            let growth = (put.committed_then).map(|it| self.committed.saturating_sub(it));
+            let was_outrun = growth.is_some_and(|it| it >= part * 3 / 4);
             self.outrun_puts = if was_outrun {
                 self.outrun_puts.saturating_add(1)
             } else {
@@ -251,7 +252,9 @@ impl LogUpload {
         };
         if end.is_none() {
             self.puts.remove(nth);
+            // The puts in flight must not renew the overlap as they succeed.
             self.outrun_puts = 0;
+            self.puts.iter_mut().for_each(|it| it.committed_then = None);
             return;
         }
         self.latency = now - self.puts[nth].started_at;

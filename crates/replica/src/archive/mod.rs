@@ -35,6 +35,7 @@
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
 //! | `base_finder` | Finds a checkpoint to replay from, if every manifest on the disks is lost |
 //! | `turns` | Shares the work among the replicas, by gossip |
+//! | `idle` | Decides when the routine requests to a bucket may be rare |
 //! | `backlog` | Tracks how long committed blocks have been waiting for upload |
 //!
 //! All replicas hold the same bytes, so any of them may upload anything, and doing it twice is only
@@ -49,6 +50,7 @@ mod connected;
 mod consent;
 mod context;
 mod epoch_markers;
+mod idle;
 mod inventory;
 mod log_audit;
 mod log_upload;
@@ -388,6 +390,16 @@ impl Archiver {
         self.verified_epochs().min(self.removal.epochs())
     }
 
+    /// The base checkpoints that this replica is uploading or reading back, each by its segment count.
+    /// They stay on the disk, or a slow store might never be given a whole one.
+    pub fn bases_in_use(&self, cx: &Context) -> impl Iterator<Item = u32> {
+        let per_epoch = cx.store.geometry().epoch_segments();
+        let passes = self.targets().iter().map(|it| &it.passes);
+        passes
+            .flat_map(|it| it.bases_in_use())
+            .map(move |it| it * per_epoch)
+    }
+
     /// Handles a listing of the disk, after which the removable files are removed.
     pub fn on_listed(&mut self, cx: &Context, files: &[FileName], checkpoints: &CheckpointSet) {
         self.removal
@@ -474,7 +486,10 @@ impl Archiver {
                 target.passes.accept_losses(epochs, shown);
             }
         }
-        self.anchors.poll(cx, replica.uncleared_start.is_some());
+        let attention = |nth| self.targets().get(nth).map(Target::attention);
+        let attention = std::array::from_fn(|nth| attention(nth).unwrap_or_default());
+        let is_starting = replica.uncleared_start.is_some();
+        self.anchors.poll(cx, is_starting, attention);
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(founding, replica);
         if let Some(connected) = &self.connected {

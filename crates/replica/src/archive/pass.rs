@@ -225,6 +225,7 @@ impl Pass {
     /// Queues a failed step to be retried after a delay, and records the missing block that it
     /// failed on, if any.
     pub fn on_failure(&mut self, now: Instant, task: Task, failure: &Failure) {
+        let task = task.for_retry();
         self.running -= 1;
         if !std::mem::take(&mut self.is_retrying) && !self.failed.is_empty() {
             return self.failed.push_back(task);

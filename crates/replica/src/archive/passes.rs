@@ -321,6 +321,13 @@ impl Passes {
             .map(|pass| pass.epochs)
     }
 
+    /// The number of epochs before each base checkpoint that is being uploaded or read back.
+    pub fn bases_in_use(&self) -> impl Iterator<Item = u32> {
+        let slots = [Goal::Upload, Goal::ReadBack].map(|it| &self.slots[it as usize]);
+        let passes = slots.into_iter().filter_map(|it| it.pass.as_ref());
+        passes.filter(|it| !it.is_for_log_tail).map(|it| it.epochs)
+    }
+
     /// The epoch number and address of a block that a pass needs, that this replica has pruned, and
     /// that no bucket has.
     pub fn missing(&self) -> Option<(u32, Address)> {
@@ -666,7 +673,8 @@ impl Passes {
         let jobs: usize = self.slots.iter().map(|slot| slot.jobs).sum();
         let free_steps = MAX_PASS_STEPS - (jobs - scrub.jobs);
         // The allowance for uploads is four times the archive's growth.
-        let scrub_rate = ARCHIVE_SCRUB_RATE.max(rate.unwrap_or_default() / 4.0);
+        let usual_rate = ARCHIVE_SCRUB_RATE.max(rate.unwrap_or_default() / 4.0);
+        let scrub_rate = (cx.tuning.archive_scrub_rate).map_or(usual_rate, |it| it.get() as f64);
         let is_shared = upload.pass.is_some() && read_back.pass.is_some();
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let is_wanted = only.is_none_or(|only| only == goal);

@@ -17,6 +17,9 @@
 //!
 //! It also rises past an entry that is lost everywhere, once the operator has accepted that.
 //!
+//! Nothing is pruned while a bucket is down, since that could leave one copy. So a disk is short of room
+//! well before it is full: once it could not take the growth of `--outage-room`.
+//!
 //! `Room` does not wait for the checkpoints to record the epoch as archived, since a replica with a
 //! full disk makes no more checkpoints. `Peers` lets a replica that is empty or far behind finish
 //! catching up without the archive.
@@ -32,13 +35,13 @@ use crate::apply::{Applier, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 
-/// The disk counts as short of room if its free space is less than the reserve plus this many times
-/// the size of one epoch's log.
-///
-/// An epoch with its tables takes about 1.5 times the size of its log, and its largest compaction
-/// temporarily needs a third more, which makes 2 in all. A margin of twice that means that pruning
-/// starts about one epoch before the disk would fill.
-const SPARE_EPOCH_LOGS: u64 = 4;
+/// How many times the size of its log an epoch takes. With its tables that is about 1.5, and its largest
+/// compaction temporarily needs a third more.
+const ROOM_PER_LOG_BYTE: u64 = 2;
+
+/// The growth during an outage is forecast from this much of the past, so that a quiet night or
+/// weekend does not lower it.
+const FORECAST_FROM: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// What pruning depends on, apart from the checkpoints and the peers.
 #[derive(Clone, Copy)]
@@ -63,6 +66,8 @@ pub(crate) struct Pruner {
     removing_at: Instant,
     /// The last epoch that is old enough to be pruned, or whose room is needed.
     wanted: Option<Epoch>,
+    /// How many epochs had ended when the [busiest span](busiest_span) was last sought, and its log blocks.
+    forecast: (usize, u64),
 }
 
 impl Pruner {
@@ -72,6 +77,7 @@ impl Pruner {
             keep,
             removing_at: Instant(0),
             wanted: None,
+            forecast: (0, 0),
         }
     }
 
@@ -92,6 +98,10 @@ impl Pruner {
         let checkpoints = &applier.checkpoints;
         if !applier.has_removed_to_floor() {
             self.removing_at = cx.now;
+        }
+        let epochs = checkpoints.epochs();
+        if self.forecast.0 != epochs.len() {
+            self.forecast = (epochs.len(), busiest_span(epochs, cx.tuning.outage_room));
         }
         let for_age = self.for_age(checkpoints, conditions);
         let for_room = self.for_room(cx, checkpoints, conditions);
@@ -138,8 +148,10 @@ impl Pruner {
     ) -> Option<&'a Epoch> {
         let oldest = safe_epochs(checkpoints, conditions.verified_epochs)
             .get(checkpoints.floor.epochs(cx.store.geometry()) as usize)?;
-        let spare =
-            SPARE_EPOCH_LOGS * (oldest.end.blocks - oldest.start.blocks) * BLOCK_SIZE as u64;
+        // The epoch under way needs room too, and pruning starts at least one more before the disk fills.
+        let epoch_blocks = oldest.end.blocks - oldest.start.blocks;
+        let growth = epoch_blocks + epoch_blocks.max(self.forecast.1);
+        let spare = growth * ROOM_PER_LOG_BYTE * BLOCK_SIZE as u64;
         let is_short = conditions.free_bytes? < cx.tuning.reserve_bytes.saturating_add(spare);
         let is_measured = cx.now - self.removing_at > cx.tuning.free_space_settle();
         let is_behind_checkpoints = checkpoints
@@ -147,6 +159,23 @@ impl Pruner {
             .is_none_or(|previous| previous.head.blocks >= oldest.end.blocks);
         (is_short && is_measured && is_behind_checkpoints).then_some(oldest)
     }
+}
+
+/// The most log blocks in any recent epochs that all ended within less than `span` of one another.
+fn busiest_span(epochs: &[Epoch], span: Duration) -> u64 {
+    let ended_since = |last: &Epoch, span: Duration| {
+        epochs.partition_point(|it| it.end.time + span <= last.end.time)
+    };
+    let Some(newest) = epochs.last() else {
+        return 0;
+    };
+    let span = span.min(FORECAST_FROM);
+    let blocks_up_to = |last: &Epoch| {
+        let first = epochs.get(ended_since(last, span))?;
+        last.end.blocks.checked_sub(first.start.blocks)
+    };
+    let recent = &epochs[ended_since(newest, FORECAST_FROM)..];
+    recent.iter().filter_map(blocks_up_to).max().unwrap_or(0)
 }
 
 /// The boundary below which history may be deleted now: the lower of the prune floor and the end of

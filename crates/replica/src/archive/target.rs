@@ -25,6 +25,7 @@ use wholeness::Wholeness;
 use super::backlog::Backlog;
 use super::consent::{self, Excuses};
 use super::epoch_markers::EpochMarkers;
+use super::idle::{Attention, Idleness};
 use super::inventory::Surveyed;
 use super::log_audit::{Audited, LogAudit, log_end};
 use super::log_upload::{LogUpload, Stored};
@@ -34,7 +35,8 @@ use super::task::{Failure, Goal, Progress, Tools, Work};
 use super::turns::{BucketIds, BucketPeers};
 use super::{ArchiveJob, Discovery, JobResult, Pacer, ReplicaContext, Sources, pruned_epochs};
 use crate::config::{
-    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP, MAX_BUCKET_RETRY_WAIT,
+    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP, IDLE_PROBE_PATIENCE,
+    MAX_BUCKET_RETRY_WAIT,
 };
 use crate::context::Context;
 use crate::job::{Finished, Payload};
@@ -89,6 +91,7 @@ pub(super) struct Target {
     writes: Streak,
     health: BucketHealth,
     is_fit: bool,
+    idleness: Idleness,
     log: LogUpload,
     audit: LogAudit,
     /// When the audit in flight began.
@@ -246,6 +249,7 @@ impl Target {
             writes: Streak::default(),
             health: BucketHealth::Unknown,
             is_fit: false,
+            idleness: Idleness::default(),
             log: LogUpload::default(),
             audit: LogAudit::default(),
             auditing_since: None,
@@ -288,6 +292,11 @@ impl Target {
     pub fn has_history(&self) -> bool {
         let markers = &self.epoch_markers;
         !self.is_unreadable && (markers.uploaded() > 0 || markers.has_later(u32::MAX))
+    }
+
+    /// How closely this replica follows the bucket.
+    pub fn attention(&self) -> Attention {
+        self.idleness.attention()
     }
 
     /// Whether calls to this bucket are failing.
@@ -416,7 +425,8 @@ impl Target {
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0
             && self.audit.has_run()
-            && !self.log.is_overdue(cx);
+            && !self.log.is_overdue(cx)
+            && !self.is_idle_probe_overdue(cx);
         let bucket_peers = BucketPeers::of(cx, replica, ids, self.nth, self.is_fit);
         self.rechecks.rank = (ids[0] != ids[1])
             .then(|| bucket_peers.rank(pruned_epochs(cx).into(), ReplicaSet::NONE));
@@ -430,6 +440,12 @@ impl Target {
         if self.id.is_some() {
             self.hear_peers(cx, replica, &bucket_peers);
         }
+        let is_sound = self.is_fit
+            && self.probes.count == 0
+            && self.is_whole(replica)
+            && !self.is_incomplete(cx)
+            && self.log.end().blocks >= replica.log.commit().blocks;
+        (self.idleness).review(cx.now, replica, &bucket_peers, is_sound);
         self.poll_probe(cx, replica, &bucket_peers);
         let Some(id) = self.id.filter(|_| cx.now >= self.writes.retry_at) else {
             return;
@@ -448,6 +464,12 @@ impl Target {
             self.passes.retire(cx, replica, &self.epoch_markers);
             self.start_steps(cx, replica, sources, id, Some(Goal::Recheck));
         }
+    }
+
+    /// Whether a probe is so slow that the peers must not rest, and rely on it.
+    fn is_idle_probe_overdue(&self, cx: &Context) -> bool {
+        self.idleness.is_log_idle(cx.now)
+            && (self.probe.started_at).is_some_and(|at| cx.now - at > IDLE_PROBE_PATIENCE)
     }
 
     /// Finds out how old the log is, which is the lag of a store that is not known to hold any of it.
@@ -474,7 +496,8 @@ impl Target {
 
     /// Starts an audit of the bucket's log, if one is due.
     fn poll_audit(&mut self, cx: &mut Context, replica: ReplicaContext, id: BucketId) {
-        if self.auditing_since.is_some() || self.is_unreadable {
+        let is_due = cx.now >= self.audit.due_at() + self.attention().routine_delay();
+        if !is_due || self.auditing_since.is_some() || self.is_unreadable {
             return;
         }
         let marked = replica.epochs().iter();

@@ -69,6 +69,8 @@ pub(super) enum Work {
     ListObjects { epoch: Epoch, twin: Option<u64> },
     /// Checks some blocks of a table.
     Table(Table, Range<u64>),
+    /// Uploads some blocks of a table of which the bucket has just listed nothing, without asking again.
+    NewTable(Table, Range<u64>),
     /// Checks some blocks of a segment's log.
     Log(SegmentIndex, Range<u64>),
     /// Checks the log back from block `last`, one part at a time, as far as the block at index
@@ -209,7 +211,9 @@ impl Task {
     /// charged for the whole range, and any other step for one block.
     pub fn blocks(&self) -> u64 {
         match &self.work {
-            Work::Table(_, blocks) | Work::Log(_, blocks) => blocks.end - blocks.start,
+            Work::Table(_, blocks) | Work::NewTable(_, blocks) | Work::Log(_, blocks) => {
+                blocks.end - blocks.start
+            }
             Work::Tail(names) => names.len() as u64,
             Work::Parse(_) => Unparsed::STEP_BLOCKS,
             Work::Chain { first, last } => {
@@ -232,14 +236,15 @@ impl Task {
     /// Whether this step handles the block at `address`, or may produce a step that does.
     pub fn may_cover(&self, address: Address) -> bool {
         match (&self.work, address) {
-            (Work::Table(table, blocks), Address::Table(name, index)) => {
-                table.name == name && blocks.contains(&index)
-            }
+            (
+                Work::Table(table, blocks) | Work::NewTable(table, blocks),
+                Address::Table(name, index),
+            ) => table.name == name && blocks.contains(&index),
             (Work::Log(_, blocks), Address::Log(index)) => blocks.contains(&index),
             (Work::Chain { first, last }, Address::Log(index)) => {
                 (*first..=last.address.index()).contains(&index)
             }
-            (Work::Table(..) | Work::Log(..) | Work::Chain { .. }, _) => false,
+            (Work::Table(..) | Work::NewTable(..) | Work::Log(..) | Work::Chain { .. }, _) => false,
             _ => true,
         }
     }
@@ -247,13 +252,24 @@ impl Task {
     /// Whether the bucket has the block at `address` once this step has succeeded.
     pub fn checks(&self, address: Address, part_blocks: u64) -> bool {
         let is_in_this_step = match self.work {
-            Work::Table(..) | Work::Log(..) => true,
+            Work::Table(..) | Work::NewTable(..) | Work::Log(..) => true,
             Work::Chain { last, .. } => {
                 last.address.index() / part_blocks == address.index() / part_blocks
             }
             _ => false,
         };
         is_in_this_step && self.may_cover(address)
+    }
+
+    /// This step, as it is tried again. The bucket may have been given some of its blocks meanwhile.
+    pub fn for_retry(self) -> Self {
+        match self.work {
+            Work::NewTable(table, blocks) => Self {
+                work: Work::Table(table, blocks),
+                ..self
+            },
+            _ => self,
+        }
     }
 
     /// The step that checks this step's log without its table, if it has any log to check.
@@ -307,7 +323,16 @@ impl Task {
                 progress.tasks = tasks;
             }
             Work::Parse(pieces) => progress.tasks.extend(parse(store, pieces)?),
-            Work::ListEpoch(epoch) => progress.tasks = list_epoch(tools, epoch)?,
+            Work::ListEpoch(epoch) => {
+                let mut tasks = list_epoch(tools, epoch)?;
+                if goal == Goal::Upload {
+                    mark_new_tables(archive, &mut tasks)?;
+                }
+                progress.tasks = tasks;
+            }
+            Work::NewTable(table, blocks) => {
+                upload(goal, tools, &table.names(store, blocks.clone())?, progress)?
+            }
             &Work::ListObjects { epoch, twin } => {
                 let contents = EpochContents {
                     epoch,
@@ -489,6 +514,23 @@ fn list_epoch(tools: &Tools, epoch: &Epoch) -> Result<Vec<Task>, Damage> {
     Ok(tasks)
 }
 
+/// Spares each step whose table is not in the bucket at all a listing of its own.
+fn mark_new_tables(archive: &Archive, tasks: &mut [Task]) -> Result<(), Outage> {
+    let tables = tasks.iter().filter_map(|task| match task.work {
+        Work::Table(table, _) => Some(table.name),
+        _ => None,
+    });
+    let absent = archive.absent_tables(&Vec::from_iter(tables))?;
+    for task in tasks {
+        if let Work::Table(table, blocks) = &task.work
+            && absent.contains(&table.name)
+        {
+            task.work = Work::NewTable(*table, blocks.clone());
+        }
+    }
+    Ok(())
+}
+
 fn table_tasks(
     tools: &Tools,
     table: Table,
@@ -595,9 +637,20 @@ fn fill(
         .filter(|(_, is)| !is)
         .map(|(&name, _)| name)
         .collect();
+    upload(goal, tools, &lacking, progress)
+}
+
+/// Uploads those of the `lacking` blocks that can be read, and returns the first damage.
+fn upload(
+    goal: Goal,
+    tools: &Tools,
+    lacking: &[BlockRef],
+    progress: &mut Progress,
+) -> Result<(), Failure> {
+    let archive = &tools.archive;
     let mut blocks: Vec<Block> = Vec::new();
     let mut damage: Option<Damage> = None;
-    for found in tools.store.read_each(&lacking) {
+    for found in tools.store.read_each(lacking) {
         match found {
             Ok(block) => blocks.push(block),
             Err(other) => {

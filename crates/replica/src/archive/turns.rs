@@ -75,6 +75,11 @@ impl BucketPeers {
         }
     }
 
+    /// The replicas that are fit to upload to this bucket.
+    pub fn fit(&self) -> ReplicaSet {
+        self.fit
+    }
+
     /// How many peers are fit to upload to this bucket, or to another in its place.
     pub fn uploaders(&self) -> usize {
         self.fit.without(self.me).len() + self.fit_elsewhere.len()

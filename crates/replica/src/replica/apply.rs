@@ -161,6 +161,7 @@ impl Apply {
         let mut wanted = peers.fetching(cx);
         if archiver.is_configured() {
             wanted.extend(applier.checkpoints.unarchived_bases());
+            wanted.extend(archiver.bases_in_use(cx));
         }
         if let Ok(files) = &files {
             archiver.on_listed(cx, files, &applier.checkpoints);

@@ -64,6 +64,8 @@ pub struct Service {
     pub outage: Option<OutageCause>,
     /// If set, the bucket has no room for an object of more bytes than this.
     pub room: Option<usize>,
+    /// If set, each put of a key that contains this text fails.
+    pub refused_keys: Option<String>,
     /// The kinds of wrong result that the bucket returns, each with its probability for a call of
     /// the matching type.
     pub lies: Vec<(BucketLie, f64)>,
@@ -71,6 +73,8 @@ pub struct Service {
     pub unreadable: BTreeSet<String>,
     /// Every put that reached the bucket: the replica that made it, the key, and the size in bytes.
     pub puts: Vec<(ReplicaId, String, usize)>,
+    /// How many calls of any kind it has had.
+    pub calls: u64,
     /// How many bytes each replica has read.
     pub bytes_read: [u64; ReplicaId::LIMIT as usize],
     /// How many bytes of each object each replica has read.
@@ -115,9 +119,11 @@ impl SimulatedBucket {
             timeout: seconds(10),
             outage: None,
             room: None,
+            refused_keys: None,
             lies: Vec::new(),
             unreadable: BTreeSet::new(),
             puts: Vec::new(),
+            calls: 0,
             bytes_read: Default::default(),
             gets: BTreeMap::new(),
             told: Vec::new(),
@@ -245,6 +251,7 @@ impl SimulatedBucket {
         let mut service = self.service();
         service.hangs_for = ReplicaSet::NONE;
         service.puts_hang = false;
+        service.refused_keys = None;
         service.outage = None;
         service.lies.clear();
         // A bucket in which no object at all can be read is having an outage.
@@ -264,6 +271,7 @@ impl Service {
         self.outage.is_some()
             || !self.hangs_for.is_empty()
             || self.puts_hang
+            || self.refused_keys.is_some()
             || !self.lies.is_empty()
             || self.is_harmed
             || self.foreign_objects.is_some()
@@ -307,6 +315,7 @@ impl BucketLink {
 
     fn begin(&self, is_put: bool) -> Result<MutexGuard<'_, Service>, Outage> {
         let mut service = self.bucket.service();
+        service.calls += 1;
         let latency = service.latency;
         let timeout = service.timeout;
         if service.hangs_for.contains(self.replica) || is_put && service.puts_hang {
@@ -352,6 +361,9 @@ impl Bucket for BucketLink {
         let mut service = self.begin(true)?;
         if service.room.is_some_and(|it| bytes.len() > it) {
             return Err(Outage::new(OutageCause::Full, "no space is left").into());
+        }
+        if (service.refused_keys.as_ref()).is_some_and(|it| key.contains(it)) {
+            return Err(Outage::new(OutageCause::Throttled, "simulated").into());
         }
         service.transfer(bytes.len());
         service

@@ -769,6 +769,44 @@ fn a_power_cut_at_any_moment_of_the_raise_leaves_a_cluster_that_starts() {
 }
 
 #[test]
+fn a_raise_that_follows_a_sites_return_at_once_waits_until_the_anchors_list_its_machines() {
+    for wait in [0, 300, 600].map(millis) {
+        let mut cluster = upgraded_without_anchors();
+        let primary = cluster.primary();
+        let site = Vec::from_iter(cluster.all_but([primary]).into_iter().take(2));
+        cluster.crash(site.clone()).run_for(seconds(5));
+        cluster.world.buckets.iter().for_each(|it| it.heal());
+        cluster.run_until("it has anchors", |it| it.world.anchors().len() == 2);
+        assert_eq!(record(&cluster).machines.len(), 4);
+        cluster.run_for(seconds(2) + wait).start(site);
+
+        while raise(&mut cluster).is_err() {
+            cluster.run_for(millis(5));
+        }
+
+        assert_eq!(record(&cluster).machines.len(), ALL.len());
+    }
+}
+
+#[test]
+fn without_machine_ids_a_copy_is_stopped_from_the_moment_that_the_first_store_is_in_use() {
+    let is_in_use = |it: &Cluster| {
+        !it.archive_status(A).recorded.is_empty() || !it.bucket(0).keys("/log/").is_empty()
+    };
+    for is_rolling in [false, true] {
+        let mut cluster = six();
+        match is_rolling {
+            true => restart_in_turn(cluster.add_bucket()).run_until("it is in use", is_in_use),
+            false => cluster.add_bucket().reboot(ALL).assert_serves(),
+        };
+
+        listen_at(cluster.crash(ALL), ALL, 1).start(ALL);
+
+        cluster.assert_waits(WaitKind::Move);
+    }
+}
+
+#[test]
 fn at_level_5_a_move_that_the_previous_release_has_recorded_voids_the_anchors() {
     let mut cluster = with_anchors(1, Level::EVIDENCE);
     cluster.reboot(ALL).assert_serves().crash(ALL);

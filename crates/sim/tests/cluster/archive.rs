@@ -1,6 +1,9 @@
 //! Uploading to the archive, reading it back, scrubbing it and repairing from it.
 
 mod consent;
+mod outages;
+mod overlapping_puts;
+mod requests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -509,7 +512,7 @@ fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_
     });
     let round_trips = (cluster.world.now() - began).div_duration_f64(latency);
     // With half of the jobs, it takes 300 or more.
-    assert!(round_trips < 250.0, "{round_trips} round trips");
+    assert!(round_trips < 230.0, "{round_trips} round trips");
 }
 
 #[test]

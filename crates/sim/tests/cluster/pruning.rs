@@ -263,7 +263,9 @@ fn the_power_may_fail_at_any_point_of_pruning() {
 
 #[test]
 fn a_replica_that_is_short_of_room_prunes_early_but_no_more_than_it_must() {
-    let mut cluster = Cluster::led_by(A, archived(3, Duration::MAX));
+    let mut setup = archived(3, Duration::MAX);
+    setup.tuning.outage_room = Duration::ZERO;
+    let mut cluster = Cluster::led_by(A, setup);
     let reserve = cluster.world.setup.tuning.reserve_bytes;
     pass_epochs(&mut cluster, 12)
         .leave_room([C], reserve + 4096)

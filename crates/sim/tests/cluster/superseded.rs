@@ -38,7 +38,7 @@ fn is_superseded(cluster: &Cluster, replica: u8) -> bool {
 }
 
 /// Replaces the cluster, and cuts each replica's power at the moment when its process would exit.
-fn supersede_and_crash(cluster: &mut Cluster) {
+pub fn supersede_and_crash(cluster: &mut Cluster) {
     restore_elsewhere(cluster);
     let mut running = ALL.to_vec();
     while !running.is_empty() {

@@ -9,7 +9,7 @@
 //! | An anchor that has missed the newest record, or has been put back from a backup | That record, to that anchor alone |
 
 use mendlog_archive::{Anchor, BucketId, Record, Register};
-use mendlog_base::{Instant, MemberId, Timestamp};
+use mendlog_base::{Instant, MemberId, ReplicaSet, Timestamp};
 use mendlog_ledger::{StoreName, StoreSet, StoreState};
 
 use super::writing::Change;
@@ -128,6 +128,12 @@ impl Anchors {
             true => Some(ANOTHERS.to_owned()),
             false => self.trouble(cx, &facts, log, stores, may_found),
         };
+        // The verdict is kept for a second, in which the last replicas may start and the raise be sent. A
+        // cold start at level 5 could not use a record that left them out.
+        let listed = record.machines.iter().chain(&record.addresses);
+        let places: ReplicaSet = listed.filter_map(|it| cx.roster.place_of(it.0)).collect();
+        let lists_every_voter = cx.members.voters().minus(places).is_empty();
+        let have_all_agreed = stores.iter().all(|it| it.agreed.is_some() || it.is_dropped);
         let has_every_store = facts.stores.len() >= log.required().count();
         self.upkeep.readiness = match trouble {
             _ if facts.stores.is_empty() && has_every_store
@@ -138,9 +144,7 @@ impl Anchors {
             _ if stores.iter().any(|it| it.is_failing && !it.is_dropped) || !has_every_store => {
                 Readiness::Never
             }
-            None if is_done && stores.iter().all(|it| it.agreed.is_some() || it.is_dropped) => {
-                Readiness::Ready
-            }
+            None if is_done && lists_every_voter && have_all_agreed => Readiness::Ready,
             _ if self.warning(cx).is_some() => Readiness::Never,
             _ => Readiness::Soon,
         };

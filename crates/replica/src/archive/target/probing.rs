@@ -165,7 +165,7 @@ impl Target {
             || announces_start
             || has_new_lineage
             || may_write && self.id.is_none()
-            || cx.now >= self.probe.due_at;
+            || cx.now >= self.probe.due_at + self.attention().probe_delay();
         if self.probe.started_at.is_some() || !has_reason || cx.now < self.probes.retry_at {
             return;
         }

@@ -11,6 +11,7 @@ use mendlog_base::Instant;
 use mendlog_ledger::{StoreRecord, StoreState};
 
 use super::{Outcome, Target};
+use crate::archive::idle::Attention;
 use crate::archive::inventory::{Inventory, Surveyed, survey};
 use crate::archive::news::{self, BucketNews};
 use crate::archive::passes::{Ending, Step};
@@ -236,7 +237,8 @@ impl Target {
         if self.is_failing() || replica.epochs().len() < verified as usize {
             return;
         }
-        if let Some(epoch) = self.wholeness.inventory.next(cx, verified)
+        let is_idle = self.attention() != Attention::Full;
+        if let Some(epoch) = self.wholeness.inventory.next(cx, verified, is_idle)
             && let Some(contents) = self.contents(replica, epoch)
         {
             let tools = self.tools(sources, id);
