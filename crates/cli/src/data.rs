@@ -41,6 +41,8 @@ pub enum GeometryName {
     /// For production
     #[default]
     Standard,
+    /// For trials at a hundredth of the size: an epoch lasts a few seconds at a million transfers a second
+    Medium,
     /// For trials: an epoch lasts a few seconds at 150,000 transfers a second
     Small,
     /// For trials: an epoch lasts a few seconds at 5,000 transfers a second
@@ -60,6 +62,7 @@ impl GeometryName {
     pub fn sizes(self) -> Geometry {
         match self {
             Self::Standard => Geometry::STANDARD,
+            Self::Medium => Geometry::MEDIUM,
             Self::Small => Geometry::SMALL,
             Self::Tiny => Geometry::TINY,
         }

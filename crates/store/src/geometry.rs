@@ -55,6 +55,12 @@ impl Geometry {
         client_ranges: 1024,
         account_table_accounts: 1 << 18,
     };
+    /// A geometry for benchmarks of a scaled-down ledger. It has the standard segments, and a sixty-fourth
+    /// as many in an epoch.
+    pub const MEDIUM: Self = Self {
+        epoch_tiers: 1,
+        ..Self::STANDARD
+    };
     /// A geometry for tests, in which an epoch lasts a few seconds at 150,000 transfers a second.
     pub const SMALL: Self = Self {
         log_file_blocks: 2048,

@@ -208,7 +208,7 @@ pub const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 /// A ledger is idle once nothing has been committed, and nothing has troubled a bucket, for this long.
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 
-/// How often each replica of an idle ledger probes and audits a bucket. One still probes it at the
+/// How often each replica of an idle ledger probes a bucket and reads its anchor. One still probes it at the
 /// usual pace.
 pub const IDLE_BUCKET_PERIOD: Duration = Duration::from_secs(90);
 

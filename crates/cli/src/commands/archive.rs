@@ -111,7 +111,12 @@ impl Identify {
             buckets: buckets.to_vec(),
             ..Sources::default()
         };
-        let named = [Geometry::STANDARD, Geometry::SMALL, Geometry::TINY];
+        let named = [
+            Geometry::STANDARD,
+            Geometry::MEDIUM,
+            Geometry::SMALL,
+            Geometry::TINY,
+        ];
         let better = sources.better_geometry(ledger, geometry, &named);
         if better.map_err(explain)?.is_some() {
             let problem = "the archive was written with another geometry, so nothing was changed";

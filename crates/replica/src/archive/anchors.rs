@@ -158,7 +158,7 @@ impl Anchors {
             } else if slot.answer(cx.now).is_none() {
                 BUCKET_PROBE_PERIOD
             } else if slot.is_store {
-                BUCKET_PROBE_PERIOD + attention[nth].routine_delay()
+                BUCKET_PROBE_PERIOD + attention[nth].anchor_delay()
             } else {
                 // Nothing probes the third anchor, and a plan may reach no other.
                 BUCKET_PROBE_PERIOD + attention[0].probe_delay()

@@ -32,8 +32,8 @@ impl Attention {
         }
     }
 
-    /// How much later than usual an audit, or a read of the bucket's anchor, is due.
-    pub fn routine_delay(self) -> Duration {
+    /// How much later than usual a read of the bucket's anchor is due.
+    pub fn anchor_delay(self) -> Duration {
         match self {
             Self::Full => Duration::ZERO,
             Self::Watching | Self::Resting => IDLE_BUCKET_PERIOD - BUCKET_PROBE_PERIOD,

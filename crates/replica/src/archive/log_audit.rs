@@ -126,9 +126,9 @@ impl LogAudit {
             .is_some_and(|(_, since)| self.is_ahead || is_settled(since));
     }
 
-    /// When the next audit is due, unless the ledger is idle.
-    pub fn due_at(&self) -> Instant {
-        self.due_at
+    /// When the next audit is due. An idle ledger has no new objects, so it only lists the old ones again.
+    pub fn due_at(&self, is_idle: bool) -> Instant {
+        if is_idle { self.relist_at } else { self.due_at }
     }
 
     /// The next audit, if it can be made. `marked` is the end of the newest epoch that has a marker in

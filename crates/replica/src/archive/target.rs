@@ -496,7 +496,7 @@ impl Target {
 
     /// Starts an audit of the bucket's log, if one is due.
     fn poll_audit(&mut self, cx: &mut Context, replica: ReplicaContext, id: BucketId) {
-        let is_due = cx.now >= self.audit.due_at() + self.attention().routine_delay();
+        let is_due = cx.now >= self.audit.due_at(self.attention() != Attention::Full);
         if !is_due || self.auditing_since.is_some() || self.is_unreadable {
             return;
         }

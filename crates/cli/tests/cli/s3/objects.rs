@@ -1,4 +1,4 @@
-//! The objects of an S3 server, in memory. The tests and the `surroundings` example share this.
+//! The objects of an S3 server, in memory. The tests and the examples share this.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -65,11 +65,16 @@ impl Objects {
 
 #[derive(Clone)]
 pub struct Stored {
-    bytes: Bytes,
+    pub bytes: Bytes,
     written_at: SystemTime,
 }
 
 impl Stored {
+    pub fn new(bytes: Bytes) -> Self {
+        let written_at = SystemTime::now();
+        Self { bytes, written_at }
+    }
+
     fn e_tag(&self) -> ETag {
         let age = self.written_at.duration_since(SystemTime::UNIX_EPOCH);
         ETag::Strong(age.unwrap().as_nanos().to_string())
@@ -119,10 +124,7 @@ impl S3 for Objects {
             error.set_status_code(hyper::StatusCode::INSUFFICIENT_STORAGE);
             return Err(error);
         }
-        let stored = Stored {
-            bytes: chunks.concat().into(),
-            written_at: SystemTime::now(),
-        };
+        let stored = Stored::new(chunks.concat().into());
         let e_tag = Some(stored.e_tag());
         let obeys = self.expect_up()? != Some(Fault::Overwrites);
         let mut by_key = self.by_key.lock();
