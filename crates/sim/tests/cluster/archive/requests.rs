@@ -38,7 +38,6 @@ fn an_idle_ledger_makes_three_requests_a_second_until_its_next_payment() {
     let mut cluster = idle();
 
     let calls = calls_during(&mut cluster, seconds(90));
-    eprintln!("PROBE idle {calls}");
     assert!(calls <= 3 * 90, "{calls}");
 
     cluster.commit(transfer(1, 2, 1));
