@@ -155,7 +155,7 @@ def restore(scheme: Scheme, arguments: argparse.Namespace, ledger: Path, facts: 
     # It begins to copy once it has published the plan.
     scheme.until(lambda: first.poll() is not None or "copying" in (scheme.root / "restore-0.log").read_text(), 3600)
     times["confirm"] = time.monotonic()
-    if any([it.wait() for it in [first, *map(confirm, REPLICAS[1:])]]):
+    if any(it.wait() for it in [first, *map(confirm, REPLICAS[1:])]):
         raise ChildProcessError("a restore failed")
     times["copy"] = time.monotonic()
     downloads = site.downloads()

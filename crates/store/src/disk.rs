@@ -7,6 +7,10 @@ use bytes::Bytes;
 
 use crate::FileName;
 
+/// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
+/// default replication window.
+pub const OVERFLOW_BLOCKS: u64 = 8192;
+
 /// A directory of files that are read and written in whole blocks. Any call may fail, and any may
 /// report success and yet read or write the wrong bytes.
 pub trait Disk: Send + Sync {
@@ -50,7 +54,7 @@ pub trait Disk: Send + Sync {
     /// Returns the free space in bytes.
     fn free_bytes(&self) -> io::Result<u64>;
 
-    /// Writes and flushes blocks of the [overflow area](crate::OVERFLOW_BLOCKS), each with its index
+    /// Writes and flushes blocks of the [overflow area](OVERFLOW_BLOCKS), each with its index
     /// in that area. The area is allocated in advance, so this succeeds on a full disk.
     fn write_overflow(&self, _blocks: &[(u64, Bytes)]) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
@@ -70,7 +74,7 @@ pub trait Disk: Send + Sync {
     /// How many places of the overflow area, from the first, a search must read. The area is usually
     /// empty. If it cannot be examined, that is all of them, so that the reads report the failure.
     fn overflow_places(&self) -> u64 {
-        crate::OVERFLOW_BLOCKS
+        OVERFLOW_BLOCKS
     }
 
     /// Reads the watermark file of the machine on which this disk last served. It is empty if the disk

@@ -39,7 +39,7 @@ pub use block::{
     BLOCK_SIZE, BODY_SIZE, Block, BlockRef, ClaimedHeader, Damage, EndMark, Fault, Flaw,
 };
 pub use chain_splicer::ChainSplicer;
-pub use disk::Disk;
+pub use disk::{Disk, OVERFLOW_BLOCKS};
 pub use durable_write::{DurableWrite, Extent};
 pub use entry::{LogBlock, Piece, RawEntry, Stamp};
 pub use floor::PruneFloor;
@@ -47,8 +47,7 @@ pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
 pub use meter::Traffic;
 pub use overflow::{
-    OVERFLOW_BLOCKS, check_overflow_access, damaged_overflow_blocks, damaged_overflow_index,
-    overflowed_blocks,
+    check_overflow_access, damaged_overflow_blocks, damaged_overflow_index, overflowed_blocks,
 };
 pub use overlay::RepairOverlay;
 pub use splice::{find_entry, likely_head, reseal, seal_remains, splice};

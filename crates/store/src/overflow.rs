@@ -9,11 +9,7 @@ use std::io;
 use bytes::Bytes;
 
 use crate::splice::bodies;
-use crate::{Address, Block, BlockRef, Disk, LedgerId, Store, splice};
-
-/// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
-/// default replication window.
-pub const OVERFLOW_BLOCKS: u64 = 8192;
+use crate::{Address, Block, BlockRef, Disk, LedgerId, OVERFLOW_BLOCKS, Store, splice};
 
 /// For how many turns of the ring a damaged block's index is sought. That is 32 GiB of log.
 const SEARCHED_TURNS: usize = 1024;

@@ -18,6 +18,9 @@ pub struct Stock {
     pub calls: u32,
 }
 
+/// The blocks of each object in one directory.
+type ListedBlocks = Vec<Range<u64>>;
+
 impl Archive {
     /// Checks that this incarnation or its ancestors list an object for every block of `wanted`. Each
     /// item is a first block and a count, within one table or one part of the log. One call covers
@@ -50,8 +53,8 @@ impl Archive {
     fn list_directories(
         &self,
         wanted: &[(Address, u64)],
-    ) -> Result<(Vec<Vec<Range<u64>>>, u32), Outage> {
-        let mut listed: Vec<Vec<Range<u64>>> = vec![Vec::new(); wanted.len()];
+    ) -> Result<(Vec<ListedBlocks>, u32), Outage> {
+        let mut listed: Vec<ListedBlocks> = vec![Vec::new(); wanted.len()];
         let mut calls = 0;
         for ancestor in self.ancestry()? {
             let prefix = match wanted[..] {
