@@ -561,6 +561,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [Z4](Z4.md) | `scrub` passes a note that cannot be read | fixed |
 | [Z3](Z3.md) | A start that waits blames a start that never happened | fixed |
 | [Y4](Y4.md) | A store's new CA is never read | fixed |
+| [Y5](Y5.md) | A key that ends with a newline is called unreachable | fixed |
+| [Y6](Y6.md) | A credentials file of environment variables is misread | fixed |
+| [Y9](Y9.md) | A store with no hard links blames permissions | fixed |
+| [Y10](Y10.md) | A file system that reports no size is called full | fixed |
 | [Y3](Y3.md) | A store that throttles is called damaged | fixed |
 | [T13](T13.md) | A store that has gone read-only is healthy, and lacks payments | fixed |
 | [T14](T14.md) | A failed flush of a store's root is never repeated | fixed |

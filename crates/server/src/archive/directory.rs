@@ -429,13 +429,32 @@ fn move_into_place(temporary: &Path, path: &Path, mode: PutMode) -> io::Result<S
     let moved = match rustix::fs::renameat_with(CWD, temporary, CWD, path, RenameFlags::NOREPLACE) {
         // NFS does not support a rename that refuses to overwrite. A hard link also fails if the
         // target exists.
-        Err(Errno::INVAL | Errno::NOSYS) => fs::hard_link(temporary, path),
+        Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => {
+            fs::hard_link(temporary, path).map_err(explain_failed_link)
+        }
         renamed => renamed.map_err(io::Error::from),
     };
     match moved {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Stored::Already),
         moved => moved.map(|()| Stored::Now),
     }
+}
+
+/// Says so if a link to this process's own file may have failed because the file system has no hard
+/// links. Some report that as a lack of permission, and some as an I/O error.
+fn explain_failed_link(error: io::Error) -> io::Error {
+    let kind = match Errno::from_io_error(&error) {
+        Some(Errno::PERM | Errno::NOSYS | Errno::OPNOTSUPP | Errno::MLINK) => {
+            ErrorKind::Unsupported
+        }
+        Some(Errno::IO) => error.kind(),
+        _ => return error,
+    };
+    let detail = format!(
+        "its file system has no exclusive renames, and a hard link fails too: {error}; a store needs one of \
+         them, which most mounts of object stores lack, so reach those by s3://"
+    );
+    io::Error::new(kind, detail)
 }
 
 fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
@@ -473,7 +492,9 @@ fn is_about_the_machine(error: &io::Error) -> bool {
 
 fn outage(error: io::Error) -> BucketError {
     let cause = match error.kind() {
-        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => OutageCause::Refused,
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::Unsupported => {
+            OutageCause::Refused
+        }
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => OutageCause::Full,
         ErrorKind::WouldBlock | ErrorKind::ResourceBusy => OutageCause::Throttled,
         _ => OutageCause::Unreachable,
@@ -494,6 +515,16 @@ mod tests {
             .unwrap()
             .open(if_absent)
             .unwrap()
+    }
+
+    #[test]
+    fn a_file_system_without_hard_links_is_not_blamed_on_permissions() {
+        let said = |errno: Errno| outage(explain_failed_link(errno.into())).to_string();
+        for errno in [Errno::PERM, Errno::NOSYS, Errno::OPNOTSUPP] {
+            assert!(said(errno).starts_with("refused: its file system has no"));
+        }
+        assert!(said(Errno::IO).starts_with("unreachable: its file system has no"));
+        assert!(said(Errno::ACCESS).contains("Permission denied"));
     }
 
     #[test]

@@ -31,9 +31,9 @@ const THROTTLING_WORDS: [&str; 7] = [
 #[error("the answer broke off")]
 pub(super) struct BrokenBody(#[source] pub Box<dyn Error + Send + Sync>);
 
-/// Why the file of credentials cannot be used.
+/// Why the store's keys cannot be used.
 #[derive(Debug, thiserror::Error)]
-#[error("its credentials file {0}")]
+#[error("{0}")]
 pub(super) struct UnusableCredentials(pub String);
 
 /// The first error of type `T` among the causes of `error`.

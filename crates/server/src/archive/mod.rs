@@ -4,6 +4,7 @@
 //! store that is down cannot delay a replica's start. Every call gives up after a timeout, and runs
 //! at a low priority. Nothing that is logged, shown or returned as an error contains an access key.
 
+mod credentials;
 mod directory;
 mod exclusive;
 mod failure;

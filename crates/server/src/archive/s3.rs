@@ -3,27 +3,20 @@
 //! It needs only `PutObject`, `GetObject` and `ListBucket`. It makes one attempt at each call,
 //! since the replica decides when to try again.
 
-use std::fmt;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::StatusCode;
 use mendlog_archive::{Bucket, BucketError, PutMode, Task};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
-use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
-use parking_lot::Mutex;
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 
-use super::failure::{
-    UnusableCredentials, cause_of, classify, classify_get, classify_get_response,
-};
+use super::failure::{cause_of, classify, classify_get, classify_get_response};
 use super::http::Client;
 use super::response::{ErrorResponse, is_message};
 use super::url::{S3Location, check_endpoint, leaves_unencrypted};
 use super::{ArchiveUrlError, Call, Caller};
-use crate::file_reader::{FileReader, read_lazily};
 
 pub(super) struct S3Bucket {
     name: String,
@@ -38,7 +31,10 @@ impl S3Bucket {
         location: &S3Location,
         caller: Caller,
     ) -> Result<Self, ArchiveUrlError> {
-        let mut builder = AmazonS3Builder::from_env()
+        let variables = std::env::vars_os().filter_map(|(name, value)| {
+            Some((name.into_string().ok()?, value.to_string_lossy().into()))
+        });
+        let mut builder = super::credentials::builder(variables, location.credentials.as_deref())
             .with_bucket_name(&location.bucket)
             .with_http_connector(Client::new(location.ca.as_deref()))
             .with_retry(RetryConfig {
@@ -51,8 +47,9 @@ impl S3Bucket {
             .find_map(|key| builder.get_config_value(key));
         if let Some(endpoint) = location.endpoint.clone().or(from_environment) {
             let endpoint = check_endpoint(&endpoint)?;
-            let allows_http =
-                std::env::var("AWS_ALLOW_HTTP").is_ok_and(|it| it.eq_ignore_ascii_case("true"));
+            let allows_http = builder
+                .get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp))
+                .is_some_and(|it| it.eq_ignore_ascii_case("true"));
             if leaves_unencrypted(&endpoint) && !allows_http {
                 return Err(ArchiveUrlError::new(format!(
                     "{endpoint} would get the ledger unencrypted; use https://, or on a network that you trust, set AWS_ALLOW_HTTP=true"
@@ -66,9 +63,6 @@ impl S3Bucket {
         // A bucket with Object Lock refuses a put that has no checksum.
         if !location.omits_checksum {
             builder = builder.with_checksum_algorithm(Checksum::SHA256);
-        }
-        if let Some(path) = &location.credentials {
-            builder = builder.with_credentials(Arc::new(CredentialsFile::new(path)));
         }
         let store = builder
             .build()
@@ -182,98 +176,11 @@ fn starts_past_the_end(response: &ErrorResponse) -> bool {
     response.status == StatusCode::RANGE_NOT_SATISFIABLE
 }
 
-/// A file of S3 credentials, which is read for each call so that they can be rotated without a
-/// restart. Errors do not quote its path, in case somebody has passed the secret itself as the
-/// path.
-struct CredentialsFile {
-    path: PathBuf,
-    /// `None` while its thread cannot be started.
-    reader: Mutex<Option<FileReader>>,
-    /// What the last read gave, if it succeeded.
-    last: Mutex<Option<Arc<AwsCredential>>>,
-}
-
-impl fmt::Debug for CredentialsFile {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("CredentialsFile")
-    }
-}
-
-impl CredentialsFile {
-    fn new(path: &Path) -> Self {
-        Self {
-            path: path.into(),
-            reader: Mutex::new(FileReader::start(vec![path.into()]).ok()),
-            last: Mutex::default(),
-        }
-    }
-
-    /// Reads the file, without waiting long for one whose read hangs. A call that overlaps
-    /// another's read takes the last result, so that calls do not queue up here.
-    fn read(&self) -> Result<Arc<AwsCredential>, String> {
-        let last = self.last.lock().clone();
-        if let Some(last) = last.filter(|_| self.reader.is_locked()) {
-            return Ok(last);
-        }
-        let mut reader = self.reader.lock();
-        let result = read_lazily(&mut reader, &self.path)
-            .map_err(|why| format!("cannot be read: {why}"))
-            .and_then(|bytes| match mendlog_text::decode(&bytes) {
-                Ok(text) => parse_credentials(&text),
-                Err(why) => Err(format!("cannot be read: {why}")),
-            })
-            .map(Arc::new);
-        *self.last.lock() = result.clone().ok();
-        result
-    }
-}
-
-#[async_trait::async_trait]
-impl CredentialProvider for CredentialsFile {
-    type Credential = AwsCredential;
-
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let unusable = |why| object_store::Error::Generic {
-            store: "S3",
-            source: Box::new(UnusableCredentials(why)),
-        };
-        self.read().map_err(unusable)
-    }
-}
-
-/// Parses credentials from lines of `name = value`, as in one profile of an AWS credentials file,
-/// or in a file of environment variables.
-fn parse_credentials(text: &str) -> Result<AwsCredential, String> {
-    let lines: Vec<&str> = mendlog_text::lines(text).collect();
-    let settings = lines.iter().filter_map(|line| line.split_once('='));
-    let find = |wanted: &str| {
-        let mut found = settings
-            .clone()
-            .filter(|(name, _)| name.trim().eq_ignore_ascii_case(wanted));
-        let value = found
-            .next()
-            .map(|(_, value)| value.trim().trim_matches('"').to_owned());
-        match value {
-            _ if found.next().is_some() => Err(format!("gives {wanted} more than once")),
-            Some(value) if !value.chars().all(|c| c.is_ascii_graphic()) => {
-                Err(format!("has a malformed {wanted}"))
-            }
-            value => Ok(value),
-        }
-    };
-    let require = |wanted: &str| find(wanted)?.ok_or_else(|| format!("has no {wanted}"));
-    Ok(AwsCredential {
-        key_id: require("aws_access_key_id")?,
-        secret_key: require("aws_secret_access_key")?,
-        token: find("aws_session_token")?,
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
-    use std::sync::mpsc;
+    use std::sync::{Arc, mpsc};
 
     use mendlog_archive::{Outage, OutageCause};
 

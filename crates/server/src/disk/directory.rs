@@ -222,8 +222,19 @@ impl Directory {
 
     /// The free space on the file system that an unprivileged user may use.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let space = rustix::fs::fstatvfs(self)?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        Ok(free_bytes(&rustix::fs::fstatvfs(self)?))
+    }
+}
+
+/// The free space of a file system that reports no size: a pebibyte, which no sum of sizes overflows.
+const UNREPORTED_FREE_BYTES: u64 = 1 << 50;
+
+/// The bytes that an unprivileged user may use. Some file systems, such as ramfs and many FUSE
+/// mounts, report no blocks at all. Such a disk is full only once it refuses a write.
+pub fn free_bytes(space: &rustix::fs::StatVfs) -> u64 {
+    match space.f_blocks {
+        0 => UNREPORTED_FREE_BYTES,
+        _ => space.f_bavail.saturating_mul(space.f_frsize),
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, OFlags};
 
-use super::directory::Directory;
+use super::directory::{Directory, free_bytes};
 use crate::config::{BALLAST_DIVISOR, INODE_RESERVE};
 
 /// What is known of a disk's room, besides what the file system reports.
@@ -73,7 +73,7 @@ impl Space {
     /// The bytes that can still be written.
     pub fn free_bytes(&self, directory: &Directory) -> io::Result<u64> {
         let usage = rustix::fs::fstatvfs(directory)?;
-        let bytes = usage.f_bavail.saturating_mul(usage.f_frsize);
+        let bytes = free_bytes(&usage);
         Ok(self.usable(bytes, usage.f_favail, usage.f_files))
     }
 
@@ -136,6 +136,17 @@ mod tests {
             [PLENTY, RESERVE / 2, 0]
         );
         assert_eq!(space.usable(PLENTY, 0, 0), PLENTY);
+    }
+
+    #[test]
+    fn a_file_system_that_reports_no_size_is_full_only_once_it_refuses_a_write() {
+        let directory = Directory::find("/proc/self".as_ref()).unwrap();
+        let space = Space::default();
+        space.set_reserve(RESERVE);
+        assert!(space.free_bytes(&directory).unwrap() > PLENTY);
+        assert!(directory.free_bytes().unwrap() > PLENTY);
+        space.observe(Err(io::ErrorKind::StorageFull.into())).ok();
+        assert_eq!(space.free_bytes(&directory).unwrap(), 0);
     }
 
     #[test]
