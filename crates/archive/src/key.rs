@@ -3,6 +3,7 @@
 //! ```text
 //! mendlog-identity                             whose bucket this is
 //! mendlog-anchor/N                             the Nth state of the anchor that this bucket is
+//! mendlog-founders/R                           the one machine that may be formatted as replica R
 //! incarnations/L-I                             where incarnation I of ledger L came from
 //! incarnations/L-I-forked                      two clusters have written different logs under it
 //! incarnations/L-I-superseded                  a restore has replaced it
@@ -37,6 +38,8 @@ pub(crate) const IDENTITY: &str = "mendlog-identity";
 pub(crate) const INCARNATIONS: &str = "incarnations/";
 /// The key prefix of an anchor's numbered objects.
 pub(crate) const ANCHOR: &str = "mendlog-anchor/";
+/// The key prefix of the claims that new machines make before a founding.
+pub(crate) const FOUNDERS: &str = "mendlog-founders/";
 const SUPERSEDED: &str = "-superseded";
 const PACKED: &str = ".packed";
 const READ_BY: &str = "-read-by-";

@@ -11,6 +11,7 @@
 //! | `metadata` | The small objects: [`Identity`], [`Origin`] and [`EpochMarker`] |
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
 //! | `anchor` | [`Register`], which says which incarnation may start |
+//! | `founders` | [`Founder`], which lets new machines found a ledger in a bucket only once |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
 //!
 //! Nothing that a bucket returns is trusted. As with a disk or a peer, a block is accepted only if
@@ -20,6 +21,7 @@
 mod anchor;
 mod archive;
 mod bucket;
+mod founders;
 mod generation;
 mod key;
 mod memory;
@@ -32,6 +34,7 @@ mod unreadable;
 pub use anchor::{Anchor, AnchorId, Missed, Reading, Record, Register, RegisterError};
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
+pub use founders::{Founder, NotEnrolled};
 pub use generation::{PLAN_BITS, generation};
 pub use key::{Object, is_archive_key, part_blocks};
 pub use memory::MemoryBucket;

@@ -243,6 +243,9 @@ pub struct Tuning {
     pub prunes_with_one_store: bool,
     /// Whether the operator wants this replica to lead when it can.
     pub is_preferred_primary: bool,
+    /// The limit of unsettled cycles that this replica logs if it is the first primary of a new
+    /// ledger. With 0 it logs none.
+    pub first_unsettled_cycles: u8,
     /// A write that takes longer than this is reported, with its stages.
     pub slow_write: Duration,
     /// The assumed accuracy of the monotonic clock. A value of 1000 means that the clock gains or
@@ -284,6 +287,7 @@ impl Default for Tuning {
             outage_room: Duration::from_secs(10 * 3600),
             prunes_with_one_store: true,
             is_preferred_primary: false,
+            first_unsettled_cycles: 0,
             slow_write: Duration::from_millis(500),
             clock_accuracy: 1000,
             last_position: Position::LIMIT,

@@ -9,7 +9,7 @@ use mendlog_base::ReplicaId;
 use mendlog_ledger::IdWindow;
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
-use mendlog_store::{FORMAT_VERSION, Geometry};
+use mendlog_store::{Disk, FORMAT_VERSION, Geometry};
 
 use crate::error::{Error, Exit, Result};
 
@@ -149,11 +149,23 @@ impl Member {
     /// Formats the data directory, as an initial member of the new `cluster`.
     pub fn format(&self, cluster: &Cluster, id_window: Option<IdWindow>) -> Result {
         let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
-        if disk.has_recycled_files() || self.data.join(mendlog_server::RECEIPT_KEY_FILE).exists() {
+        if self.has_leftovers(&disk) {
             return Err(unreadable(&self.data, OpenError::NotEmpty));
         }
         mendlog_offline::format(&disk, cluster, self.id(), id_window, rand::random())
             .map_err(|error| unreadable(&self.data, error))
+    }
+
+    /// Whether the data directory is empty or absent, so that it could be formatted.
+    pub fn is_blank(&self) -> Result<bool> {
+        let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
+        let files = disk.list().map_err(|it| unusable(&self.data, it.into()))?;
+        Ok(files.is_empty() && !self.has_leftovers(&disk))
+    }
+
+    /// Whether a replica has left files in the directory, besides those that `disk` lists.
+    fn has_leftovers(&self, disk: &FileDisk) -> bool {
+        disk.has_recycled_files() || self.data.join(mendlog_server::RECEIPT_KEY_FILE).exists()
     }
 
     /// Explains why the directory cannot be opened as this member of the cluster `wanted`.

@@ -48,13 +48,31 @@ pub fn parse<Cli: Parser>() -> Result<Cli> {
         };
         let mut settings = read(path, &command).map_err(unusable)?;
         settings.retain(|name, _| env::var_os(name).is_none());
-        let flags = flags_from_file(&command, &given, &settings).map_err(unusable)?;
+        let (running, given) = chosen(&command, &given);
+        let is_given =
+            |arg: &Arg| given.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine);
+        let flags = flags_from_file(running, is_given, &settings).map_err(unusable)?;
         let end = end_of_flags(&arguments);
         arguments.splice(end..end, flags);
         FROM_FILE.get_or_init(|| settings);
     }
     let matches = command.get_matches_from(arguments);
     Ok(Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()))
+}
+
+/// Parses the TOML `text` as the only source of the flags `A`, without exiting if it is invalid.
+pub fn parse_text<A: clap::Args>(text: &str) -> Result<A> {
+    let command = A::augment_args(Command::new("mendlog"));
+    let settings = to_settings(text, &command)?;
+    let flags = flags_from_file(&command, |_| false, &settings)?;
+    let command = command.mut_args(|it| it.env(None)).no_binary_name(true);
+    let matches = command.try_get_matches_from(flags);
+    let parsed = matches.and_then(|it| A::from_arg_matches(&it));
+    parsed.map_err(|error| {
+        let said = error.to_string();
+        let problem = said.split("\n\n").next().unwrap_or_default();
+        Error::new(problem.trim_start_matches("error: "))
+    })
 }
 
 /// The `--config` file's values as environment variables, for child processes to inherit.
@@ -120,21 +138,20 @@ fn tidy_lists(command: &Command, arguments: &mut Vec<OsString>) {
     }
 }
 
-/// The arguments that apply `settings` to the chosen subcommand, leaving out the flags that the
+/// The arguments that apply `settings` to `command`, leaving out the flags that the
 /// command line gives.
 fn flags_from_file(
     command: &Command,
-    given: &ArgMatches,
+    is_given: impl Fn(&Arg) -> bool,
     settings: &BTreeMap<String, String>,
 ) -> Result<Vec<OsString>> {
-    let (command, given) = chosen(command, given);
     let mut flags = Vec::new();
     for arg in command.get_arguments() {
         let value = arg.get_env().and_then(|name| settings.get(name.to_str()?));
         let (Some(flag), Some(value)) = (arg.get_long(), value) else {
             continue;
         };
-        if given.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine) {
+        if is_given(arg) {
             continue;
         }
         if arg.get_action().takes_values() {
@@ -197,11 +214,19 @@ fn flag_of<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
 }
 
 fn read(path: &Path, command: &Command) -> Result<BTreeMap<String, String>> {
+    to_settings(&read_text(path)?, command)
+}
+
+/// Reads a file of settings in any encoding that editors save, and ends its lines with LF.
+pub fn read_text(path: &Path) -> Result<String> {
     let text = mendlog_text::read(path)?;
-    let text = mendlog_text::lines(&text).collect::<Vec<_>>().join("\n");
-    let table = DeTable::parse(&text)?;
+    Ok(mendlog_text::lines(&text).collect::<Vec<_>>().join("\n"))
+}
+
+fn to_settings(text: &str, command: &Command) -> Result<BTreeMap<String, String>> {
+    let table = DeTable::parse(text)?;
     let mut settings = BTreeMap::new();
-    flatten(&text, table.get_ref(), PREFIX, command, &mut settings)?;
+    flatten(text, table.get_ref(), PREFIX, command, &mut settings)?;
     Ok(settings)
 }
 

@@ -109,7 +109,8 @@ impl Founding {
         }
     }
 
-    /// The request under which the `Restored` entry that begins this incarnation is logged.
+    /// The request under which the `Restored` entry that begins this incarnation is logged, or in
+    /// the first incarnation, the settings that the ledger is founded with.
     pub fn restore_request(self) -> RequestId {
         RequestId {
             caller: Caller::Operator,

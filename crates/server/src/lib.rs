@@ -54,7 +54,7 @@ pub use disk::{
 pub use inbox::Handle;
 pub use net::knock::{Listening, knock};
 pub use net::peers::AddressBook;
-pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
+pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles, is_valid_for};
 pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
 pub use rpc::{COMPARING_STORES, STAYS_CLOSED};
 pub use scratch::ScratchDirectory;

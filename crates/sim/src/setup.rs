@@ -184,6 +184,7 @@ impl Setup {
             outage_room: seconds([0, 10, 36_000][(seed % 3) as usize]),
             prunes_with_one_store: true,
             is_preferred_primary: false,
+            first_unsettled_cycles: 0,
             slow_write: Duration::MAX,
             // Let replicas assume that their clocks drift by up to one part in 25 (4%), because
             // clocks in random runs drift far more than real clocks.

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{BankId, Holder};
-use mendlog_server::{CertIdentity, Identity};
+use mendlog_server::{CertIdentity, Identity, is_valid_for};
 use mendlog_text::pem;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -23,6 +23,9 @@ use crate::output::{print, replace_file, table};
 /// The signature algorithm. The library's default, P-384, makes handshakes so slow that banks time
 /// out when many connect together.
 const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
+/// How long a certificate is good for, unless the operator says otherwise: a year.
+pub const DEFAULT_LIFE: Duration = Duration::from_secs(31_557_600);
 
 const CA_LIFE: Duration = Duration::from_secs(3653 * 24 * 3600);
 
@@ -71,7 +74,8 @@ pub struct Args {
     valid_for: Duration,
 }
 
-fn banks(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
+/// Parses a bank's number, or a range of them.
+pub fn banks(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     match (first.parse(), last.parse()) {
         (Ok(first @ 1..), Ok(last)) if first <= last => Ok(first..=last),
@@ -79,13 +83,15 @@ fn banks(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
     }
 }
 
-fn host(text: &str) -> Result<String, &'static str> {
+/// Parses a name or an address for a certificate.
+pub fn host(text: &str) -> Result<String, &'static str> {
     let name = rustls_pki_types::ServerName::try_from(text.strip_prefix("*.").unwrap_or(text));
     name.map(|_| text.into())
         .map_err(|_| "it must be a DNS name or an IP address, without a port")
 }
 
-fn life(text: &str) -> Result<Duration, String> {
+/// Parses how long a certificate is good for.
+pub fn life(text: &str) -> Result<Duration, String> {
     let life = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     if life > CA_LIFE {
         Err("it must be at most 10years".into())
@@ -158,6 +164,56 @@ pub fn provide(dir: &Path, cluster: &str, host: IpAddr, holders: &[Identity]) ->
         }
     }
     Ok(())
+}
+
+/// A certificate that [`complete`] provides.
+pub struct Wanted {
+    /// Whose it is.
+    pub holder: Identity,
+    /// The names and addresses that a replica's certificate must list.
+    pub hosts: Vec<String>,
+    /// Whether to replace one that would do.
+    pub renews: bool,
+}
+
+/// Issues those of the `wanted` certificates that `dir` lacks, after making a CA if it has none.
+/// Returns how many it issued. If that is none, the CA's key is not needed.
+pub fn complete(
+    dir: &Path,
+    cluster: &str,
+    wanted: &[Wanted],
+    valid_for: Duration,
+) -> Result<usize> {
+    let mut args = Args {
+        dir: dir.into(),
+        cluster: cluster.into(),
+        replicas: None,
+        hosts: Vec::new(),
+        banks: Vec::new(),
+        issue: Vec::new(),
+        valid_for,
+    };
+    args.check_cluster()?;
+    let is_new = !dir.join("ca.pem").exists();
+    let path = |it: &Wanted| dir.join(format!("{}.pem", it.holder));
+    let is_due = |it: &&Wanted| {
+        let old = first_certificate(&path(it));
+        let covers = |old| it.hosts.iter().all(|host| is_valid_for(&old, host));
+        is_new || it.renews || !old.is_some_and(covers)
+    };
+    let due: Vec<_> = wanted.iter().filter(is_due).collect();
+    if due.is_empty() {
+        return Ok(0);
+    }
+    let ca = match is_new {
+        true => args.create_ca()?,
+        false => args.open_ca()?,
+    };
+    for it in &due {
+        args.hosts = it.hosts.clone();
+        args.issue(&ca, it.holder, &path(it))?;
+    }
+    Ok(due.len())
 }
 
 fn first_certificate(path: &Path) -> Option<CertificateDer<'static>> {
@@ -238,7 +294,7 @@ impl Args {
                 self.dir.display()
             ))
             .map_err(|error| {
-                error.help("--issue needs the directory in which `mendlog certs` made the CA")
+                error.help("issuing a certificate needs the directory in which the CA was made, with its key")
             })
     }
 

@@ -22,6 +22,7 @@ mod hand_over;
 mod hold;
 mod holds;
 mod import;
+mod init;
 mod inspect;
 mod level;
 mod limits;
@@ -73,6 +74,7 @@ pub enum Command {
     Cycle(cycle::Args),
     Export(export::Args),
     Limits(limits::Args),
+    Init(init::Args),
     Certs(certs::Args),
     Access(access::Args),
     Approval(approval::Args),
@@ -125,6 +127,7 @@ impl Command {
             Self::Limits(args) => block_on(limits::run(args)),
             Self::Access(args) => block_on(access::run(args)),
             Self::Approval(args) => block_on(approval::run(args)),
+            Self::Init(args) => init::run(args),
             Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),

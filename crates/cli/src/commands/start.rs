@@ -1,6 +1,7 @@
 //! `mendlog start`: runs one replica until it receives a signal to stop.
 
 mod address_file;
+mod first_start;
 mod name_file;
 pub mod peers;
 mod settings_notes;
@@ -30,13 +31,14 @@ use crate::signals;
 use crate::state_directory::StateDirectory;
 use crate::tuning::TuningFlags;
 use crate::watermark_file::WatermarkWriter;
+use first_start::FirstStart;
 use name_file::NameFile;
 use peers::{PeerFlags, address};
 
 /// Run one replica in the foreground, until SIGTERM or SIGINT
 ///
-/// On an empty or absent directory it rebuilds from its peers. It never founds a cluster: see
-/// `format`.
+/// On an empty or absent directory it rebuilds from its peers. It founds a cluster only on disks
+/// that `format` has prepared, or with --found-before.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -105,6 +107,8 @@ pub struct Args {
     /// [default: the newest level]
     #[arg(long, value_name = "LEVEL", env = "MENDLOG_MAX_LEVEL", value_parser = level)]
     max_level: Option<Level>,
+    #[command(flatten)]
+    first_start: FirstStart,
     #[command(flatten)]
     security: SecurityFlags,
     #[command(flatten)]
@@ -179,8 +183,14 @@ pub async fn run(args: Args) -> Result {
     let buckets = options.config.archive.buckets.clone();
     let mut stop = std::pin::pin!(signals::stop()?);
 
+    let start = async {
+        let first_start = &args.first_start;
+        (first_start.format_if_due(&args.member, state.as_ref(), &options.config)).await?;
+        let started = Server::start(options).await;
+        started.map_err(|error| explain(&args, &cluster, error))
+    };
     let server = tokio::select! {
-        started = Server::start(options) => started.map_err(|error| explain(&args, &cluster, error))?,
+        started = start => started?,
         () = &mut stop => return Ok(()),
     };
     let version = crate::VERSION;
@@ -258,6 +268,15 @@ async fn serve(
 }
 
 impl Args {
+    /// Makes those checks of the settings that need none of the machine's files.
+    pub fn check(&self) -> Result {
+        self.member.cluster_of(self.peers.seats(), "--peers")?;
+        self.peers.book(self.member.id())?;
+        self.archive.urls()?;
+        self.archive.third_anchor(self.anchor.as_deref())?;
+        self.tuning.tuning().map(drop)
+    }
+
     /// Refuses to run with TLS and no archive, unless the operator has said that it is meant.
     fn require_archive(&self) -> Result {
         if self.security.insecure || self.allow_no_archive || !self.archive.urls()?.is_empty() {
@@ -350,6 +369,7 @@ impl Args {
                 tuning: mendlog_replica::Tuning {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,
                     is_preferred_primary: self.prefer_primary,
+                    first_unsettled_cycles: self.first_start.first_unsettled_cycles,
                     ..self.tuning.tuning()?
                 },
                 archive: self.archive()?,

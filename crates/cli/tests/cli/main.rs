@@ -27,6 +27,7 @@ mod idempotency;
 mod import;
 mod import_again;
 mod import_edits;
+mod init;
 mod limits;
 mod load;
 mod local;

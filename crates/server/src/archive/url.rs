@@ -65,6 +65,30 @@ impl ArchiveUrl {
         }
     }
 
+    /// The URL `text`, in which the path of each file that an option names has been replaced.
+    /// `replace` is given the option's name and that path.
+    pub fn with_files<E: From<ArchiveUrlError>>(
+        text: &str,
+        mut replace: impl FnMut(&str, PathBuf) -> Result<PathBuf, E>,
+    ) -> Result<String, E> {
+        text.parse::<Self>()?;
+        let Some((location, query)) = text.split_once('?') else {
+            return Ok(text.into());
+        };
+        let mut options = Vec::new();
+        for option in query.split('&') {
+            options.push(match option.split_once('=') {
+                Some((name @ ("credentials" | "ca"), path)) => {
+                    let path = replace(name, decode(path)?.into())?;
+                    let spelled = Self::spell_directory(&path).replace('&', "%26");
+                    format!("{name}={}", spelled.trim_start_matches("file://"))
+                }
+                _ => option.into(),
+            });
+        }
+        Ok(format!("{location}?{}", options.join("&")))
+    }
+
     /// Formats a directory's path as a `file://` URL that [`ArchiveUrl`] can parse. The path must
     /// be absolute.
     pub fn spell_directory(path: &std::path::Path) -> String {

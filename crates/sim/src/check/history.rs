@@ -36,6 +36,8 @@ pub struct History {
     seen: Position,
     /// The incarnations whose `Restored` entries a plan has logged, which no client's request accounts for.
     recoveries: BTreeSet<u64>,
+    /// The limit of unsettled cycles that the first primary may log among the first two entries.
+    first_unsettled_cycles: Option<u64>,
 
     pub(crate) signed_trees: SignedTrees,
 }
@@ -68,6 +70,15 @@ struct Write {
 }
 
 impl History {
+    /// The history of a cluster whose first primary logs this limit of unsettled cycles, unless it is 0.
+    pub fn new(first_unsettled_cycles: u8) -> Self {
+        Self {
+            first_unsettled_cycles: (first_unsettled_cycles > 0)
+                .then_some(first_unsettled_cycles.into()),
+            ..Self::default()
+        }
+    }
+
     /// The highest log position that any client has been told of so far.
     pub fn seen(&self) -> Position {
         self.seen
@@ -524,6 +535,17 @@ impl Replay<'_> {
                     if self.history.recoveries.contains(&(id.client.0 as u64)) =>
                 {
                     self.run(Caller::Operator, &[raise], coverage).len()
+                }
+                (Some(id), Some((first @ Operation::Control(Control::SetLimit(change)), _)))
+                    if self.done < 2 && !self.history.writes.contains_key(&id) =>
+                {
+                    let value = self.history.first_unsettled_cycles;
+                    let is_expected = value.is_some()
+                        && (change.bank, change.limit, change.value)
+                            == (None, mendlog_ledger::Limit::UnsettledCycles, value);
+                    ensure!(is_expected, Guarantee::Once, "nobody asked for {entry:?}");
+                    self.model.note_request(id, entry.time);
+                    self.run(Caller::Operator, &[first], coverage).len()
                 }
                 (Some(id), Some(_)) => self.run_request(id, coverage),
                 (None, Some((Operation::Control(Control::RecordStore(change)), outcome))) => {

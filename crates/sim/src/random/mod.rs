@@ -134,6 +134,7 @@ fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) -> Set
     let mut bucket_faults = BucketFaults::new(seed);
     bucket_faults.configure(&mut setup);
     setup.id_window = LateTraffic::draw_window(&setup);
+    setup.tuning.first_unsettled_cycles = Rng::new(seed ^ 0x1417).of(&[0, 0, 0, 2, 30]);
     let mut cluster = Cluster::formatted(setup.clone());
     bucket_faults.prepare(&mut cluster.world);
     cluster.world.trace(format_args!(

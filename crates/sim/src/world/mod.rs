@@ -172,7 +172,7 @@ impl World {
             rng,
             coverage: Coverage::default(),
             truth: GroundTruth::new(&setup),
-            history: History::default(),
+            history: History::new(setup.tuning.first_unsettled_cycles),
             real_time: RealTimeChecker::default(),
             archive_checker: ArchiveChecker::default(),
             pruning_checker: PruningChecker::default(),

@@ -212,3 +212,25 @@ fn known_bug_w59_a_stored_original_needs_no_archive() {
 
     cluster.commit(back);
 }
+
+#[test]
+fn a_new_ledger_gets_its_limit_of_unsettled_cycles_once_and_before_any_request() {
+    let narrow = mendlog_ledger::IdWindow::of_seconds(100);
+    for id_window in [None, Some(narrow)] {
+        let mut setup = Setup::of(3);
+        setup.id_window = id_window;
+        setup.tuning.first_unsettled_cycles = 30;
+        let mut cluster = Cluster::formatted(setup);
+        let reset = Operation::Control(Control::SetLimit(mendlog_ledger::SetLimit {
+            bank: None,
+            limit: mendlog_ledger::Limit::UnsettledCycles,
+            value: None,
+        }));
+        let end = Position(2 + u64::from(id_window.is_some()));
+        assert_eq!(cluster.start([A, B, C]).commit_all([reset]).first, end);
+
+        let primary = cluster.settle().primary();
+        cluster.crash([primary]).settle().start([primary]).settle();
+        assert_eq!(cluster.assert_converges().status(A).commit, end);
+    }
+}

@@ -2,9 +2,10 @@
 //!
 //! Each of these gets a batch of its own, and goes before the queued requests.
 
-use mendlog_base::{Head, Instant, Level, Timestamp, View};
+use mendlog_base::{Head, Instant, Level, Position, Timestamp, View};
 use mendlog_ledger::{
-    Control, CursorLimits, IdWindow, Operation, Request, RequestId, Restored, StoreState,
+    Control, CursorLimits, IdWindow, Limit, Operation, Request, RequestId, Restored, SetLimit,
+    StoreState,
 };
 use mendlog_state::StateMachine;
 
@@ -32,6 +33,8 @@ pub(super) struct Controls {
 pub(super) enum OwnEntry {
     /// The request that records a recovery.
     Recovery(Founding, Request),
+    /// The request that gives a new ledger its first settings.
+    FirstSettings(Request),
     Control(Control),
 }
 
@@ -59,11 +62,21 @@ impl Controls {
             ));
         }
         // Only the log's first entry may narrow the ID window, so nothing may go before that.
-        id_window_policy(primary)
-            .or(primary.control)
+        if let Some(policy) = id_window_policy(primary) {
+            return Some(OwnEntry::Control(policy));
+        }
+        if let Some(request) = first_settings(cx, primary) {
+            return Some(OwnEntry::FirstSettings(request));
+        }
+        (primary.control)
             .or_else(|| horizon_move(primary, time))
             .or_else(otherwise)
             .map(OwnEntry::Control)
+    }
+
+    /// Whether requests must wait, because a new ledger's first settings may be the next entry.
+    pub fn holds_requests(&self, cx: &Context, primary: &PrimaryState) -> bool {
+        primary.applied.blocks < self.control_end && first_settings(cx, primary).is_some()
     }
 
     /// Notes that the entry from [`Self::take_due`] is in the batch that ends at `head`.
@@ -161,6 +174,27 @@ fn recovery_request(founding: Founding, primary: &PrimaryState) -> Request {
         .collect();
     let request = Request::new(founding.restore_request(), &controls);
     request.expect("a recovered incarnation is not 0")
+}
+
+/// The request that sets a new ledger's limit of unsettled cycles, if one is due. Only the ID window
+/// may precede it, so it never overrides the operator's choice.
+fn first_settings(cx: &Context, primary: &PrimaryState) -> Option<Request> {
+    let most = cx.tuning.first_unsettled_cycles;
+    if most == 0 || primary.head.position > Position(1) {
+        return None;
+    }
+    let founding = cx.founding.filter(|it| it.generation() == 0)?;
+    let state = primary.state_machine;
+    let limit = Limit::UnsettledCycles;
+    if state.stats().level < Level::V6 || state.limits().setting(None, limit).is_some() {
+        return None;
+    }
+    let change = Control::SetLimit(SetLimit {
+        bank: None,
+        limit,
+        value: Some(most.into()),
+    });
+    Request::new(founding.restore_request(), &[Operation::Control(change)]).ok()
 }
 
 /// The control entry that changes the ID window's size, if one is due.

@@ -340,6 +340,9 @@ impl Sequencer {
         if primary.applied.blocks < self.denials_end.max(primary.start.blocks) {
             return None;
         }
+        if self.controls.holds_requests(cx, primary) {
+            return None;
+        }
         self.seal_own_entry(cx, primary)
             .or_else(|| self.seal_raise(cx, primary))
             .or_else(|| self.seal_requests(cx, primary))
@@ -367,6 +370,8 @@ impl Sequencer {
                 &[request],
                 &[],
             ),
+            // The ledger's secret key comes from the operator's first request, so this needs the seed.
+            OwnEntry::FirstSettings(request) => self.build_batch(cx, primary, &[request], &[]),
             OwnEntry::Control(control) => {
                 seal_control(cx.store.ledger(), primary.head, self.view, time, control)
             }

@@ -140,7 +140,7 @@ fn hosts(certificate: &X509Certificate) -> Vec<String> {
 
 /// Whether a client that dials `host` accepts the name in `leaf`. A wildcard is tried with one name
 /// that it covers.
-fn is_valid_for(leaf: &CertificateDer, host: &str) -> bool {
+pub fn is_valid_for(leaf: &CertificateDer, host: &str) -> bool {
     let name = ServerName::try_from(host.replacen('*', "any-host", 1));
     match (ParsedCertificate::try_from(leaf), name) {
         (Ok(leaf), Ok(name)) => verify_server_name(&leaf, &name).is_ok(),

@@ -27,6 +27,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use cert_reloader::CertReloader;
 pub(crate) use cert_reloader::{CertStats, ConnectionGrant};
+pub use client_view::is_valid_for;
 pub(super) use identity::names_a_replica;
 pub use identity::{CertIdentity, Identity};
 use socket::Socket;

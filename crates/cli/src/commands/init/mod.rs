@@ -1,0 +1,264 @@
+//! `mendlog init`: turns a short description of a cluster into each machine's files.
+//!
+//! It only writes files on the operator's machine. What keeps those files from founding a second
+//! ledger is in `start/first_start.rs`.
+
+mod description;
+mod kubernetes;
+mod machine;
+mod systemd;
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use mendlog_server::Identity;
+
+use super::certs::{self, Wanted};
+use super::start;
+use crate::error::{Context, Error, Exit, Result};
+use crate::output::{create_directory, print, replace_file};
+use crate::settings;
+use description::{Description, Member, Platform};
+use machine::{Files, Plan, SETTINGS_FILE};
+use systemd::word;
+
+/// How long after the first `init` its files can found the cluster. After that they cannot, even if
+/// every machine and every store is emptied.
+const FOUNDING_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The file that keeps the end of that period, so that a later run does not extend it.
+const FOUND_BEFORE_FILE: &str = "found-before";
+
+const OPERATOR_FILE: &str = "operator.toml";
+const MANIFEST_FILE: &str = "kubernetes.yaml";
+
+/// Write the certificates and settings of a cluster's machines, from a short description
+///
+/// It writes only to --dir, and prints the one command that starts each machine. Run it again after
+/// you change the description: it keeps the CA and the certificates that still fit.
+#[derive(clap::Args)]
+#[command(after_help = "\
+A description, in TOML:
+  cluster = \"harrowgate\"
+  hosts = [\"ledger-0\", \"ledger-1\", \"ledger-2\", \"ledger-3\", \"ledger-4\", \"ledger-5\"]
+  archive = [\"s3://harrowgate-ledger?credentials=aws-keys\", \"file:///mnt/archive\"]
+  banks = \"1-900\"
+
+Its other keys, which docs/deploying.md explains:
+  run-on          systemd (the default), containers, kubernetes, or this-machine for a trial
+  callers         More clients, such as [\"auditor\", \"monitor\", \"operator-alice\"]
+  standbys        Members with no seat, such as [\"6=ledger-6\"]
+  prefer-primary  The hosts of the site that should lead
+  shared-names    More names for every replica's certificate, such as a load balancer's
+  port            The port for clients (7400). Those for peers and HTTP are 100 and 200 higher
+  valid-for       How long new certificates are good for (1year)
+  image, namespace, storage-class, disk-size, memory, cpu    For Kubernetes
+  Any other setting of `mendlog start`, such as anchor, keep, geometry, id-window or first-unsettled-cycles
+
+Examples:
+  mendlog init harrowgate.toml
+  mendlog init harrowgate.toml --renew")]
+pub struct Args {
+    /// The description
+    #[arg(value_name = "FILE")]
+    description: PathBuf,
+    /// Where to write [default: FILE without its extension]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Issue new certificates for the replicas
+    #[arg(long)]
+    renew: bool,
+}
+
+/// Runs `mendlog init`.
+pub fn run(args: Args) -> Result {
+    let unusable = |error: Error| {
+        let doing = format!("cannot use {}", args.description.display());
+        error.during(doing).exit(Exit::Usage)
+    };
+    // Every check comes before the first write.
+    let plan = args.plan().map_err(unusable)?;
+    let mut machines = checked_machines(&plan).map_err(unusable)?;
+    let operator = plan.operator_settings().map_err(unusable)?;
+
+    let shown = plan.out.display();
+    create_directory(&plan.out, 0o700).context(format!("cannot make {shown}"))?;
+    let issued = issue_certificates(&plan, args.renew)?;
+    write(
+        &plan.out.join(FOUND_BEFORE_FILE),
+        &format!("{}\n", plan.found_before),
+        0o644,
+    )?;
+    write(&plan.out.join(OPERATOR_FILE), &operator, 0o644)?;
+    for (member, files) in &mut machines {
+        write_machine(&plan, member, files)?;
+    }
+    if plan.description.platform == Platform::Kubernetes {
+        let manifest = kubernetes::manifest(&plan, &machines);
+        write(&plan.out.join(MANIFEST_FILE), &manifest, 0o600)?;
+    }
+    print(next_steps(&plan, issued))
+}
+
+impl Args {
+    fn plan(&self) -> Result<Plan> {
+        let description = Description::parse(&settings::read_text(&self.description)?)?;
+        let path = std::path::absolute(&self.description)?;
+        let out = std::path::absolute(self.dir.clone().unwrap_or(path.with_extension("")))?;
+        if out.is_file() {
+            return Err(Error::new(format!("{} is not a directory", out.display()))
+                .help("name the directory to write with --dir"));
+        }
+        if out.to_str().is_none() {
+            return Err(Error::new("the path of --dir is not UTF-8"));
+        }
+        Ok(Plan {
+            description,
+            source: path.parent().unwrap_or(&path).into(),
+            found_before: found_before(&out.join(FOUND_BEFORE_FILE))?,
+            out,
+        })
+    }
+}
+
+/// The time in the file at `path`, or the end of a new period if there is no such file.
+fn found_before(path: &Path) -> Result<String> {
+    match mendlog_text::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let end = SystemTime::now() + FOUNDING_PERIOD;
+            Ok(humantime::format_rfc3339_seconds(end).to_string())
+        }
+        read => Ok(read.context(path.display())?.trim().into()),
+    }
+}
+
+/// Each member with its files, once `start` has accepted its settings.
+fn checked_machines(plan: &Plan) -> Result<Vec<(&Member, Files)>> {
+    if plan.description.platform == Platform::Kubernetes {
+        kubernetes::check(plan)?;
+    }
+    let mut machines = Vec::new();
+    for member in plan.description.members() {
+        let files = plan.files(member)?;
+        settings::parse_text::<start::Args>(&files[SETTINGS_FILE])?.check()?;
+        machines.push((member, files));
+    }
+    Ok(machines)
+}
+
+fn issue_certificates(plan: &Plan, renews: bool) -> Result<usize> {
+    let description = &plan.description;
+    let clients = description.clients.iter().map(|&holder| Wanted {
+        holder,
+        hosts: Vec::new(),
+        renews: false,
+    });
+    let replicas = description.members().map(|member| Wanted {
+        holder: Identity::Replica(member.id),
+        hosts: plan.names(member),
+        renews,
+    });
+    let wanted: Vec<_> = clients.chain(replicas).collect();
+    let life = description.valid_for;
+    certs::complete(&plan.certs(), &description.cluster, &wanted, life)
+}
+
+/// Adds the member's certificates to its `files`, and writes them all.
+fn write_machine(plan: &Plan, member: &Member, files: &mut Files) -> Result {
+    for path in plan.tls_files(member) {
+        let source = plan.certs().join(path.rsplit('/').next().unwrap_or(&path));
+        let text = mendlog_text::read(&source);
+        files.insert(
+            path,
+            text.context(format!("cannot read {}", source.display()))?,
+        );
+    }
+    let directory = plan.directory(member);
+    for (name, text) in &*files {
+        write(&directory.join(name), text, 0o600)?;
+    }
+    match plan.description.platform {
+        Platform::Systemd => {
+            let script = systemd::script(files, &plan.directory_stores());
+            write(&directory.with_extension("sh"), &script, 0o700)
+        }
+        Platform::ThisMachine => {
+            let [_, _, state] = plan.paths(member);
+            create_directory(&state, 0o700).context(format!("cannot make {}", state.display()))
+        }
+        Platform::Containers | Platform::Kubernetes => Ok(()),
+    }
+}
+
+/// Replaces a file, unless it has this text already.
+fn write(path: &Path, text: &str, mode: u32) -> Result {
+    if std::fs::read(path).is_ok_and(|old| old == text.as_bytes()) {
+        return Ok(());
+    }
+    let directory = path.parent().unwrap_or(path);
+    create_directory(directory, 0o700).context(format!("cannot make {}", directory.display()))?;
+    replace_file(path, text, mode)
+}
+
+fn next_steps(plan: &Plan, issued: usize) -> String {
+    let description = &plan.description;
+    let path = |path: PathBuf| word(&path.to_string_lossy());
+    let mut lines = vec![format!(
+        "Wrote {}, and issued {issued} certificates. It holds every key, so keep it secret.\n",
+        plan.out.display()
+    )];
+    let mut for_each = |heading: &str, command: &dyn Fn(&Member) -> String| {
+        lines.push(heading.into());
+        lines.extend(description.members().map(|it| format!("  {}", command(it))));
+    };
+    match description.platform {
+        Platform::Systemd => for_each(
+            "Start each machine, once it has the package and its data disk:",
+            &|it| {
+                let script = path(plan.directory(it).with_extension("sh"));
+                format!("ssh {} sudo sh < {script}", it.host)
+            },
+        ),
+        Platform::ThisMachine => for_each("Start each replica:", &|it| {
+            let settings = path(plan.directory(it).join(SETTINGS_FILE));
+            let log = path(plan.directory(it).with_extension("log"));
+            format!("mendlog start --config {settings} 2>> {log} &")
+        }),
+        Platform::Containers => for_each(
+            "Run the image on each machine as docs/deploying.md shows, with its directory at /etc/mendlog:",
+            &|it| format!("{}: {}", it.host, path(plan.directory(it))),
+        ),
+        Platform::Kubernetes => {
+            lines.push(format!(
+                "Start the cluster, once the namespace {} exists:",
+                plan.namespace()
+            ));
+            let manifest = path(plan.out.join(MANIFEST_FILE));
+            lines.push(format!(
+                "  kubectl apply --server-side --filename {manifest}"
+            ));
+        }
+    }
+    if description.platform != Platform::ThisMachine {
+        for directory in plan.directory_stores() {
+            let directory = directory.display();
+            lines.push(format!(
+                "Every replica needs the same shared directory at {directory}, which it can write."
+            ));
+        }
+    }
+    lines.push("\nThen, to see that it serves:".into());
+    lines.push(format!(
+        "  export MENDLOG_CONFIG={}",
+        path(plan.out.join(OPERATOR_FILE))
+    ));
+    lines.push("  mendlog status --wait 5m".into());
+    if description.has_all_founders() {
+        lines.push(format!(
+            "\nThese files can found a new cluster once, and only before {}.",
+            plan.found_before
+        ));
+    }
+    lines.join("\n")
+}
