@@ -165,6 +165,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [id-budget.md](id-budget.md) | One budget for the IDs that are kept for good |
 | [old-ids.md](old-ids.md) | IDs that were indexed under older rules |
 | [final-duplicates.md](final-duplicates.md) | Making a duplicate final |
+| [one-owner.md](one-owner.md) | One owner for a payment's ID, whoever sends it |
 | [named-by-date.md](named-by-date.md) | Naming a payment by its ID and its date |
 | [first-outcomes.md](first-outcomes.md) | A repeat gets its first answer from the replica |
 | [one-id-one-payment.md](one-id-one-payment.md) | One ID, one payment |

@@ -69,12 +69,11 @@ They now name tests that make the raise. `restore-an-undated-id-passes-the-fence
 
 ## What is left
 
-A second independent test found two answers that still let a sender pay twice: [S220](bugs/S220.md) and [S222](bugs/S222.md). Both are open.
+A second independent test found two answers that still let a sender pay twice: [S220](bugs/S220.md) and [S222](bugs/S222.md). [One owner](one-owner.md) replaced this page's rules for the operator, and for a date without the flag.
 
 `import` leaves a line with `named_by_date` to the ledger. So within the window it reports as paid a line that repeats a payment under a later date, where it refuses any other such line.
 
 The test of whether a request's undated IDs fit still counts its repeats. It is made before any ID is claimed, since a refused transfer must claim none, and the ledger and the index must agree on it. The refusal is not final, and the new transfers pass by themselves.
 
 A retry that changes its date, and that the ledger first sees after the window, is still a new payment. Nothing bounded can tell it from one.
-So is one that first came after the window with a date and no flag, was refused for its spent bare ID, and then adds `named_by_date` (S203). Refusing it would make every named payment of that bank look for the bare ID.
 A check that finds a use which has left the window reports it, and spends nothing, since logging that transfer would pay it.

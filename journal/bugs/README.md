@@ -719,7 +719,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S103](S103.md) | A retry with a rounded date is told that it was paid, and later that it never ran | fixed |
 | [S104](S104.md) | Two slow clocks date a restore's fence too early | fixed |
 | [S105](S105.md) | One slow clock fences new payments after a restore | fixed |
-| [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | fixed in part |
+| [S60](S60.md) | A version 7 ID that was paid far ahead of its date below level 4 is paid again | fixed |
 | [S61](S61.md) | A duplicate under a later date is paid once its owner is forgotten | fixed |
 | [S62](S62.md) | At level 5, a library's approval pays a forgotten ID again | fixed |
 | [S101](S101.md) | A date that is too old makes a new date a duplicate, which is paid later | fixed |
@@ -842,9 +842,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S200](S200.md) | The commands report as final a refusal that the ledger would later pay | fixed |
 | [S201](S201.md) | The operator is told of a conflict, and the bank's copy is then paid | fixed |
 | [S202](S202.md) | A duplicate that is not final stays unknown for ever | fixed |
-| [S220](S220.md) | The operator's repeat of a payment that its bank made is told that it never ran | open |
-| [S221](S221.md) | A forgotten version 7 ID that had two uses is paid again | open |
-| [S222](S222.md) | The operator's duplicate from an account that is not open yet is paid by that account's bank | open |
+| [S203](S203.md) | A duplicate is paid when it is sent again with `named_by_date` | fixed |
+| [S220](S220.md) | The operator's repeat of a payment that its bank made is told that it never ran | fixed |
+| [S221](S221.md) | A forgotten version 7 ID that had two uses is paid again | fixed |
+| [S222](S222.md) | The operator's duplicate from an account that is not open yet is paid by that account's bank | fixed |
+| [S250](S250.md) | A transfer that was told that it never ran is paid under another date | fixed |
+| [S251](S251.md) | The operator's duplicate of an ID with the date 0 is paid by its bank | fixed |
 | [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |
 | [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |

@@ -1,6 +1,6 @@
 # S221: a forgotten version 7 ID that had two uses is paid again
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of level 6 on real processes, by a model.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The pass logs both legs as the operator, who has one key for each ID. The second is a duplicate, and takes no key among its bank's IDs. The fix of [S201](S201.md) takes that key only at level 6, and not for a transfer that is dated before the window, as those of the pass are.
 
-**Possible fix.** Take the bank's key whenever the ID's own date is not too old, and make the pass at level 6. That changes what is stored, and has not been tried.
+**Fix.** At level 6 every duplicate [takes its owner's key](../one-owner.md) if that is free. Level 5's outcomes cannot change, but there the second leg leaves a repeat key. Level 6 refuses that bank the ID as unverifiable.
 
-**Test.** `known_bug_s221_neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too_old`
+**Test.** `neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too_old`

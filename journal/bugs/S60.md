@@ -1,6 +1,6 @@
 # S60: a version 7 ID that was paid far ahead of its date below level 4 is paid again
 
-**Status:** fixed only for an ID with one use, and only once a command has made the pass. The rest can still pay twice
+**Status:** fixed
 
 **Found by** reading the rules for level 6, by a model. It is what is left of [K25](K25.md).
 
@@ -16,7 +16,7 @@
 | A new kind of entry that lists the IDs | A format, a leaf and four verifiers, for what an ordinary refusal already does |
 | Have the primary make the pass | It would have to send as the operator, and every new primary would have to know that it was done |
 
-**What is left.** A raise through the API makes no pass. `mendlog open` makes it only after opening, and exits with 0 if it fails. And the operator has one key for each ID, so if two senders used the same such ID, only the first is protected ([S221](S221.md)).
+**The first fix left the ledger open to it.** A raise through the API made no pass. `mendlog open` made it only after opening, and exited with 0 if it failed. Now [the ledger waits for the pass](../one-owner.md#the-check-of-old-history). An ID with two uses was [S221](S221.md).
 
 **Test.** `the_ids_that_were_forgotten_before_their_own_dates_are_in_use_again`, on a ledger that a release wrote at level 3, and `an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_been_logged_as_too_old`.
-The old expected failure asked the ledger to refuse the ID with no pass, which nothing can do: its bytes are those of a new payment.
+The wait has `only_the_command_raises_a_ledger_that_has_forgotten_history_from_below_level_4` and `a_ledger_that_is_opened_through_the_api_takes_no_version_7_id_until_the_check`.

@@ -239,6 +239,12 @@ pub enum Rejection {
         "nothing ran: the ledger is in incarnation {0}, which this request does not name, and a restore may have given up a refusal of one of its transfers; send it again, naming the incarnation, only if it was never refused"
     )]
     Fenced(u64),
+    /// The level cannot be raised to 6 by this request, which does not say that the IDs from below level 4 have been
+    /// checked. Clients get `FAILED_PRECONDITION`. It is sent only when every replica offers level 6.
+    #[error(
+        "the ledger has forgotten history from below level 4, whose IDs must be checked before level 6; run `mendlog level raise 6`, which does that"
+    )]
+    EarlyIdsUnchecked,
 }
 
 /// Which queue or quota had no room for a call.
@@ -338,6 +344,7 @@ impl Rejection {
             | Self::LevelNotOffered(_)
             | Self::LevelTooLow(_)
             | Self::NotAnchored
+            | Self::EarlyIdsUnchecked
             | Self::Fenced(_)
             | Self::ForgedReturn => false,
         }
@@ -345,7 +352,7 @@ impl Rejection {
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 33] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -377,6 +384,7 @@ impl Rejection {
         Self::AttachmentRateLimit,
         Self::ForgedReturn,
         Self::NotAnchored,
+        Self::EarlyIdsUnchecked,
         Self::Fenced(0),
     ];
 
@@ -414,6 +422,7 @@ impl Rejection {
             Self::AttachmentRateLimit => "attachment_rate_limit",
             Self::ForgedReturn => "forged_return",
             Self::NotAnchored => "not_anchored",
+            Self::EarlyIdsUnchecked => "early_ids_unchecked",
             Self::Fenced(_) => "fenced",
         }
     }

@@ -63,6 +63,7 @@ mod tests {
                     | Rejection::LevelNotOffered(_)
                     | Rejection::LevelTooLow(_)
                     | Rejection::NotAnchored
+                    | Rejection::EarlyIdsUnchecked
                     | Rejection::Fenced(_)
                     | Rejection::ForgedReturn
             );

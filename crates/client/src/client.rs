@@ -266,9 +266,24 @@ impl Client {
         self.write(Items::Controls(controls)).await
     }
 
+    /// Like [`Self::apply_controls`], as the first request of `client_id`, which must be new.
+    pub async fn apply_controls_as(
+        &self,
+        client_id: Uuid,
+        controls: Vec<Control>,
+    ) -> Result<Receipts> {
+        check_all(&controls, Control::check)?;
+        self.write_as(&Numbering::of(client_id), Items::Controls(controls))
+            .await
+    }
+
     /// Sends a write as a unary call, bypassing the pipeline.
     pub(crate) async fn write(&self, items: Items) -> Result<Receipts> {
-        let request = self.numbering.request(items);
+        self.write_as(&self.numbering, items).await
+    }
+
+    async fn write_as(&self, numbering: &Numbering, items: Items) -> Result<Receipts> {
+        let request = numbering.request(items);
         self.route
             .write(&request, self.due())
             .await

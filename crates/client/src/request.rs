@@ -31,6 +31,14 @@ impl Numbering {
         }
     }
 
+    /// Numbers from 1, for a client ID that the caller has chosen.
+    pub fn of(client_id: Uuid) -> Self {
+        Self {
+            client_id,
+            ..Self::new(None)
+        }
+    }
+
     /// Makes the next request from `items`.
     pub fn request(&self, items: Items) -> Arc<Request> {
         Arc::new(Request {

@@ -164,6 +164,8 @@ pub(crate) struct IdMarks {
     /// 0. That is its last transfer without TLS, or the raise, since level 5 did not record those.
     pub unshared_through: Position,
     pub growth: Growth,
+    /// Whether the IDs from below level 4 [have been checked](crate::Ledger::has_unchecked_early_ids).
+    pub has_checked_early_ids: bool,
 }
 
 impl IdUse {

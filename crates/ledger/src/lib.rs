@@ -71,8 +71,8 @@ pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use kept_refusals::Withheld;
 pub use ledger::{
-    Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
-    UndatedIds, UnusedIds, account_table_page, parts,
+    Applied, EntryContext, IdOwner, JointRequest, Ledger, Lookahead, PlacedHold, ScanId,
+    SnapshotLoader, UndatedIds, UnusedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, MAX_UNSETTLED_CYCLES, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};

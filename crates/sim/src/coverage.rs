@@ -469,7 +469,9 @@ impl Mark {
             | Rejection::AttachmentRateLimit
             | Rejection::IdWindowFull => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
-            Rejection::LevelNotOffered(_) | Rejection::NotAnchored => Self::RefusedRaise,
+            Rejection::LevelNotOffered(_)
+            | Rejection::NotAnchored
+            | Rejection::EarlyIdsUnchecked => Self::RefusedRaise,
             Rejection::Fenced(_) => Self::RefusedFenced,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
             Rejection::ForgedReturn => {

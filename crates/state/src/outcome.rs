@@ -103,12 +103,12 @@ impl OutcomeRecord {
         self.0[2] = refusal as u8;
     }
 
-    /// From level 6, whether the entry is a duplicate that the ledger has no means to refuse for ever.
+    /// From level 6, whether the entry is a duplicate, or too old, and the ledger has no means to refuse it for ever.
     pub fn is_provisional(self) -> bool {
         self.0[0] == REFUSED && self.0[3] == 1
     }
 
-    /// Sets [`Self::is_provisional`] in the record of a duplicate.
+    /// Sets [`Self::is_provisional`] in the record of a refused entry.
     pub fn set_provisional(&mut self) {
         self.0[3] = 1;
     }

@@ -246,6 +246,8 @@ pub struct ForgottenIds {
     pub kept_since: Option<Timestamp>,
     /// See [`Ledger::may_need_checked_ids`](mendlog_ledger::Ledger::may_need_checked_ids).
     pub may_need_checks: bool,
+    /// See [`Ledger::has_unchecked_early_ids`](mendlog_ledger::Ledger::has_unchecked_early_ids).
+    pub has_unchecked_early_ids: bool,
 }
 
 /// The result of a [`Query`].

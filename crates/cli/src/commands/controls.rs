@@ -1,7 +1,7 @@
 //! Sends the operator's controls for the commands that freeze accounts, suspend banks and so on, and
 //! reports what became of each.
 
-use mendlog_client::{Change, Client, Control, Limit, Outcome, StoreState};
+use mendlog_client::{Change, Client, Control, Limit, Outcome, Receipts, StoreState};
 use serde::Serialize;
 
 use crate::connect::Cluster;
@@ -30,6 +30,16 @@ struct Applied {
 }
 
 impl Controlling {
+    /// Whether the controls are only to be proposed.
+    pub fn proposes(&self) -> bool {
+        self.proposing.propose
+    }
+
+    /// Prints the result of a control that the command has sent itself.
+    pub fn report(self, control: Control, receipts: &Receipts) -> Result {
+        report(vec![control], receipts, self.format)
+    }
+
     /// [Applies](apply) the controls, or proposes them.
     pub async fn send(self, controls: impl IntoIterator<Item = Control>) -> Result {
         let client = self.cluster.client()?;
@@ -44,6 +54,11 @@ impl Controlling {
 /// Sends the controls in one request, and prints each one's result. Fails if any was refused.
 pub async fn apply(client: &Client, controls: Vec<Control>, format: Format) -> Result {
     let receipts = client.apply_controls(controls.clone()).await?;
+    report(controls, &receipts, format)
+}
+
+/// Prints each control's result. Fails if any was refused.
+fn report(controls: Vec<Control>, receipts: &Receipts, format: Format) -> Result {
     let applied = controls
         .into_iter()
         .zip(receipts.iter())

@@ -3,19 +3,22 @@
 //! Below level 4 nothing checked the date in an ID. One that was used far ahead of that date and then left the
 //! ID window looks like a new one. Only the archive has it, so the commands that bring a ledger to level 6
 //! read that history, and log each such transfer again with its first time as its date. That is too old to
-//! run, but it takes the ID, and leads a repeat to the first outcome.
+//! run, but it takes the ID, and leads a repeat to the first outcome. Until they say that they have done so,
+//! the ledger refuses the raise, or else every version 7 ID.
 
-use mendlog_client::{Client, Entry, Outcome, Result, Transfer, new_transfer_id};
+use mendlog_client::{
+    Client, Control, Entry, Limit, Outcome, Receipts, Transfer, Uuid, new_transfer_id,
+};
+use mendlog_ledger::ClientId;
+
+use crate::error::{Error, Result};
 
 /// How many transfers are logged together. The answer to each needs a search of the archive.
 const TRANSFERS_PER_REQUEST: usize = 20;
 
-/// Logs those transfers again, if the ledger has forgotten any history from below level 4.
-pub async fn log_again(client: &Client) -> Result<()> {
+/// Reads the history from below level 4, and returns the transfers to log again.
+pub async fn find(client: &Client) -> Result<Vec<Transfer>> {
     let ledger = client.transfers_in_use(None, &[new_transfer_id()]).await?;
-    if ledger.kept_since == 0 {
-        return Ok(());
-    }
     eprintln!("note: reading the history from below level 4, for IDs that were dated ahead");
     let mut feed = client.read_log(0);
     let mut early = Vec::new();
@@ -26,25 +29,40 @@ pub async fn log_again(client: &Client) -> Result<()> {
             break;
         }
     }
+    Ok(early)
+}
 
+/// Logs what [`find`] has returned.
+pub async fn log_again(client: &Client, early: &[Transfer]) -> Result {
+    if early.is_empty() {
+        return Ok(());
+    }
+    let count = early.len() as u64;
+    let limits = client.limits(None).await?;
+    let has_room = limits.iter().filter(|it| it.bank.is_none()).all(|own| {
+        let limit = own.get(Limit::UndatedIds);
+        limit.is_none_or(|it| own.undated_ids + count <= it)
+    });
+    if !has_room {
+        return Err(Error::new(format!(
+            "the operator has no room for {count} more undated IDs; raise `mendlog limits set --default --undated-ids`"
+        )));
+    }
+    eprintln!(
+        "note: logging {count} old transfers again as too old, since their IDs are dated ahead"
+    );
     for transfers in early.chunks(TRANSFERS_PER_REQUEST) {
-        let ids = Vec::from_iter(transfers.iter().map(|it| it.id));
-        let in_use = client.transfers_in_use(None, &ids).await?.entries;
-        let is_in_use = |early: &Transfer| {
-            let mut owners = in_use.iter().filter_map(Entry::transfer);
-            owners.any(|it| (it.id, it.debit) == (early.id, early.debit))
-        };
-        let forgotten = Vec::from_iter(transfers.iter().filter(|it| !is_in_use(it)).cloned());
-        if !forgotten.is_empty() {
-            eprintln!(
-                "note: logging {} old transfers again as too old, since their IDs are dated ahead and had been forgotten",
-                forgotten.len()
-            );
-            // Each gets its first outcome, whatever that was.
-            let _ = client.submit(forgotten).await?;
-        }
+        // Each gets its first outcome, whatever that was.
+        let _ = client.submit(transfers.to_vec()).await?;
     }
     Ok(())
+}
+
+/// Raises the ledger to at least `level`, and tells it that the check has been made.
+pub async fn raise_as_checked(client: &Client, level: u32) -> Result<Receipts> {
+    let client_id = Uuid::from_u128(ClientId::after_early_ids_check(rand::random()).0);
+    let raise = vec![Control::RaiseLevel { level }];
+    Ok(client.apply_controls_as(client_id, raise).await?)
 }
 
 /// The transfer to log for an entry from before the ID window, unless the date in its ID refuses a repeat.

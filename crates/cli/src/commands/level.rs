@@ -52,7 +52,8 @@ pub async fn run(args: Args) -> Result {
     let reports = status::ask(&controlling.cluster.replicas()?).await;
     let statuses = reports.iter().flat_map(|report| &report.status);
     let members = statuses.filter(|status| !status.founding.is_empty());
-    if let Some(current) = members.map(|it| it.level).max().filter(|&it| it > level) {
+    let current = members.map(|it| it.level).max();
+    if let Some(current) = current.filter(|&it| it > level) {
         return Err(Error::new(format!(
             "the ledger is at level {current}, and a level cannot be lowered"
         ))
@@ -65,13 +66,28 @@ pub async fn run(args: Args) -> Result {
     for notice in std::collections::BTreeSet::from_iter(notices) {
         eprintln!("note: {notice}");
     }
-    if level >= 6 && !skip_early_ids {
-        let logged = early_ids::log_again(&controlling.cluster.client()?).await;
-        logged.map_err(|cause| {
-            Error::from(cause)
-                .during("the level was not raised, because the history from below level 4 could not be checked")
-                .help("run this again; if that history is lost for good, add --skip-early-ids")
-        })?;
+    let raise = Control::RaiseLevel { level };
+    let client = controlling.cluster.client()?;
+    if level < 6 || controlling.proposes() || !client.has_unchecked_early_ids().await? {
+        return controlling.send([raise]).await;
     }
-    controlling.send([Control::RaiseLevel { level }]).await
+    let check = async {
+        let early = match skip_early_ids {
+            true => Vec::new(),
+            false => early_ids::find(&client).await?,
+        };
+        early_ids::log_again(&client, &early).await?;
+        Ok::<_, Error>(early)
+    };
+    let early = check.await.map_err(|cause| {
+        cause
+            .during("the level was not raised, because the history from below level 4 could not be checked")
+            .help("run this again; if that history is lost for good, add --skip-early-ids")
+    })?;
+    let receipts = early_ids::raise_as_checked(&client, level).await?;
+    // With `id-with-date`, level 5 takes those IDs only for the window.
+    if current < Some(6) {
+        early_ids::log_again(&client, &early).await?;
+    }
+    controlling.report(raise, &receipts)
 }

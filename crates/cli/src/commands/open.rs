@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_client::{Client, Control, Error as ClientError};
+use mendlog_client::{Client, Control, Error as ClientError, Transfer};
 use mendlog_server::{COMPARING_STORES, STAYS_CLOSED};
 use serde_json::json;
 
@@ -57,6 +57,19 @@ pub async fn run(args: Args) -> Result {
     };
     let incarnation = latest.incarnation;
     let was_closed = latest.closed;
+    // A migration has not made this check, and a restore may have undone it.
+    let mut early = Vec::new();
+    if latest.level >= 6 && client.has_unchecked_early_ids().await? {
+        early = early_ids::find(&client).await.map_err(|cause| {
+            cause
+                .during("nothing was changed, because the history from below level 4 could not be checked")
+                .help("run this again; if that history is lost for good, first run `mendlog level raise 6 --skip-early-ids`")
+        })?;
+        // A closed ledger takes no transfers, so any that were found must wait for the opening.
+        if early.is_empty() || !was_closed {
+            finish_check(&client, &std::mem::take(&mut early)).await?;
+        }
+    }
     if !was_closed && (args.confirm.is_none() || incarnation == 0) {
         let unchanged = json!({"incarnation": incarnation, "position": null});
         return args
@@ -92,13 +105,26 @@ pub async fn run(args: Args) -> Result {
             }
         },
     )?;
-    // A migration has not made this check, and a restore may have undone it. Payments go on meanwhile.
-    if was_closed && let Err(cause) = early_ids::log_again(&client).await {
-        eprintln!(
-            "warning: the history from below level 4 could not be checked for IDs that were dated ahead, so run `mendlog level raise 6`, which does that: {cause}"
-        );
+    match early.is_empty() {
+        true => Ok(()),
+        false => finish_check(&client, &early).await,
     }
-    Ok(())
+}
+
+/// Logs the `early` transfers again, and tells the ledger that it may take version 7 IDs.
+async fn finish_check(client: &Client, early: &[Transfer]) -> Result {
+    let finish = async {
+        early_ids::log_again(client, early).await?;
+        early_ids::raise_as_checked(client, 6)
+            .await?
+            .all_accepted()?;
+        Ok::<_, Error>(())
+    };
+    finish.await.map_err(|cause| {
+        cause
+            .during("version 7 IDs are refused until the IDs from below level 4 have been checked")
+            .help("run this again")
+    })
 }
 
 /// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client

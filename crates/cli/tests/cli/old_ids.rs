@@ -4,7 +4,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{AccountId, Entry, Error, Outcome, Sender, Transfer, Uuid};
+use mendlog_client::{AccountId, Control, Entry, Error, Outcome, Sender, Transfer, Uuid};
 
 use crate::after_restore::resending;
 use crate::cluster::{Cluster, Ran};
@@ -27,19 +27,28 @@ pub struct OldPayment {
 
 /// One replica with TLS and an ID window of two seconds, restored from that ledger's archive and opened.
 pub async fn migrated() -> (Cluster, Vec<OldPayment>) {
+    let (cluster, payments) = migrated_and_closed().await;
+    operate(&cluster, "open").assert_ok();
+    reconcile(&cluster).await;
+    (cluster, payments)
+}
+
+async fn migrated_and_closed() -> (Cluster, Vec<OldPayment>) {
     let mut cluster = unpack("ids", 1);
     let archive = "--archive=file:///proc/self/cwd/archive";
     carry_out(&cluster, &format!("restore --data 0 --gone 0 {archive}"));
     cluster.certify();
     start_late(cluster.add_flags([archive.into()]), operate).await;
-    operate(&cluster, "open").assert_ok();
+    let listed = fs::read_to_string(cluster.root().join("said/payments.txt")).unwrap();
+    (cluster, listed.lines().map(parse).collect())
+}
+
+async fn reconcile(cluster: &Cluster) {
     let incarnation = cluster.client().incarnation().await.unwrap();
     for sender in ["--default", "--bank 1", "--bank 2"] {
         let word = format!("limits set {sender} --reconciled {incarnation}");
-        operate(&cluster, &word).assert_ok();
+        operate(cluster, &word).assert_ok();
     }
-    let listed = fs::read_to_string(cluster.root().join("said/payments.txt")).unwrap();
-    (cluster, listed.lines().map(parse).collect())
 }
 
 /// The one of `payments` with this stage, sender and kind.
@@ -142,6 +151,64 @@ async fn the_ids_that_were_forgotten_before_their_own_dates_are_in_use_again() {
             "{receipt:?}"
         );
     }
+}
+
+/// Bug S60.
+#[tokio::test]
+async fn a_ledger_that_is_opened_through_the_api_takes_no_version_7_id_until_the_check() {
+    let (cluster, payments) = migrated_and_closed().await;
+    let operator = cluster.client();
+    let incarnation = operator.incarnation().await.unwrap();
+    for control in [
+        Control::Open { incarnation },
+        Control::RaiseLevel { level: 6 },
+    ] {
+        let client = operator.with_deadline(Duration::from_secs(600));
+        let receipts = client.apply_controls(vec![control]).await.unwrap();
+        receipts.all_accepted().unwrap();
+    }
+    let before = spent(&cluster).await;
+    let bank = resending(&cluster.client_as("certs/bank-1")).await;
+    let early = find(&payments, ["level-3", "bank-1", "far-ahead"]);
+    let new = Transfer::new(AccountId(1), AccountId(2), 1);
+    for transfer in [&early, &new] {
+        let answer = bank.pay(transfer.clone()).await;
+        assert!(matches!(answer, Err(Error::Precondition(_))), "{answer:?}");
+    }
+    let notices = cluster.replica(0).status().await.unwrap().notices;
+    assert!(notices.concat().contains("run `mendlog level raise 6`"));
+
+    operate(&cluster, "open").assert_ok();
+    for transfer in [early, new] {
+        bank.pay(transfer).await.unwrap();
+    }
+    assert_eq!(spent(&cluster).await, before + 1);
+}
+
+/// Bug S60.
+#[tokio::test]
+async fn only_the_command_raises_a_ledger_that_has_forgotten_history_from_below_level_4() {
+    let mut cluster = unpack("ids-at-5", 1);
+    start_late(&mut cluster, Cluster::run).await;
+    let client = cluster.client();
+    crate::cluster::eventually(async || {
+        let answer = client.apply_controls(vec![Control::RaiseLevel { level: 6 }]);
+        let refusal = answer.await.unwrap_err().to_string();
+        let names_command = refusal.contains("run `mendlog level raise 6`");
+        names_command.then_some(()).ok_or(refusal)
+    })
+    .await;
+    let before = spent(&cluster).await;
+
+    cluster.run("level raise 6").assert_ok();
+
+    let listed = fs::read_to_string(cluster.root().join("said/payments.txt")).unwrap();
+    let payments = Vec::from_iter(listed.lines().map(parse));
+    let early = find(&payments, ["level-3", "operator", "far-ahead"]);
+    for transfer in [early, Transfer::new(AccountId(1), AccountId(2), 1)] {
+        client.pay(transfer).await.unwrap();
+    }
+    assert_eq!(spent(&cluster).await, before + 1);
 }
 
 #[tokio::test]

@@ -52,6 +52,8 @@ pub(crate) struct LookUp {
     pub found: Found,
     /// Whether the caller's transfers may need [`id_checked`](crate::Transfer::id_checked).
     pub may_need_checks: bool,
+    /// See [`Client::has_unchecked_early_ids`].
+    pub has_unchecked_early_ids: bool,
     /// When random IDs were logged that have been forgotten, and how many epochs that covers.
     pub forgotten: Option<(RangeInclusive<u64>, u32)>,
 }
@@ -428,6 +430,7 @@ impl LookUp {
                 level_4_since: kept_since,
             },
             may_need_checks: wire.forgotten.may_need_id_checked,
+            has_unchecked_early_ids: wire.forgotten.has_unchecked_early_ids,
             forgotten,
         })
     }
@@ -487,6 +490,7 @@ mod tests {
                 level_4_since: Some(kept_since),
             },
             may_need_checks: false,
+            has_unchecked_early_ids: false,
             forgotten: Some((0..=window_start, 1)),
         };
         let id = Uuid::from_u64_pair((date / 1_000_000) << 16 | 0x7000, 1 << 63);

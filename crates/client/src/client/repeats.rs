@@ -119,6 +119,13 @@ impl Client {
         Ok(())
     }
 
+    /// Whether the ledger has forgotten history from below level 4, which `mendlog level raise 6` has yet to check.
+    pub async fn has_unchecked_early_ids(&self) -> Result<bool> {
+        let unused = [crate::new_transfer_id()];
+        let answer = self.look_up(Some(Sender::Own), Scope::InUse, &unused);
+        Ok(answer.await?.has_unchecked_early_ids)
+    }
+
     /// Asks the cluster whether the caller is a bank.
     pub async fn is_bank(&self) -> Result<bool> {
         // Only the operator is shown the default limits, which belong to no bank.

@@ -1,5 +1,6 @@
 //! The [`Ledger`]: applies committed operations in log order, and returns a [`Posting`] for each.
 
+mod early_ids;
 mod firm;
 mod lists;
 mod lookahead;
@@ -25,7 +26,7 @@ use self::rules::ChainRoom;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
-pub use self::transfer_ids::UndatedIds;
+pub use self::transfer_ids::{IdOwner, UndatedIds};
 pub use self::unused_ids::UnusedIds;
 use crate::accounts::Accounts;
 use crate::banks::Banks;
@@ -76,6 +77,8 @@ pub struct Ledger {
     pub(crate) id_use: IdUse,
     /// See [`Self::doubt_ids`]. Snapshots do not include it.
     doubted_ids: BTreeSet<TransferId>,
+    /// See [`Self::take_unkept_id`]. Snapshots do not include it.
+    has_unkept_id: bool,
     pub(crate) scans: Scans,
     chain_room: ChainRoom,
     /// What has changed since [`Self::swap_changes`] was last called.
@@ -105,6 +108,7 @@ impl Ledger {
             window: WindowState::default(),
             window_shares: WindowShares::default(),
             id_use: IdUse::default(),
+            has_unkept_id: false,
             doubted_ids: BTreeSet::new(),
             scans: Scans::default(),
             chain_room: ChainRoom::default(),

@@ -14,13 +14,26 @@ use crate::prepared::Naming;
 use crate::{Caller, Ledger, PreparedTransfer, SpentNames, TransferName};
 
 impl PreparedTransfer {
-    /// Its names, apart from a date that a horizon at `too_old` refuses.
+    /// The name that it spends if it is a duplicate, unless that is a date which a horizon at `too_old` refuses.
     #[inline]
-    pub fn names(&self, too_old: Timestamp) -> impl Iterator<Item = TransferName> + use<> {
+    pub fn name(&self, too_old: Timestamp) -> Option<TransferName> {
+        let own_date = self.created_at().filter(|_| self.naming == Naming::ByDate);
+        match self.id.date().or(own_date) {
+            // Until the horizon has moved it refuses nothing, not even an ID with the date 0.
+            Some(date) if date <= too_old && too_old > Timestamp(0) => None,
+            Some(date) => Some(TransferName::Date(date)),
+            None => Some(TransferName::Undated),
+        }
+    }
+
+    /// The names that refuse it once they have been spent. A retry may add or drop `named_by_date`, so that
+    /// matters only if the date refuses it anyway.
+    #[inline]
+    pub fn refusing_names(&self, too_old: Timestamp) -> impl Iterator<Item = TransferName> + use<> {
         let in_id = self.id.date();
         let date = in_id.or(self.created_at()).filter(|&it| it > too_old);
-        let is_undated = in_id.is_none() && self.naming != Naming::ByDate;
-        let undated = is_undated.then_some(TransferName::Undated);
+        let is_too_old = self.naming == Naming::ByDate && date.is_none();
+        let undated = (in_id.is_none() && !is_too_old).then_some(TransferName::Undated);
         undated.into_iter().chain(date.map(TransferName::Date))
     }
 }
@@ -52,6 +65,15 @@ impl Ledger {
             self.count_ids(sender, time, ids);
         }
         has_room
+    }
+
+    /// Records that a duplicate has taken a random ID for the window, so that later repeats search the archive for it.
+    pub fn note_forgettable_duplicate(&mut self, sender: Caller, time: Timestamp) {
+        let ids = NewIds {
+            has_dated_random: true,
+            ..NewIds::default()
+        };
+        self.count_ids(sender, time, ids);
     }
 
     /// Whether the ID window may forget IDs of `sender` that a level below 6 logged, although it did not ask for that.

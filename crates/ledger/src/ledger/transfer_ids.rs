@@ -31,7 +31,29 @@ pub struct UndatedIds {
     pub will_be_unverifiable: bool,
 }
 
+/// Whose IDs decide whether a transfer is a repeat. From level 6, only those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdOwner {
+    /// A bank's, for what it sends and what the operator sends from its accounts. Or the operator's own,
+    /// for a post, a void, or anything without TLS.
+    Sender(Caller),
+    /// Those of the account that the operator debits, since it is not open and so has no bank.
+    Account(AccountId),
+}
+
 impl Ledger {
+    /// The owner of the ID of a transfer that is about to run, from level 5.
+    #[inline]
+    pub fn id_owner(&self, sender: Caller, shared_with: Option<AccountId>) -> IdOwner {
+        let Some(debit) = shared_with else {
+            return IdOwner::Sender(sender);
+        };
+        match self.bank_of(debit) {
+            Some(bank) => IdOwner::Sender(Caller::Bank(bank)),
+            None => IdOwner::Account(debit),
+        }
+    }
+
     /// Refuses a transfer whose ID is a duplicate, or whose date says that it may be one. These
     /// checks come first because a sender takes any other refusal to mean that no money has ever
     /// moved under this ID, and that none will.
@@ -244,24 +266,27 @@ impl Ledger {
         if let Some(date) = transfer.created_at() {
             self.window.note_date(date, time);
         }
-        if outcome == Outcome::DuplicateId || outcome.leaves_id_unused() {
+        let is_duplicate = outcome == Outcome::DuplicateId;
+        if let IdOwner::Account(debit) = self.id_owner(context.caller, transfer.shared_with())
+            && self.level >= Level::EVIDENCE
+            && (self.level >= Level::V6 || !is_duplicate)
+            && !outcome.leaves_id_unused()
+        {
+            self.id_use.debited_early.insert(debit);
+        }
+        if is_duplicate || outcome.leaves_id_unused() {
             // The ID's owner may have come when this date was too far ahead to be noted.
             if let Some(date) = transfer.id.date().filter(|_| self.level >= Level::V6) {
                 self.window.note_date(date, time);
             }
             return false;
         }
-        if let Some(debit) = transfer.shared_with()
-            && self.level >= Level::EVIDENCE
-            && self.bank_of(debit).is_none()
-        {
-            self.id_use.debited_early.insert(debit);
-        }
         let mut dating = lasting;
         if dating == Dating::Undated && is_at_limit {
             // Only a transfer that is too old comes here. Its ID cannot be kept, so look-ups must
             // at least be told to search the archive for it.
             dating = Dating::CreatedAt;
+            self.has_unkept_id = true;
         }
         match dating {
             Dating::InId(date) => self.window.note_date(date, time),
@@ -285,8 +310,12 @@ impl Ledger {
         if dating != Dating::TooOld || self.level < Level::EVIDENCE {
             return dating;
         }
+        // From level 6 a version 7 ID is never named by another date.
+        let may_be_named = self.level < Level::V6 || transfer.id.date().is_none();
         match self.dating(transfer.id, None, || false, time) {
-            Dating::Undated if self.is_named_by_date(sender, transfer) => Dating::CreatedAt,
+            Dating::Undated if may_be_named && self.is_named_by_date(sender, transfer) => {
+                Dating::CreatedAt
+            }
             by_itself => by_itself,
         }
     }
@@ -299,6 +328,27 @@ impl Ledger {
         time: Timestamp,
     ) -> bool {
         self.dating_of(sender, transfer, time) == Dating::Undated
+    }
+
+    /// Whether, since this was last asked, a transfer has been too old and had no room to keep its ID.
+    #[inline]
+    pub fn take_unkept_id(&mut self) -> bool {
+        std::mem::take(&mut self.has_unkept_id)
+    }
+
+    /// Whether a transfer that comes to own its ID must keep it for good, even if it is too old.
+    pub fn must_keep_id(
+        &self,
+        sender: Caller,
+        transfer: &PreparedTransfer,
+        time: Timestamp,
+    ) -> bool {
+        self.lasting_dating(sender, transfer, time) == Dating::Undated
+    }
+
+    /// Whether the date in an ID will refuse it by the time that an entry at `time` has left the ID window.
+    pub fn is_refused_by_own_date(&self, id: TransferId, time: Timestamp) -> bool {
+        self.dating(id, None, || false, time) != Dating::Undated
     }
 
     /// Whether a transfer's dates say that its ID may have been used and forgotten.

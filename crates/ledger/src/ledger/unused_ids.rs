@@ -71,7 +71,9 @@ impl Ledger {
             let transfer = operation.as_transfer()?;
             let is_undated = dating(operation) == Some(Dating::Undated);
             let is_forgotten = is_undated && self.may_have_forgotten(sender, transfer);
-            let is_in_doubt = is_forgotten || self.may_be_operators(sender, transfer);
+            let is_in_doubt = is_forgotten
+                || self.may_be_early(sender, transfer, time)
+                || self.may_be_operators(sender, transfer);
             if is_in_doubt && transfer.naming != Naming::Checked {
                 return Some(Outcome::IdUnverifiable);
             }
@@ -107,7 +109,9 @@ impl Ledger {
         let is_near_limit = self.room_for_undated_ids(sender) < entries as u64;
         (is_near_limit || self.may_doubt_ids_of(sender))
             && transfers.any(|it| {
-                self.has_undated_id(sender, it, time) || self.may_be_operators(sender, it)
+                self.has_undated_id(sender, it, time)
+                    || self.may_be_early(sender, it, time)
+                    || self.may_be_operators(sender, it)
             })
     }
 
@@ -195,6 +199,16 @@ impl Ledger {
             && self.forgot_ids_usable_by(sent_for.map_or(sender, Caller::Bank))
     }
 
+    /// Whether a transfer's version 7 ID may have been [forgotten before its date](Self::has_unchecked_early_ids).
+    fn may_be_early(&self, sender: Caller, transfer: &PreparedTransfer, time: Timestamp) -> bool {
+        self.level >= Level::V6
+            && self.has_unchecked_early_ids()
+            && transfer.id.date().is_some()
+            && !transfer.closes_hold()
+            && !self.is_keeping_refusals()
+            && !self.is_before_window(sender, transfer, time)
+    }
+
     /// Whether a lower level has forgotten any random ID that `sender` or the operator used.
     #[inline]
     fn forgot_ids_usable_by(&self, sender: Caller) -> bool {
@@ -257,7 +271,7 @@ impl Ledger {
         self.id_use.marks = Some(IdMarks {
             epochs_at_raise: self.window.horizon.epochs,
             unshared_through: position,
-            growth: Default::default(),
+            ..IdMarks::default()
         });
     }
 

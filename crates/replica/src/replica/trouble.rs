@@ -10,7 +10,7 @@ use super::life_cycle::Stage;
 use super::stalemate;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
-use crate::request::{budget_notice, undated_ids_notice, unverifiable_notice};
+use crate::request::{EARLY_IDS_NOTICE, budget_notice, undated_ids_notice, unverifiable_notice};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -165,6 +165,9 @@ impl Replica {
             .and_then(|it| {
                 unverifiable_notice(&senders, !is_level_6 && it.stats().forgot_early_ids)
             });
+        let early_ids = state_machine
+            .filter(|it| is_level_6 && it.stats().has_unchecked_early_ids)
+            .map(|_| EARLY_IDS_NOTICE.to_owned());
         let deadline = self
             .replication
             .leadership()
@@ -183,6 +186,7 @@ impl Replica {
             undated,
             budget,
             unverifiable,
+            early_ids,
         ];
         notices.into_iter().flatten().collect()
     }

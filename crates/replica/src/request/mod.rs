@@ -56,7 +56,9 @@ pub(crate) use id_space::IdSpace;
 pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
-pub(crate) use undated_ids::{budget_notice, undated_ids_notice, unverifiable_notice};
+pub(crate) use undated_ids::{
+    EARLY_IDS_NOTICE, budget_notice, undated_ids_notice, unverifiable_notice,
+};
 pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;

@@ -12,6 +12,9 @@ const NAMED_SENDERS: usize = 5;
 /// The operator is told once the budget would run out within this time.
 const FORECAST_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// What to tell the operator of a ledger at level 6 whose IDs from below level 4 have not been checked.
+pub(crate) const EARLY_IDS_NOTICE: &str = "transfers with version 7 IDs are refused until the history from below level 4 has been checked; run `mendlog level raise 6`";
+
 const ADVICE: &str = "have payments sent with version 7 IDs, or named by their dates";
 
 /// What to tell the operator, once a sender has used half of a limit of its own. `applies` is false

@@ -29,6 +29,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         Rejection::Unavailable(_) => ErrorCode::Unavailable,
         Rejection::LevelNotOffered(_)
         | Rejection::NotAnchored
+        | Rejection::EarlyIdsUnchecked
         | Rejection::Fenced(_)
         | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
         Rejection::ForgedReturn => ErrorCode::InvalidArgument,
@@ -202,6 +203,7 @@ pub fn forgotten_ids(forgotten: mendlog_state::ForgottenIds) -> api::ForgottenId
         epochs: forgotten.epochs,
         kept_since: forgotten.kept_since.map(|time| time.0),
         may_need_id_checked: forgotten.may_need_checks,
+        has_unchecked_early_ids: forgotten.has_unchecked_early_ids,
         ..Default::default()
     }
 }

@@ -7,7 +7,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{Annex, Caller, Outcome, Request, Transfer};
 use mendlog_state::{Entry, FirstOutcomes, FirstUse, Receipt, Repeat};
 
-use super::model::Model;
+use super::model::{Model, Owner};
 use super::reads::{is_sent_for, looked_up};
 use super::{Guarantee, ensure};
 use crate::{Coverage, Mark};
@@ -56,6 +56,7 @@ pub(super) fn check_logged(model: &Model, log: &[Entry], first: Position, repeat
             model,
             before,
             caller: entry.sender().expect("a client sent it"),
+            has_author: entry.author.is_some(),
             transfer: transfer_of(entry).expect("only transfers are explained"),
             annex: entry.annex.get(),
             follows_link: !is_first,
@@ -104,6 +105,7 @@ pub(super) fn check_unsent(
             model,
             before: log,
             caller,
+            has_author: request.author().is_some(),
             transfer,
             annex,
             follows_link: std::mem::replace(&mut follows_link, transfer.linked),
@@ -131,6 +133,7 @@ struct Asked<'a> {
     model: &'a Model,
     before: &'a [Entry],
     caller: Caller,
+    has_author: bool,
     transfer: Transfer,
     annex: Annex<'a>,
     follows_link: bool,
@@ -197,11 +200,12 @@ impl Asked<'_> {
     /// any of its members.
     fn is_final_or_forgotten(&self) -> bool {
         let model = self.model;
+        let sender = (self.caller, self.has_author);
         model.level() < mendlog_base::Level::V6
             || self.transfer.linked
             || self.follows_link
-            || !model.is_taken(self.caller, self.transfer)
-            || model.refuses_for_ever(self.caller, self.transfer)
+            || !model.is_duplicate(sender, self.transfer)
+            || model.refuses_for_ever(sender, self.transfer)
     }
 
     /// The earlier entries with this ID that the caller is entitled to hear of.
@@ -218,23 +222,37 @@ impl Asked<'_> {
         })
     }
 
-    /// Those of [`Self::uses`] that the caller sent itself. A transfer that is named by its date is sought
-    /// only under that date.
+    /// Those of [`Self::uses`] that the caller sent itself, or that another sender did from the same account
+    /// and for the same owner. A transfer that is named by its date is sought only under that date.
     fn own_uses(&self) -> impl Iterator<Item = &Entry> {
         let has_date = |it: Transfer| it.created_at == self.transfer.created_at;
         self.uses().filter(move |it| {
-            it.sender() == Some(self.caller)
+            (it.sender() == Some(self.caller) || self.is_by_other_sender(it))
                 && (!self.transfer.named_by_date || transfer_of(it).is_some_and(has_date))
         })
+    }
+
+    fn is_by_other_sender(&self, entry: &Entry) -> bool {
+        let transfer = self.transfer;
+        let owner = self
+            .model
+            .owner_of((self.caller, self.has_author), transfer);
+        let has_owner = entry.sender().map(Owner::Sender) == Some(owner)
+            || self.model.took_for(owner, transfer.id, entry.position);
+        let is_leg = |it: Transfer| it.debit == transfer.debit && it.kind.closes().is_none();
+        has_owner && is_leg(transfer) && transfer_of(entry).is_some_and(is_leg)
     }
 
     /// Leaves out the uses of a random ID that may have been forgotten and used again. The ID then named
     /// a payment only together with its date.
     fn remembered_uses(&self) -> impl Iterator<Item = &Entry> {
+        let last_by = |sender| self.own_uses().filter(|it| it.sender() == sender).last();
+        let last_own = last_by(Some(self.caller)).map(|it| it.position);
         let last = self.own_uses().last().map(|it| it.position);
         self.own_uses().filter(move |it| {
             let date = transfer_of(it).and_then(|it| it.created_at);
-            Some(it.position) == last || date.is_some() && date == self.transfer.created_at
+            [last, last_own].contains(&Some(it.position))
+                || date.is_some() && date == self.transfer.created_at
         })
     }
 

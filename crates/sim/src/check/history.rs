@@ -778,7 +778,11 @@ impl Replay<'_> {
             ensure!(
                 agrees,
                 Guarantee::Ledger,
-                "the model gives {outcome:?} for {entry:?}"
+                "the model gives {outcome:?} for {entry:?}{}",
+                (entry
+                    .result
+                    .and_then(|it| it.0.as_transfer().map(|it| it.id)))
+                .map_or(String::new(), |id| finality::history_of(self.log, id))
             );
             if let Some((Operation::Transfer(sweep), _)) = entry.result
                 && let Some(most) = sweep.terms.up_to

@@ -4,6 +4,8 @@
 //! It uses the product's data types but none of its logic. For example, it rolls a failed chain
 //! back by restoring a copy of the whole state.
 
+mod shared_ids;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -16,6 +18,8 @@ use mendlog_ledger::{
 };
 use mendlog_state::{BankLimits, Entry, LimitValue, Returnable};
 
+use self::shared_ids::SharedIdsModel;
+pub(crate) use self::shared_ids::{Owner, Sender};
 use super::approvals::ApprovalsModel;
 use super::id_window::{WindowModel, date_in};
 use super::scheme::SchemeModel;
@@ -29,6 +33,7 @@ pub(crate) struct Model {
     pub(crate) window: WindowModel,
     pub(crate) old_ids: OldIdsModel,
     pub(crate) approvals: ApprovalsModel,
+    shared: SharedIdsModel,
     /// For each transfer ID except the nil ID, the sender and position of every entry that used the
     /// ID and came to own it, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
@@ -511,13 +516,25 @@ impl Model {
         let transfers = operations.iter().filter_map(Operation::as_transfer);
         let unshared: BTreeSet<TransferId> = transfers
             .map(|it| it.id)
-            .filter(|&id| verifies_ids && caller != Caller::Operator && self.is_unshared(id))
+            .filter(|&id| {
+                verifies_ids && caller != Caller::Operator && self.is_unshared(caller, id)
+            })
             .collect();
         let may_be_operators = |it: Transfer| {
             it.kind.closes().is_none() && !it.id_checked && unshared.contains(&it.id)
         };
         // The operations, with the amount that each sweep came to.
         let mut sized = operations.to_vec();
+        // A bank's hold owns its ID in every request that begins while it is open.
+        let transfers = operations.iter().filter_map(Operation::as_transfer);
+        let held_by_owner = BTreeMap::from_iter(transfers.filter_map(|&it| {
+            let owner = self.owner_of(sender, it);
+            let Owner::Sender(bank) = owner else {
+                return None;
+            };
+            let hold = (bank != caller).then(|| self.open_hold(bank, it.id))?;
+            Some(((owner, it.id), hold?))
+        }));
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let start = outcomes.len();
@@ -525,14 +542,16 @@ impl Model {
             let mut failed = false;
             let mut chain_total = 0;
             let links = Vec::from_iter(chain.iter().filter_map(Operation::as_transfer).copied());
-            let is_undated = |it: Transfer| {
-                let by_date = self.names_by_date(sender, it);
-                it.id != TransferId::NIL
+            let is_undated = |it| self.is_undated(sender, it, time);
+            let may_be_early = |it: Transfer| {
+                self.old_ids.has_unchecked_early_ids()
+                    && date_in(it.id).is_some()
+                    && it.kind.closes().is_none()
                     && !self.window.is_before(it)
-                    && self.window.refusing_date(it, time, by_date).is_none()
             };
             let is_unverifiable = |&it: &Transfer| {
                 may_be_operators(it)
+                    || !it.id_checked && may_be_early(it)
                     || !it.id_checked && is_undated(it) && self.may_have_forgotten(sender, it)
             };
             let chain_refusal = if verifies_ids && links.iter().any(is_unverifiable) {
@@ -544,17 +563,25 @@ impl Model {
             };
             for operation in chain {
                 let id_refusal = operation.as_transfer().and_then(|&transfer| {
-                    if held.contains(&transfer.id) {
-                        return Some(Outcome::DuplicateId);
-                    }
-                    let position = first + outcomes.len() as u64;
-                    if let Some(refusal) = chain_refusal
-                        && !self.is_taken(caller, transfer)
+                    let at = (first + outcomes.len() as u64, time);
+                    let hold = held_by_owner.get(&(self.owner_of(sender, transfer), transfer.id));
+                    let shared_use = hold.copied().or(self.shared_use(sender, transfer));
+                    let is_taken = self.is_taken(caller, transfer);
+                    let refusal = if held.contains(&transfer.id) {
+                        Some(Outcome::DuplicateId)
+                    } else if shared_use.is_some() && !is_taken {
+                        self.lose(sender, transfer, at);
+                        Some(Outcome::DuplicateId)
+                    } else if chain_refusal.is_some()
+                        && !is_taken
                         && (!self.window.is_before(transfer) || may_be_operators(transfer))
                     {
-                        return Some(refusal);
-                    }
-                    self.claim(sender, transfer, (position, time), refuses_undated)
+                        chain_refusal
+                    } else {
+                        self.claim(sender, transfer, at, refuses_undated)
+                    };
+                    self.share(sender, transfer, at, (shared_use, refusal));
+                    refusal
                 });
                 if let Some(refusal) = withheld[outcomes.len()] {
                     outcomes.push(id_refusal.unwrap_or(refusal));
@@ -597,12 +624,16 @@ impl Model {
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
             }
         }
+        self.old_ids.has_checked_early |= operations[0].raises_level() >= Some(Level::V6)
+            && entry
+                .request
+                .is_some_and(|it| it.client.0.to_be_bytes().starts_with(b"early-id"));
         for (nth, operation) in operations.iter().enumerate() {
             if let (&Operation::Transfer(transfer), Outcome::DuplicateId) =
                 (operation, outcomes[nth])
                 && self.level() >= Level::V6
             {
-                self.spend(caller, transfer, (first + nth as u64, time));
+                self.spend(sender, transfer, (first + nth as u64, time));
             }
         }
         if self.level() >= Level::V6
@@ -675,7 +706,10 @@ impl Model {
         }
         if self.is_taken(caller, transfer) {
             // One that loses to the operator is still its own sender's first use of the ID.
-            if self.owners_in_use(transfer.id).all(|it| it.0 != caller)
+            if self
+                .uses_among(Owner::Sender(caller), transfer.id)
+                .next()
+                .is_none()
                 && !self.is_spent(caller, transfer)
             {
                 self.owners
@@ -720,91 +754,101 @@ impl Model {
         is_too_old.then_some(Outcome::TooOld)
     }
 
-    /// Whether an earlier entry makes a transfer a duplicate.
-    pub(crate) fn is_taken(&self, caller: Caller, transfer: Transfer) -> bool {
-        let raise = self.window.carried.end;
-        let mut owners = self.owners_in_use(transfer.id);
+    /// Whether an earlier use among its sender's own IDs makes a transfer a duplicate.
+    fn is_taken(&self, caller: Caller, transfer: Transfer) -> bool {
+        let uses = |sender| self.uses_among(Owner::Sender(sender), transfer.id);
         self.is_spent(caller, transfer)
-            || owners.any(|(sender, at)| {
-                sender == caller
-                    || self.level() < Level::V6
-                        && sender == Caller::Operator
-                        && at < raise
-                        && transfer.kind.closes().is_none()
-            })
+            || uses(caller).next().is_some()
+            || self.level() < Level::V6
+                && transfer.kind.closes().is_none()
+                && uses(Caller::Operator).any(|at| at < self.window.carried.end)
     }
 
-    /// What names a transfer beside its ID: its date while that is in the window, and no date
-    /// unless it is named by one.
-    fn names_of(&self, transfer: Transfer) -> Vec<Option<Timestamp>> {
-        let date = date_in(transfer.id).or(transfer.created_at);
-        let date = date.filter(|&it| it > self.window.horizon.time).map(Some);
-        let undated = (!transfer.named_by_date && date_in(transfer.id).is_none()).then_some(None);
-        Vec::from_iter(undated.into_iter().chain(date))
+    /// Whether a transfer would be a duplicate now, unless that is for an open hold.
+    pub(crate) fn is_duplicate(&self, sender: Sender, transfer: Transfer) -> bool {
+        self.is_taken(sender.0, transfer) || self.shared_use(sender, transfer).is_some()
     }
 
-    /// Whether a duplicate has spent any name of a transfer.
-    fn is_spent(&self, caller: Caller, transfer: Transfer) -> bool {
-        let mut names = self.names_of(transfer).into_iter();
-        names.any(|it| self.spent.contains(&(caller, transfer.id, it)))
+    /// Whether no date will refuse a repeat of a transfer that is logged at `time`.
+    fn is_undated(&self, sender: Sender, transfer: Transfer, time: Timestamp) -> bool {
+        let by_date = self.names_by_date(sender, transfer);
+        transfer.id != TransferId::NIL
+            && !self.window.is_before(transfer)
+            && self.window.refusing_date(transfer, time, by_date).is_none()
     }
 
-    /// Has a duplicate spend its names, once its request has run.
+    /// Whether a duplicate has spent a transfer's date among the IDs of `owner`, or its random ID by itself.
+    fn is_spent(&self, owner: Caller, transfer: Transfer) -> bool {
+        let id = transfer.id;
+        let date = date_in(id).or(transfer.created_at);
+        let is_spent = |name| self.spent.contains(&(owner, id, name));
+        let is_recent = date > Some(self.window.horizon.time);
+        is_spent(None) && (is_recent || !transfer.named_by_date) || is_recent && is_spent(date)
+    }
+
+    /// Has a duplicate spend its name among its owner's IDs, once its request has run.
     fn spend(
         &mut self,
-        caller: Caller,
+        sender: Sender,
         transfer: Transfer,
         (position, time): (Position, Timestamp),
     ) {
-        let id = transfer.id;
-        let owner = self
-            .owners_in_use(id)
-            .find(|it| it.0 == caller && it.1 <= position);
-        let is_settled = match owner {
-            Some((_, at)) => self.keeps(id, at),
-            None => self.is_spent(caller, transfer),
+        let (caller, id) = (sender.0, transfer.id);
+        let owner @ Owner::Sender(among) = self.owner_of(sender, transfer) else {
+            return;
         };
-        if is_settled {
+        let first_use = self.uses_among(owner, id).find(|&it| it <= position);
+        let is_settled = match first_use {
+            Some(at) => self.lasts(owner, id, at),
+            None => self.is_spent(among, transfer),
+        };
+        let name = date_in(id).or(transfer.created_at.filter(|_| transfer.named_by_date));
+        let horizon = self.window.horizon;
+        let is_too_old = horizon.epochs > 0 && name.is_some_and(|it| it <= horizon.time);
+        if is_settled || is_too_old || self.spent.contains(&(among, id, name)) {
             return;
         }
-        let mut names = self.names_of(transfer);
-        let latest = self.window.latest_date(time);
-        let is_lasting = |name: Option<Timestamp>| name.is_none_or(|it| it > latest);
-        if names.iter().all(|&it| is_lasting(it)) {
-            names.truncate(1);
+        let refusing_date = name.filter(|&it| it <= self.window.latest_date(time));
+        match refusing_date {
+            Some(date) => self.window.rely_on(position, date),
+            None if !self.is_closed() && self.would_pass_limit(caller, 1, 0) => return,
+            None if first_use.is_none() && among == caller => {
+                _ = self.kept.insert(position, caller)
+            }
+            None => _ = self.spent_for_good.insert(position, caller),
         }
-        for name in names {
-            let has_no_room = !self.is_closed() && self.would_pass_limit(caller, 1, 0);
-            if is_lasting(name) && has_no_room || self.spent.contains(&(caller, id, name)) {
-                continue;
-            }
-            let for_good = is_lasting(name).then_some((position, caller));
-            if let Some(date) = name.filter(|_| for_good.is_none()) {
-                self.window.rely_on(position, date);
-            }
-            if owner.is_none() {
-                // The duplicate of an open hold from before the window takes the ID itself.
-                self.owners.entry(id).or_default().push((caller, position));
-                self.kept.extend(for_good);
-                return;
-            }
-            self.spent.insert((caller, id, name));
-            self.spent_for_good.extend(for_good);
+        // With no first use among its owner's IDs, the duplicate takes the ID itself.
+        match first_use {
+            Some(_) => _ = self.spent.insert((among, id, name)),
+            None if among == caller => self.owners.entry(id).or_default().push((caller, position)),
+            None => self.take_for(owner, id, position, refusing_date),
         }
     }
 
     /// Whether a transfer would be a duplicate or too old, however far the ID window moved from here.
-    pub(crate) fn refuses_for_ever(&self, caller: Caller, transfer: Transfer) -> bool {
+    /// Only its owner's IDs count, so the answer is the same for a bank and for the operator in its place.
+    pub(crate) fn refuses_for_ever(&self, sender: Sender, transfer: Transfer) -> bool {
         let id = transfer.id;
         let date = date_in(id).into_iter().chain(transfer.created_at).min();
-        let mut own = self.owners_in_use(id).filter(|&(sender, at)| {
-            sender == caller || sender == Caller::Operator && at < self.window.carried.end
-        });
+        let refuses = |owner, at| {
+            self.lasts(owner, id, at) || date.is_some_and(|it| self.window.will_refuse(at, it))
+        };
+        let owner = self.owner_of(sender, transfer);
+        let mut owners = self
+            .former_owner(sender, transfer)
+            .into_iter()
+            .chain([owner]);
+        let operator = Owner::Sender(Caller::Operator);
+        let mut carried = self.uses_among(operator, id);
         self.window.is_before(transfer)
-            || self.is_spent(caller, transfer)
-            || own.any(|(_, at)| {
-                self.keeps(id, at) || date.is_some_and(|it| self.window.will_refuse(at, it))
-            })
+            || matches!(owner, Owner::Sender(it) if self.is_spent(it, transfer))
+            || owners.any(|owner| self.uses_among(owner, id).any(|at| refuses(owner, at)))
+            || carried.any(|at| at < self.window.carried.end && refuses(operator, at))
+    }
+
+    /// Whether the ledger was at level 6 when it logged the entry at `position`.
+    pub(crate) fn was_at_level_6(&self, position: Position) -> bool {
+        self.level() >= Level::V6 && self.old_ids.raised_at < Some(position)
     }
 
     /// Whether a level below 6 gave the answer at `position`, and lets the window forget that ID's owner
@@ -813,21 +857,6 @@ impl Model {
         let mut owners = self.owners(id).iter();
         self.old_ids.raised_at.is_none_or(|it| position < it)
             && owners.any(|it| it.1 <= position && self.forgettable.contains(&it.1))
-    }
-
-    /// Whether the operator owns `id` by an entry that took no bank's key. The workload never sends
-    /// an ID again that the operator has used with an author.
-    fn is_unshared(&self, id: TransferId) -> bool {
-        let is_keyed = |at: Position| !self.window.carried_holds.contains(&at);
-        let follows_bank = |at| {
-            self.owners_in_use(id)
-                .any(|it| it.0 != Caller::Operator && it.1 < at && is_keyed(it.1))
-        };
-        self.owners_in_use(id).any(|(sender, at)| {
-            sender == Caller::Operator
-                && at <= self.old_ids.unshared_through
-                && (at < self.window.carried.end || !follows_bank(at))
-        })
     }
 
     /// Whether a lower level may have forgotten a use of a transfer's ID, if that is undated.
@@ -880,16 +909,11 @@ impl Model {
             || total > limit(Limit::TotalUndatedIds) && own > limit(Limit::ReservedUndatedIds)
     }
 
-    fn owners_in_use(&self, id: TransferId) -> impl Iterator<Item = (Caller, Position)> {
-        let owners = self.owners(id).iter().copied();
-        owners.filter(move |&(_, at)| at > self.window.horizon.position || self.keeps(id, at))
-    }
-
     /// Whether a transfer is named by its date. At level 5 the operator had to choose that for
     /// everyone who could repeat it.
     fn names_by_date(&self, (caller, has_author): (Caller, bool), transfer: Transfer) -> bool {
         if self.level() >= Level::V6 {
-            return transfer.named_by_date;
+            return transfer.named_by_date && date_in(transfer.id).is_none();
         }
         let has_choice = |bank| self.money.setting(bank, Limit::IdWithDate) == Some(1);
         let debited = self.account(transfer.debit).map(|it| it.account.bank);

@@ -11,7 +11,7 @@ use mendlog_ledger::{
 };
 use mendlog_state::{Entry, Found, HoldStatus, NoProof, Query, ReceiptOf};
 
-use super::model::{Model, deadline_of, moves_money};
+use super::model::{Model, Owner, deadline_of, moves_money};
 
 /// Whether `found` is a correct answer to `query`. `log` must end at the answer's position.
 pub(crate) fn is_right(
@@ -30,23 +30,37 @@ pub(crate) fn is_right(
         }
         (_, Found::Transfers(_, horizon)) if *horizon != model.window.horizon => false,
         (Query::Transfers(ids), Found::Transfers(entries, _)) => {
-            look_up(model, log, caller, (None, None), false, ids) == *entries
+            is_look_up(model, log, caller, (None, None), false, ids, entries)
         }
-        (Query::TransfersFrom(sender, ids), Found::Transfers(entries, _)) => {
-            look_up(model, log, caller, (Some(*sender), None), false, ids) == *entries
-        }
+        (Query::TransfersFrom(sender, ids), Found::Transfers(entries, _)) => is_look_up(
+            model,
+            log,
+            caller,
+            (Some(*sender), None),
+            false,
+            ids,
+            entries,
+        ),
         (
             Query::TransfersOrKept { sender, ids },
             Found::TransfersOrKept(entries, horizon, forgotten),
         ) => {
             *horizon == model.window.horizon
-                && look_up(model, log, caller, (*sender, None), true, ids) == *entries
+                && is_look_up(model, log, caller, (*sender, None), true, ids, entries)
                 && ids
                     .iter()
                     .all(|&id| covers_forgotten_uses(model, log, *sender, id, forgotten))
         }
         (Query::TransfersDuring { sender, ids, times }, Found::Transfers(entries, _)) => {
-            look_up(model, log, caller, (*sender, Some(times)), false, ids) == *entries
+            is_look_up(
+                model,
+                log,
+                caller,
+                (*sender, Some(times)),
+                false,
+                ids,
+                entries,
+            )
         }
         (
             &Query::Statement {
@@ -167,6 +181,20 @@ pub(crate) fn is_right(
                 .take(limit);
             model.returnable(caller, payment, now) == *found && page.eq(returns.iter().cloned())
         }
+        (
+            &Query::Receipt {
+                of: ReceiptOf::Transfer(_, id),
+                ..
+            },
+            _,
+        ) if model.is_shared(id) => match found {
+            Found::Receipt(found) => {
+                let of = ReceiptOf::Position(found.0.position);
+                id_of(&found.0) == Some(id)
+                    && entry_for_receipt(model, log, caller, of).as_ref() == Some(&found.0)
+            }
+            _ => matches!(found, Found::NoProof(_)),
+        },
         (&Query::Receipt { of, .. }, _) => {
             let due = entry_for_receipt(model, log, caller, of);
             match found {
@@ -364,7 +392,62 @@ pub(super) fn looked_up(model: &Model, caller: Caller, entry: &Entry) -> Entry {
     shown
 }
 
-/// The expected answer to `GetTransfers`.
+fn id_of(entry: &Entry) -> Option<TransferId> {
+    Some(entry.result?.0.as_transfer()?.id)
+}
+
+/// Whether `found` is a right answer to `GetTransfers`. For an ID that the operator has sent for a bank, it must have
+/// nothing that the caller may not see, and must have the entry that has decided the ID for the owner in question.
+fn is_look_up(
+    model: &Model,
+    log: &[Entry],
+    caller: Caller,
+    (sender, times): (Option<Caller>, Option<&RangeInclusive<Timestamp>>),
+    include_kept: bool,
+    ids: &[TransferId],
+    found: &[Entry],
+) -> bool {
+    let (shared_ids, other_ids): (Vec<_>, Vec<_>) =
+        ids.iter().partition(|&&it| model.is_shared(it));
+    let is_shared = |it: &Entry| id_of(it).is_some_and(|id| shared_ids.contains(&id));
+    let (shared, others): (Vec<_>, Vec<_>) = found.iter().cloned().partition(is_shared);
+    let at = |position: Position| &log[position.0 as usize - 1];
+    let is_shown_rightly = |shown: &Entry| {
+        let entry = at(shown.position);
+        let may_see = caller == Caller::Operator
+            || entry.sender() == Some(caller)
+            || names(entry, |id| model.may_see(caller, id));
+        may_see && *shown == looked_up(model, caller, entry)
+    };
+    let owner = sender.unwrap_or(caller);
+    let has_first_use = |&id: &TransferId| {
+        let mut uses = model.uses_among(Owner::Sender(owner), id);
+        uses.all(|position| {
+            let is_searched = match times {
+                Some(times) => sender.is_some() && times.contains(&at(position).time),
+                None => include_kept || position > model.window.horizon.position,
+            };
+            let is_duplicate = at(position)
+                .result
+                .is_some_and(|it| it.1 == Outcome::DuplicateId);
+            !is_searched || is_duplicate || shared.iter().any(|it| it.position == position)
+        })
+    };
+    let is_entitled = caller == Caller::Operator || caller == owner;
+    others
+        == look_up(
+            model,
+            log,
+            caller,
+            (sender, times),
+            include_kept,
+            &other_ids,
+        )
+        && shared.iter().all(is_shown_rightly)
+        && (!is_entitled || shared_ids.iter().all(has_first_use))
+}
+
+/// The expected answer to `GetTransfers`, for IDs that the operator has not sent for a bank.
 fn look_up(
     model: &Model,
     log: &[Entry],

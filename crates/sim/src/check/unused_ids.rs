@@ -11,6 +11,8 @@ pub(crate) struct OldIdsModel {
     forgettable: BTreeMap<Caller, Timestamp>,
     /// Whether entries from below level 4 left the ID window before the raise to level 5.
     forgot_early: bool,
+    /// Whether a raise has said that their IDs were checked.
+    pub has_checked_early: bool,
     /// The raise to level 6, or the operator's last transfer without an author after it.
     pub unshared_through: Position,
     /// The raise to level 6, if the ledger was founded below it.
@@ -44,6 +46,11 @@ impl OldIdsModel {
                     .retain(|_, time| horizon.epochs > 0 && *time <= horizon.time);
             }
         }
+    }
+
+    /// Whether any version 7 ID may have been forgotten before its date.
+    pub fn has_unchecked_early_ids(&self) -> bool {
+        self.forgot_early && !self.has_checked_early
     }
 
     /// Whether a lower level may have forgotten a random ID that any of `senders` used.

@@ -1,11 +1,12 @@
 //! Traffic that tests the ID window: transfers that have dates or are named by them, version 7 IDs, payments that are sent again
 //! much later in new requests and with other dates, low limits on undated IDs, request numbers that
-//! are skipped and then used late, and new clients that send only a few requests.
+//! are skipped and then used late, and new clients that send only a few requests. The operator may have TLS, and
+//! then it and the banks also send each other's transfers again.
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
-    BankId, Caller, ClientId, Control, IdWindow, Limit, Operation, Request, RequestId, SetLimit,
-    Transfer, TransferId,
+    Author, BankId, Caller, CertificateSerial, ClientId, Control, IdWindow, Limit, Name, Operation,
+    Request, RequestId, SetLimit, Step, Transfer, TransferId,
 };
 use mendlog_state::{FirstOutcomes, Query, Stage};
 
@@ -22,6 +23,8 @@ pub(crate) struct LateTraffic {
     /// The true wall-clock time, which the caller keeps up to date.
     pub now: Timestamp,
     sent: Vec<Request>,
+    /// The share of the operator's requests that come over TLS.
+    share_with_tls: f64,
 }
 
 impl LateTraffic {
@@ -41,8 +44,9 @@ impl LateTraffic {
         })
     }
 
-    pub fn new(rng: Rng, start: Timestamp) -> Self {
+    pub fn new(mut rng: Rng, start: Timestamp) -> Self {
         Self {
+            share_with_tls: rng.of(&[0.0, 0.5, 1.0, 1.0]),
             rng,
             start,
             now: start,
@@ -57,9 +61,14 @@ impl LateTraffic {
         let mut id = drawn.id();
         let mut operations: Vec<Operation> = drawn.operations().map(|it| self.date(it)).collect();
         match self.rng.below(12) {
-            0 | 1 => {
-                let own = self.sent.iter().filter(|it| it.id().caller == id.caller);
-                if let Some(old) = self.rng.pick(own) {
+            draw @ (0 | 1 | 5 | 6) if draw < 5 || self.share_with_tls > 0.0 => {
+                // The operator repeats a bank's request, and a bank the operator's.
+                let is_source = |sender| match draw < 5 {
+                    true => sender == id.caller,
+                    false => (sender == Caller::Operator) != (id.caller == Caller::Operator),
+                };
+                let sources = self.sent.iter().filter(|it| is_source(it.id().caller));
+                if let Some(old) = self.rng.pick(sources) {
                     operations = old.operations().collect();
                 }
                 if self.rng.one_in(2) {
@@ -112,7 +121,15 @@ impl LateTraffic {
                 transfer.id_checked = are_checked && !transfer.named_by_date;
             }
         }
-        let request = Request::new(id, &operations).expect("it is well-formed");
+        let mut request = Request::new(id, &operations).expect("it is well-formed");
+        if id.caller == Caller::Operator && self.rng.chance(self.share_with_tls) {
+            let author = Author {
+                certificate: CertificateSerial([9; 20]),
+                name: Name::new(b"dave"),
+                step: Step::Alone,
+            };
+            request = request.with_author(author).expect("it is well-formed");
+        }
         self.sent.push(request.clone());
         request
     }

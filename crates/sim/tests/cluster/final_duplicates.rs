@@ -115,6 +115,7 @@ fn a_duplicate_under_a_later_date_or_none_is_never_paid_whoever_sends_it_again()
             assert_eq!(outcomes[1..], [DuplicateId; 2]);
         }
         assert_eq!(cluster.balance(2), 0);
+        cluster.assert_guarantees_hold();
     }
 }
 
@@ -134,12 +135,10 @@ fn a_retry_with_a_later_date_is_still_told_of_its_payment_once_that_has_left_the
             }
             wait_until_left(&mut cluster, position);
         }
-        // Nobody has spent this name.
-        let new = named_now(&cluster, payment);
-        assert_eq!(send(&mut cluster, sender, &[new]), [Accepted]);
-        if sender == Sender::Bank {
-            cluster.assert_guarantees_hold();
-        }
+        // Bug S203: the undated retry has spent the ID itself, so it cannot add a name.
+        let renamed = named_now(&cluster, payment);
+        assert_eq!(first_use(&mut cluster, sender, renamed), paid);
+        cluster.assert_guarantees_hold();
     }
 }
 
@@ -235,6 +234,21 @@ fn a_duplicate_that_cannot_be_refused_for_ever_is_told_only_of_a_payment() {
     cluster.assert_guarantees_hold();
 }
 
+/// Bug S250.
+#[test]
+fn a_transfer_that_is_too_old_and_cannot_keep_its_id_is_provisional() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let old = [(); 2].map(|()| unnamed(with_new_id(&mut cluster, transfer(1, 2, 5))));
+    forget(&mut cluster);
+
+    let told = first_use(&mut cluster, Sender::Bank, old[0]);
+    assert_eq!(told, FirstUse::NeverRan(None));
+    set_default(&mut cluster, Limit::UndatedIds, 0);
+    let told = first_use(&mut cluster, Sender::Bank, old[1]);
+    assert_eq!(told, FirstUse::Provisional);
+    cluster.assert_guarantees_hold();
+}
+
 #[test]
 fn the_repeat_of_an_id_that_is_kept_for_good_takes_no_more_room() {
     let mut cluster = Cluster::led_by(A, with_window());
@@ -260,7 +274,7 @@ fn a_duplicate_with_a_date_that_is_far_ahead_is_refused_for_good() {
     forget(&mut cluster);
     let named = with_new_id(&mut cluster, transfer(1, 99, 5));
     let ahead = named.created_at.unwrap() + seconds(7200);
-    // This ID's own date is far ahead, and its owner is not kept, since it is named by an old date.
+    // This ID's own date is far ahead, and the date that it claims to be named by is too old.
     let version_7 = Transfer {
         id: TransferId(u128::from(ahead.0 / 1_000_000) << 80 | 7 << 76 | 2 << 62),
         created_at: too_old,
@@ -296,8 +310,13 @@ fn a_leg_that_the_operators_own_use_of_its_id_refuses_is_not_paid_by_the_bank() 
         named,
         bare,
         crate::repeats::dated(&mut cluster, transfer(9, 1, 5)),
+        // This version 7 ID has the date 0.
+        Transfer {
+            id: TransferId(7 << 76 | 2 << 62),
+            ..bare
+        },
     ];
-    assert_eq!(send(&mut cluster, Sender::Operator, &firsts), [Accepted; 3]);
+    assert_eq!(send(&mut cluster, Sender::Operator, &firsts), [Accepted; 4]);
     let legs = firsts.map(|it| Transfer {
         debit: account(1).id,
         credit: account(2).id,
@@ -312,13 +331,14 @@ fn a_leg_that_the_operators_own_use_of_its_id_refuses_is_not_paid_by_the_bank() 
     }
     forget(&mut cluster);
     let late = send(&mut cluster, Sender::Bank, &legs);
-    assert_eq!(late, [TooOld, DuplicateId, TooOld]);
+    assert_eq!(late, [TooOld, DuplicateId, TooOld, TooOld]);
     assert_eq!(cluster.balance(2), 0);
+    cluster.assert_guarantees_hold();
 }
 
+/// Bug S222.
 #[test]
-#[should_panic(expected = "the bank's copy was paid after a final answer")]
-fn known_bug_s222_the_operators_duplicate_from_an_unopened_account_is_not_paid_by_its_bank() {
+fn the_operators_duplicate_from_an_unopened_account_is_not_paid_by_its_bank() {
     let mut cluster = Cluster::led_by(A, with_window());
     let other = Account {
         bank: BankId(2),
@@ -334,17 +354,18 @@ fn known_bug_s222_the_operators_duplicate_from_an_unopened_account_is_not_paid_b
     };
     let told = first_use(&mut cluster, Sender::Operator, leg);
 
+    assert!(matches!(told, FirstUse::Conflict(_)), "{told:?}");
+
     cluster.commit_all([Operation::Account(account(42))]);
-    let copy = send(&mut cluster, Sender::Bank, &[leg]);
-    assert!(
-        told == FirstUse::Provisional || copy != [Accepted],
-        "the bank's copy was paid after a final answer: {told:?}"
-    );
+    for sender in [Sender::Bank, Sender::Operator] {
+        assert_eq!(send(&mut cluster, sender, &[leg]), [DuplicateId]);
+    }
+    cluster.assert_guarantees_hold();
 }
 
+/// Bug S220.
 #[test]
-#[should_panic(expected = "the operator is told that a payment never ran")]
-fn known_bug_s220_the_operators_repeat_finds_the_banks_payment_behind_a_second_use() {
+fn the_operators_repeat_finds_the_banks_payment_behind_a_second_use() {
     let mut cluster = Cluster::led_by(A, with_window());
     let payment = with_new_id(&mut cluster, transfer(1, 2, 5));
     assert_eq!(send(&mut cluster, Sender::Bank, &[payment]), [Accepted]);
@@ -357,10 +378,7 @@ fn known_bug_s220_the_operators_repeat_finds_the_banks_payment_behind_a_second_u
     assert_eq!(send(&mut cluster, Sender::Operator, &[slip]), [TooOld]);
 
     let told = first_use(&mut cluster, Sender::Operator, payment);
-    assert!(
-        !matches!(told, FirstUse::NeverRan(_)),
-        "the operator is told that a payment never ran"
-    );
     assert_eq!(told, paid);
     assert_eq!(first_use(&mut cluster, Sender::Bank, payment), paid);
+    cluster.assert_guarantees_hold();
 }

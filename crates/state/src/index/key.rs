@@ -88,9 +88,24 @@ impl Key {
         Self::beside_banks(bank, id, b"repeat")
     }
 
-    /// Returns the key of an ID with which the operator debited `account` before it was open.
+    /// Returns the key of an ID with which the operator debited `account` before it was open, at level 5.
     pub fn early_debit(account: AccountId, id: TransferId) -> Self {
         Self::beside_banks(BankId(0), id, &account.0.to_be_bytes())
+    }
+
+    /// Returns the same from level 6. It is another key, because it must outlast a level 5 key that is not kept.
+    pub fn on_account(account: AccountId, id: TransferId) -> Self {
+        let mut suffix = [0; 9];
+        suffix[..8].copy_from_slice(&account.0.to_be_bytes());
+        Self::beside_banks(BankId(0), id, &suffix)
+    }
+
+    /// Returns both keys that an ID can have on an account.
+    pub fn of_account(account: AccountId, id: TransferId) -> [Self; 2] {
+        [
+            Self::early_debit(account, id),
+            Self::on_account(account, id),
+        ]
     }
 
     /// Returns the key of a name that a duplicate has spent among the IDs of `sender`.

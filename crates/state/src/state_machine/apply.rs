@@ -363,7 +363,7 @@ impl Writer {
             }
             let has_duplicates = taken.contains(&true);
             let spend_names = |ledger: &mut Ledger, results: &mut Results| {
-                if has_duplicates {
+                if ledger.take_unkept_id() || has_duplicates {
                     (search_result.names).spend(ledger, catalog, decoded, group, results);
                 }
             };
@@ -432,6 +432,9 @@ impl Writer {
                 if let Some(&Control::RaiseLevel(raised)) = first_control {
                     *level = raised.max(*level);
                     ledger.set_level(*level);
+                    if let Some(id) = group.request {
+                        ledger.note_raise_by(id.client, raised);
+                    }
                 }
             }
             if group.request.is_some() {

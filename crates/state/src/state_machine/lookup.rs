@@ -48,6 +48,7 @@ impl StateMachine {
                         times,
                         ledger.keeps_ids_since(),
                         ledger.may_need_checked_ids(caller),
+                        ledger.has_unchecked_early_ids(),
                     )
                 });
                 (ledger.window().horizon, holds, forgotten)
@@ -123,7 +124,7 @@ impl StateMachine {
         visible.sort_by_key(|entry| entry.position);
         visible.dedup_by_key(|entry| entry.position);
         let entries = in_order_asked(visible, ids);
-        let Some((times, kept_since, may_need_checks)) = forgotten else {
+        let Some((times, kept_since, may_need_checks, has_unchecked_early_ids)) = forgotten else {
             return Ok((position, Found::Transfers(entries, horizon)));
         };
         let epochs = self.read(position, |reader| {
@@ -137,6 +138,7 @@ impl StateMachine {
             epochs,
             kept_since,
             may_need_checks,
+            has_unchecked_early_ids,
         };
         Ok((
             position,

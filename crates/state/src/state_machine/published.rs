@@ -155,6 +155,8 @@ pub struct Stats {
     pub id_budget: Option<IdBudget>,
     /// See [`Ledger::forgot_early_ids`].
     pub forgot_early_ids: bool,
+    /// See [`Ledger::has_unchecked_early_ids`].
+    pub has_unchecked_early_ids: bool,
     /// Whether the ledger has derived its secret key. Until then, the primary logs a
     /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
     pub has_key: bool,
@@ -183,6 +185,7 @@ impl Stats {
             window: ledger.window(),
             id_budget: ledger.id_budget(),
             forgot_early_ids: ledger.forgot_early_ids(),
+            has_unchecked_early_ids: ledger.has_unchecked_early_ids(),
             has_key: ledger.key().is_some(),
             level,
         }

@@ -1,21 +1,24 @@
 //! Makes one ID one payment, whether a bank sends it or the operator does so for that bank.
 //!
-//! From level 5, a transfer that the operator sends over TLS also takes its ID among those of the
-//! debit account's bank, and is a duplicate if that bank has used it. The banks' own payments pay
+//! A transfer that the operator sends over TLS has the same [owner](IdOwner) as that bank's own. It takes
+//! its ID among the owner's, and is a duplicate if the owner has used it. The banks' own payments pay
 //! nothing for this. Without TLS there are no other senders. Posts and voids are left out: a hold
 //! closes only once, and their IDs are often the payee's.
 //!
-//! The operator's keys from below level 5 name no account, so [no bank may use](super::unshared_ids) those IDs. An account
-//! that is not open has no bank, so the operator then takes the ID on that account alone.
+//! The operator's own key of the ID lets it look the transfer up, and refuses its use of that ID for a second
+//! bank. From level 6 no promise rests on that key: every duplicate is [made final](super::spent_names) among its
+//! owner's IDs. The operator's also leaves a [repeat key](Key::repeat), by which [look-ups](super::lookup)
+//! know which bank's ID it meant.
 //!
-//! A transfer that loses to the other sender still takes its own sender's key, within the ID window.
-//! It keeps it for good if a repeat or a look-up will need it. The operator's also leaves a
-//! [repeat key](Key::repeat), by which [look-ups](super::lookup) know which bank's ID it meant.
+//! An account that is not open has no bank, and so is the owner itself. It keeps each ID until a date in the ID
+//! refuses it, and whoever debits it later is refused those IDs too.
+//!
+//! The operator's keys from below level 5 name no account, so [no bank may use](super::unshared_ids) those IDs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mendlog_base::{Level, Position};
-use mendlog_ledger::{AccountId, BankId, Caller, Ledger, Prepared, PreparedTransfer};
+use mendlog_base::{Level, Position, Timestamp};
+use mendlog_ledger::{AccountId, BankId, Caller, IdOwner, Ledger, Prepared, PreparedTransfer};
 use mendlog_store::Damage;
 
 use super::spent_names::{Names, Use};
@@ -119,76 +122,22 @@ impl SharedIds {
         let unused = ledger.unused_ids(sender, operations, time);
         for (nth, transfer) in sharing(decoded, group) {
             claim_own(&mut taken[..=nth]);
-            let &PreparedTransfer { id, debit, .. } = transfer;
-            let bank = ledger.bank_of(debit);
-            let shared_key = match (sender, bank) {
-                (Caller::Operator, Some(bank)) => Key::transfer(Caller::Bank(bank), id),
-                (Caller::Operator, None) => Key::early_debit(debit, id),
-                (Caller::Bank(it), _) if bank == Some(it) && ledger.was_debited_early(debit) => {
-                    Key::early_debit(debit, id)
-                }
-                (Caller::Bank(_), _) => continue,
+            let turn = Turn {
+                shared: self,
+                ledger,
+                open,
+                sender,
+                transfer,
+                position: group.first + nth as u64,
+                time,
+                uses_id: unused.refusal(nth).is_none(),
             };
-            let sent_for = bank.filter(|_| sender == Caller::Operator);
-            let own_key = Key::transfer(sender, id);
-            let position = group.first + nth as u64;
-            let owner = sent_for
-                .and_then(|it| ledger.hold_owning(Caller::Bank(it), id))
-                .or_else(|| self.owner(open, shared_key))
-                .or_else(|| self.spent.get(&(position, sent_for?)).copied());
-            if !taken[nth] {
-                // At its limit, the sender has not claimed its own key.
-                let key = match (owner, unused.refusal(nth).is_some()) {
-                    (None, true) => continue,
-                    (None, false) => Some(shared_key),
-                    (Some(_), true) => Some(own_key),
-                    (Some(_), false) => None,
-                };
-                open.claim(key.map(|it| (it, position)).as_slice());
-                taken[nth] = owner.is_some();
-                let must_last = || match sender {
-                    // The bank may forget its own use, and then nothing else would refuse this transfer.
-                    Caller::Operator => {
-                        sent_for.is_some() && ledger.has_undated_id(sender, transfer, time)
-                    }
-                    // Only this key leads the bank's look-up to the account, and no date says where it is.
-                    Caller::Bank(_) => {
-                        id.date().is_none() || ledger.has_undated_id(sender, transfer, time)
-                    }
-                };
-                if taken[nth] && must_last() {
-                    open.claim_for_good(own_key, position);
-                }
-            } else if owner.is_none()
-                && sent_for.is_some()
-                && ledger.level() >= Level::V6
-                && !ledger.is_before_window(sender, transfer, time)
-            {
-                // Only the operator's own key refuses this. It may pay under a new ID, so the bank's copy must not run.
-                match ledger.has_undated_id(sender, transfer, time) {
-                    true => open.claim_for_good(shared_key, position),
-                    false => _ = open.claim(&[(shared_key, position)]),
-                }
-            }
-            let may_repeat_bank = match owner {
-                Some(_) => owner != self.owner(open, own_key),
-                // The bank's use may have been forgotten, or be still to come.
-                None => taken[nth] || ledger.is_before_window(sender, transfer, time),
+            taken[nth] = match sender {
+                Caller::Operator => turn.claim_for_operator(taken[nth]),
+                Caller::Bank(bank) => taken[nth] || turn.loses_to_account(bank),
             };
-            if let Some(bank) = sent_for.filter(|_| may_repeat_bank) {
-                let key = Key::repeat(bank, id);
-                if self.owner(open, key).is_none() {
-                    open.claim_for_good(key, position);
-                }
-            }
         }
         claim_own(taken);
-    }
-
-    fn owner(&self, open: &OpenSegment, key: Key) -> Option<Position> {
-        let mut owner = [None];
-        open.look_up(&[key], &mut owner);
-        self.owners.get(&key).copied().flatten().or(owner[0])
     }
 
     /// Adds to the `records` of an operator's request that has just run what the debited banks would
@@ -210,6 +159,127 @@ impl SharedIds {
             {
                 records[nth].set_payers_outcome(refusal);
             }
+        }
+    }
+}
+
+/// One transfer whose turn has come, and that has made its claim among its sender's own IDs.
+struct Turn<'a> {
+    shared: &'a SharedIds,
+    ledger: &'a Ledger,
+    open: &'a OpenSegment,
+    sender: Caller,
+    transfer: &'a PreparedTransfer,
+    position: Position,
+    time: Timestamp,
+    /// It is false if the transfer has a refusal that leaves its ID unused, unless it is a duplicate.
+    uses_id: bool,
+}
+
+impl Turn<'_> {
+    /// Takes the operator's ID among its owner's, and returns whether the transfer is a duplicate.
+    /// `is_reused` says that the operator's own key refuses it.
+    fn claim_for_operator(&self, is_reused: bool) -> bool {
+        let &PreparedTransfer { id, debit, .. } = self.transfer;
+        let is_level_6 = self.ledger.level() >= Level::V6;
+        let owner = self.ledger.id_owner(self.sender, Some(debit));
+        let first_use = self.first_use(owner);
+        let is_duplicate = is_reused || first_use.is_some();
+        if !is_reused && is_duplicate {
+            // At level 5 the bank may forget its use, and then nothing else would refuse this transfer.
+            let must_last = !is_level_6 && owner != IdOwner::Account(debit) && self.is_undated();
+            self.claim(Key::transfer(self.sender, id), must_last);
+        }
+        let is_new = !is_duplicate && self.uses_id;
+        match owner {
+            IdOwner::Sender(bank) if is_new => self.claim(Key::transfer(bank, id), false),
+            IdOwner::Account(_) if is_new && !is_level_6 => {
+                self.claim(Key::early_debit(debit, id), false)
+            }
+            IdOwner::Account(_) if is_level_6 && (is_new || is_duplicate) => {
+                let must_last = !self.ledger.is_refused_by_own_date(id, self.time);
+                self.claim_if_free(Key::on_account(debit, id), must_last);
+            }
+            _ => {}
+        }
+        if let IdOwner::Sender(Caller::Bank(bank)) = owner
+            && (is_new || is_duplicate)
+            && self.may_repeat_bank(first_use, is_duplicate)
+        {
+            self.claim_if_free(Key::repeat(bank, id), true);
+        }
+        is_duplicate
+    }
+
+    /// The entry that has used the ID of the operator's transfer among `owner`'s, if any has.
+    fn first_use(&self, owner: IdOwner) -> Option<Position> {
+        let IdOwner::Sender(sender @ Caller::Bank(bank)) = owner else {
+            return self.use_on_account();
+        };
+        let id = self.transfer.id;
+        let checks_account =
+            self.ledger.level() >= Level::V6 && self.ledger.was_debited_early(self.transfer.debit);
+        self.ledger
+            .hold_owning(sender, id)
+            .or_else(|| self.owner_of(Key::transfer(sender, id)))
+            .or_else(|| self.shared.spent.get(&(self.position, bank)).copied())
+            .or_else(|| checks_account.then(|| self.use_on_account())?)
+    }
+
+    /// Whether the operator's own key may fail to lead its look-up to the bank's use of the ID.
+    fn may_repeat_bank(&self, first_use: Option<Position>, is_duplicate: bool) -> bool {
+        // The bank's use may have been forgotten.
+        let is_old = (self.ledger).is_before_window(self.sender, self.transfer, self.time);
+        let own_use = self.owner_of(Key::transfer(self.sender, self.transfer.id));
+        match first_use {
+            Some(_) => first_use != own_use || is_old && self.ledger.level() >= Level::V6,
+            None => is_duplicate || is_old,
+        }
+    }
+
+    /// Whether a bank's transfer has an ID that the operator used on its account before that was open.
+    fn loses_to_account(&self, bank: BankId) -> bool {
+        let &PreparedTransfer { id, debit, .. } = self.transfer;
+        if !self.ledger.was_debited_early(debit) || self.ledger.bank_of(debit) != Some(bank) {
+            return false;
+        }
+        let has_lost = self.use_on_account().is_some();
+        if has_lost {
+            // Only this key leads the bank's look-up to the account, and no date says where it is.
+            let must_last = id.date().is_none() || self.is_undated();
+            self.claim(Key::transfer(self.sender, id), must_last);
+        } else if self.uses_id && self.ledger.level() < Level::V6 {
+            self.claim(Key::early_debit(debit, id), false);
+        }
+        has_lost
+    }
+
+    fn use_on_account(&self) -> Option<Position> {
+        let keys = Key::of_account(self.transfer.debit, self.transfer.id);
+        keys.into_iter().find_map(|it| self.owner_of(it))
+    }
+
+    fn is_undated(&self) -> bool {
+        (self.ledger).has_undated_id(self.sender, self.transfer, self.time)
+    }
+
+    fn owner_of(&self, key: Key) -> Option<Position> {
+        let mut owner = [None];
+        self.open.look_up(&[key], &mut owner);
+        self.shared.owners.get(&key).copied().flatten().or(owner[0])
+    }
+
+    /// Takes a key that no other entry has. Unless it `must_last`, it is kept only if the entry's ID is.
+    fn claim(&self, key: Key, must_last: bool) {
+        match must_last {
+            true => self.open.claim_for_good(key, self.position),
+            false => _ = self.open.claim(&[(key, self.position)]),
+        }
+    }
+
+    fn claim_if_free(&self, key: Key, must_last: bool) {
+        if self.owner_of(key).is_none() {
+            self.claim(key, must_last);
         }
     }
 }
@@ -277,13 +347,15 @@ pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) ->
         }
         if ledger.bank_of(debit).is_none() {
             unopened.insert(debit);
-            keys.push(Key::early_debit(debit, id));
+        }
+        if unopened.contains(&debit) || ledger.was_debited_early(debit) {
+            keys.extend(Key::of_account(debit, id));
         }
     }
     let banks = decoded.groups.iter().filter(is_banks);
     for (_, &PreparedTransfer { id, debit, .. }) in banks.flat_map(|it| sharing(decoded, it)) {
         if ledger.was_debited_early(debit) || unopened.contains(&debit) {
-            keys.push(Key::early_debit(debit, id));
+            keys.extend(Key::of_account(debit, id));
         }
     }
     keys

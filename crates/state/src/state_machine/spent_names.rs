@@ -1,17 +1,20 @@
 //! Makes a duplicate final, from level 6: a transfer that got `DuplicateId` never runs later.
 //!
-//! Usually its ID's owner sees to that, by being kept for good or by leaving the ID window only after the
-//! duplicate's date has. Otherwise the duplicate *spends its name*: it takes a [key](Key::name) of its ID and
-//! its own date for the window. With no date, or one that is too far ahead, the key is kept for good, and counts as
-//! an undated ID. A duplicate that has no room for that is marked [provisional](crate::FirstUse::Provisional).
+//! That is done among the IDs of its one [owner](IdOwner), whoever sent it. Usually the ID's first use sees to it,
+//! by being kept for good or by leaving the ID window only after the duplicate's date has. Otherwise the duplicate
+//! *spends its name*: it takes a [key](Key::name) of its ID and its own date for the window. With no date, or one that
+//! is too far ahead, the key is kept for good, and counts as an undated ID. A duplicate that has no room for that is
+//! marked [provisional](crate::FirstUse::Provisional). One whose ID has no key among its owner's takes that key instead.
 //!
-//! A spent name matters only once the owner has gone. So the catalog takes its [bounds](Catalog::spent_names)
+//! A spent name matters only once the first use has gone. So the catalog takes its [bounds](Catalog::spent_names)
 //! from the ledger when the horizon moves, and a payment outside them looks no name up.
 
 use std::collections::BTreeMap;
 
 use mendlog_base::{Level, Position, Timestamp};
-use mendlog_ledger::{Caller, Ledger, MAX_DATE_LEAD, Outcome, PreparedTransfer, TransferName};
+use mendlog_ledger::{
+    Caller, IdOwner, Ledger, MAX_DATE_LEAD, Outcome, PreparedTransfer, TransferName,
+};
 
 use super::results::Results;
 use crate::catalog::Catalog;
@@ -61,12 +64,17 @@ impl Use<'_> {
     /// The names that may have been spent, or that the transfer may have to spend.
     fn wanted_names(&self, catalog: &Catalog) -> impl Iterator<Item = TransferName> {
         let spent = catalog.spent_names.get(&self.among);
-        let names = self.transfer.names(catalog.kept_keys.too_old);
+        let too_old = catalog.kept_keys.too_old;
+        let may_have_to_spend = move |name| {
+            self.owner.is_some_and(|it| {
+                self.transfer.name(too_old) == Some(name)
+                    && (may_be_lasting(name, catalog.open().end().time)
+                        || outlasts(catalog, name, it))
+            })
+        };
+        let names = self.transfer.refusing_names(too_old);
         names.filter(move |&name| {
-            spent.is_some_and(|it| it.may_include(name))
-                || self.owner.is_some_and(|it| {
-                    may_be_lasting(name, catalog.open().end().time) || outlasts(catalog, name, it)
-                })
+            spent.is_some_and(|it| it.may_include(name)) || may_have_to_spend(name)
         })
     }
 
@@ -80,10 +88,10 @@ impl Use<'_> {
 
     /// Whether it may matter that the ID's owner is kept for good, for an entry at `time` or later.
     pub fn may_need_kept_owner(&self, catalog: &Catalog, time: Timestamp) -> bool {
-        let mut names = self.transfer.names(catalog.kept_keys.too_old);
+        let name = self.transfer.name(catalog.kept_keys.too_old);
         catalog.level >= Level::V6
             && self.owner.is_some()
-            && names.any(|name| may_be_lasting(name, time))
+            && name.is_some_and(|it| may_be_lasting(it, time))
     }
 }
 
@@ -176,12 +184,13 @@ impl Names {
         transfer: &PreparedTransfer,
     ) -> Option<Position> {
         let spent = catalog.spent_names.get(&among)?;
-        let names = transfer.names(catalog.kept_keys.too_old);
+        let names = transfer.refusing_names(catalog.kept_keys.too_old);
         let mut names = names.filter(|&it| spent.may_include(it));
         names.find_map(|it| Some(self.0.get(&Key::name(among, transfer.id, it))?.position))
     }
 
-    /// Makes the duplicates final in a request that has just run, or marks them as provisional.
+    /// Makes the duplicates final in a request that has just run, or marks them as provisional. It also marks a
+    /// transfer that was too old, and had no room to keep its ID.
     #[cold]
     pub(super) fn spend(
         &self,
@@ -198,22 +207,32 @@ impl Names {
         for (operation, nth) in operations.iter().zip(0..) {
             let position = group.first + nth;
             let offset = decoded.offset(position);
-            if results.records[offset].outcome() == Some(Outcome::DuplicateId)
-                && let Some(transfer) = operation.as_transfer()
-            {
-                let mut duplicate = Duplicate {
-                    names: self,
-                    catalog,
-                    sender: request.caller,
-                    transfer,
-                    position,
-                    time: decoded.batch.stamp().time,
-                    kept: &results.kept,
-                    is_counted: false,
-                };
-                if !duplicate.make_final(ledger) {
-                    results.records[offset].set_provisional();
+            let Some(transfer) = operation.as_transfer() else {
+                continue;
+            };
+            let time = decoded.batch.stamp().time;
+            let is_final = match results.records[offset].outcome() {
+                Some(Outcome::DuplicateId) => {
+                    let duplicate = Duplicate {
+                        names: self,
+                        catalog,
+                        sender: request.caller,
+                        transfer,
+                        position,
+                        time,
+                        kept: &results.kept,
+                    };
+                    duplicate.make_final(ledger)
                 }
+                // It could come again with another date.
+                Some(Outcome::TooOld) => {
+                    !ledger.must_keep_id(request.caller, transfer, time)
+                        || results.kept.binary_search(&position).is_ok()
+                }
+                _ => true,
+            };
+            if !is_final {
+                results.records[offset].set_provisional();
             }
         }
     }
@@ -229,86 +248,70 @@ struct Duplicate<'a> {
     time: Timestamp,
     /// The batch's entries so far that own their IDs for good. The index does not show that yet.
     kept: &'a [Position],
-    /// Whether it has been counted as one of its sender's undated IDs.
-    is_counted: bool,
 }
 
 impl Duplicate<'_> {
-    /// Takes the keys that will refuse the transfer for ever, whichever sender of its ID repeats it.
-    /// Returns false if it cannot take them all.
-    fn make_final(&mut self, ledger: &mut Ledger) -> bool {
-        let sent_for = self.transfer.shared_with();
-        let sent_for = sent_for.and_then(|it| ledger.bank_of(it)).map(Caller::Bank);
-        let is_final = self.spend_among(self.sender, ledger);
-        sent_for.is_none_or(|bank| self.spend_among(bank, ledger)) && is_final
-    }
-
-    /// Does that among the IDs of one sender.
-    fn spend_among(&mut self, among: Caller, ledger: &mut Ledger) -> bool {
+    /// Takes the key that will refuse the transfer for ever, whichever sender of its ID repeats it.
+    /// Returns false if there is no room for that.
+    fn make_final(&self, ledger: &mut Ledger) -> bool {
         let id = self.transfer.id;
-        let mut names = Vec::from_iter(self.transfer.names(ledger.window().horizon.time));
+        let too_old = ledger.window().horizon.time;
+        // An account has just taken the ID for as long as it needs to.
+        let IdOwner::Sender(among) = ledger.id_owner(self.sender, self.transfer.shared_with())
+        else {
+            return true;
+        };
+        let Some(name) = self.transfer.name(too_old) else {
+            return true;
+        };
         // The horizon does not wait for a date that is too far ahead, so that name must be kept for good too.
         let latest = ledger.window().latest_date(self.time);
-        let is_lasting = |name| !matches!(name, TransferName::Date(date) if date <= latest);
-        if names.iter().all(|&it| is_lasting(it)) {
-            names.truncate(1);
-        }
+        let is_lasting = !matches!(name, TransferName::Date(date) if date <= latest);
+        let is_spent = |name| self.owner_of(Key::name(among, id, name)).is_some();
 
         let id_key = Key::transfer(among, id);
-        let Some(owner) = self.owner_of(id_key) else {
-            let is_spent = |name| self.owner_of(Key::name(among, id, name)).is_some();
-            if self
-                .transfer
-                .names(ledger.window().horizon.time)
-                .any(is_spent)
-            {
-                return is_spent(names[0]);
+        let Some(first_use) = self.owner_of(id_key) else {
+            let mut spent = self.transfer.refusing_names(too_old);
+            if let Some(spent) = spent.find(|&it| is_spent(it)) {
+                return spent == name || spent == TransferName::Undated;
             }
-            let is_held = among == self.sender || ledger.open_hold(among, id).is_some();
-            if !is_held || ledger.carried_hold(among, id).is_some() {
+            // What refused it may go at any time, with no move of the horizon to make payments look for a name.
+            // That is an open hold from before the window, or a use by the operator that is not the owner's.
+            if ledger.carried_hold(among, id).is_some() {
                 return true;
             }
-            // The owner is an open hold from before the window. It can close at any time, with no move of the
-            // horizon to make payments look for a name. It has no key, so the duplicate takes the ID's own.
-            let taken = names
-                .iter()
-                .position(|&it| self.claim(id_key, is_lasting(it), ledger));
-            return names.is_empty() || taken == Some(0);
+            if !is_lasting && id.date().is_none() {
+                ledger.note_forgettable_duplicate(self.sender, self.time);
+            }
+            return self.claim(id_key, is_lasting, ledger);
         };
-        if owner.is_kept && names.iter().any(|&it| is_lasting(it)) {
+        let need = if is_lasting {
+            TransferName::Undated
+        } else {
+            name
+        };
+        if first_use.is_kept && is_lasting || !outlasts(self.catalog, need, first_use.position) {
             return true;
         }
-        let mut is_final = true;
-        for name in names {
-            let need = if is_lasting(name) {
-                TransferName::Undated
-            } else {
-                name
-            };
-            if outlasts(self.catalog, need, owner.position) {
-                let key = Key::name(among, id, name);
-                if self.owner_of(key).is_some() || self.claim(key, is_lasting(name), ledger) {
-                    ledger.note_spent(among, name, self.time);
-                } else {
-                    is_final = false;
-                }
-            }
+        let is_final = is_spent(name) || self.claim(Key::name(among, id, name), is_lasting, ledger);
+        if is_final {
+            ledger.note_spent(among, name, self.time);
         }
         is_final
     }
 
     /// Takes `key`, for the window or for good. Returns false if the sender has no room for that.
-    fn claim(&mut self, key: Key, is_for_good: bool, ledger: &mut Ledger) -> bool {
+    fn claim(&self, key: Key, is_for_good: bool, ledger: &mut Ledger) -> bool {
         let open = self.catalog.open();
         if !is_for_good {
             open.claim(&[(key, self.position)]);
             return true;
         }
-        self.is_counted = self.is_counted || ledger.keep_duplicates_id(self.sender, self.time);
-        if self.is_counted {
+        let has_room = ledger.keep_duplicates_id(self.sender, self.time);
+        if has_room {
             open.claim_for_good(key, self.position);
         }
-        self.is_counted
+        has_room
     }
 
     /// The entry up to this one that has `key`. The search has covered every segment that is not in memory.

@@ -4,7 +4,8 @@
 //! says whose account it debited, and that may be in the archive, which applying may not read. So a
 //! bank's transfer with that ID may be a repeat, or the next leg of the payment, and gets
 //! [`IdUnverifiable`](mendlog_ledger::Outcome). A [shared](super::shared_ids) use is told apart by
-//! the bank's key that it took or lost to.
+//! the bank's key that it took or lost to. That does not cover a second bank for which level 5 refused the
+//! operator the same ID, since it left only a [repeat key](Key::repeat).
 //!
 //! A ledger that was founded at level 6, and has always had TLS, makes none of these look-ups.
 
@@ -26,6 +27,8 @@ use crate::reader::LogReader;
 #[derive(Clone, Default)]
 pub(crate) struct UnsharedIds {
     owners: BTreeMap<TransferId, Owners>,
+    /// The repeat keys of those IDs, for the banks that have sent them.
+    repeats: BTreeMap<Key, Position>,
     validity: Validity,
 }
 
@@ -76,7 +79,7 @@ impl UnsharedIds {
         catalog: &Catalog,
         decoded: &Decoded,
         through: Position,
-        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+        look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
         first_use_by_a_bank: impl Fn(TransferId) -> Result<Option<Position>, E>,
     ) -> Result<Self, E> {
         if !decoded.groups.iter().any(|it| is_banks(&it)) {
@@ -92,7 +95,10 @@ impl UnsharedIds {
         };
         let mut owners = BTreeMap::new();
         if through == Position(0) && in_batch.is_empty() {
-            return Ok(Self { owners, validity });
+            return Ok(Self {
+                validity,
+                ..Self::default()
+            });
         }
         let banks = decoded.groups.iter().filter(is_banks);
         let ids = Vec::from_iter(banks.flat_map(|it| sharing(decoded, it)).map(|it| it.1.id));
@@ -116,7 +122,21 @@ impl UnsharedIds {
                 );
             }
         }
-        Ok(Self { owners, validity })
+        let mut repeat_keys = Vec::new();
+        for group in decoded.groups.iter().filter(|_| !owners.is_empty()) {
+            let owned = sharing(decoded, group).filter(|it| owners.contains_key(&it.1.id));
+            repeat_keys.extend(owned.filter_map(|it| repeat_key(group, it.1.id)));
+        }
+        let mut repeats = BTreeMap::new();
+        if !repeat_keys.is_empty() {
+            let found = repeat_keys.iter().zip(look_up(&repeat_keys)?);
+            repeats.extend(found.filter_map(|(&key, at)| Some((key, at?))));
+        }
+        Ok(Self {
+            owners,
+            repeats,
+            validity,
+        })
     }
 
     /// Whether the search is complete for a ledger whose [`Ledger::unshared_through`] is `through`.
@@ -160,23 +180,41 @@ impl UnsharedIds {
             };
             let mut banks = Vec::from_iter(before.first_bank);
             open.look_up_any_bank(&[AnyBankKey::new(*id)], &mut banks);
+            let was_repeated = repeat_key(group, *id).is_some_and(|key| {
+                let mut segments = catalog.window().open_segments.iter();
+                let in_memory = segments.find_map(|it| Some(it.owner_of(key)?.0));
+                let repeat = self.repeats.get(&key).copied().or(in_memory);
+                repeat.is_some_and(|it| it <= ledger.unshared_through())
+            });
             // Below level 5 an earlier use by a bank did not stop the operator's.
-            Some(used_at) < catalog.raise_to_level_5() || banks.iter().all(|&it| it > used_at)
+            Some(used_at) < catalog.raise_to_level_5()
+                || was_repeated
+                || banks.iter().all(|&it| it > used_at)
         };
         let ids = sharing(decoded, group).map(|it| it.1.id);
         ids.filter(is_unshared).collect()
     }
 }
 
-/// The IDs of the batch's transfers that the operator sent without TLS.
+/// The repeat key of `id` for the sender of a request, if that is a bank.
+fn repeat_key(group: &Group, id: TransferId) -> Option<Key> {
+    match group.request?.caller {
+        Caller::Bank(bank) => Some(Key::repeat(bank, id)),
+        Caller::Operator => None,
+    }
+}
+
+/// The IDs of all the operator's transfers in a batch, if it sent any of them without TLS.
 fn operators_ids(decoded: &Decoded) -> BTreeSet<TransferId> {
-    let is_unshared = |group: &&Group| {
-        group
-            .request
-            .is_some_and(|it| it.caller == Caller::Operator)
-            && !decoded.authored.contains(&group.first)
+    let is_operators = |group: &&Group| group.request.is_some() && !is_banks(group);
+    let is_unshared = |group: &Group| {
+        let first = &decoded.prepared.operations()[group.operations.start];
+        first.as_transfer().is_some() && !decoded.authored.contains(&group.first)
     };
-    let groups = decoded.groups.iter().filter(is_unshared);
+    let groups = decoded.groups.iter().filter(is_operators);
+    if !groups.clone().any(is_unshared) {
+        return BTreeSet::new();
+    }
     let operations = groups.flat_map(|it| &decoded.prepared.operations()[it.operations.clone()]);
     operations
         .filter_map(|it| Some(it.as_transfer()?.id))

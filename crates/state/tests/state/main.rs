@@ -8,6 +8,7 @@ mod enquiries;
 mod epochs;
 mod faults;
 mod feeds;
+mod id_histories;
 mod id_window;
 mod inline;
 mod kept_ids;

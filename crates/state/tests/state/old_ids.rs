@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Level, Timestamp, View};
+use mendlog_base::{Level, Position, Timestamp, View};
 use mendlog_ledger::Outcome::{self, *};
 use mendlog_ledger::{
     Author, BankId, Caller, CertificateSerial, ClientId, Control, Limit, Name, Operation, Request,
@@ -12,7 +12,7 @@ use mendlog_ledger::{
 use mendlog_state::{FirstOutcomes, FirstUse, Found, Query, RequestResult, Stage, seal};
 
 use crate::id_window::{Archived, GEOMETRY};
-use crate::traffic::{payment, request, transfer};
+use crate::traffic::{account, payment, request, transfer};
 
 /// The banks of accounts 1 and 2.
 const PAYER: Caller = Caller::Bank(BankId(2));
@@ -41,7 +41,21 @@ fn next_request(archived: &Archived, caller: Caller, operations: &[Operation]) -
     Request::new(id, operations).unwrap()
 }
 
-fn run(archived: &mut Archived, pause: Duration, request: Request) -> Vec<Outcome> {
+/// The next request, which has an author if it is the operator's.
+pub fn over_tls(archived: &Archived, caller: Caller, operations: &[Operation]) -> Request {
+    let request = next_request(archived, caller, operations);
+    let author = Author {
+        certificate: CertificateSerial([1; 20]),
+        name: Name::new(b"alice"),
+        step: Step::Alone,
+    };
+    match caller {
+        Caller::Operator => request.with_author(author).unwrap(),
+        Caller::Bank(_) => request,
+    }
+}
+
+pub fn run(archived: &mut Archived, pause: Duration, request: Request) -> Vec<Outcome> {
     let rig = &mut archived.rig;
     let requests = [request];
     let time = rig.head().time + pause;
@@ -188,13 +202,51 @@ fn repeat(archived: &mut Archived, caller: Caller, transfer: Transfer) -> (Outco
     }
 }
 
+/// Logs the raise with which the commands say that they have checked the history from below level 4.
+fn raise_as_checked(archived: &mut Archived) {
+    let raise = Operation::Control(Control::RaiseLevel(Level::V6));
+    let request = request(ClientId::after_early_ids_check(1).0, 1, [raise]);
+    run(archived, Duration::from_millis(1), request);
+}
+
+/// Bug S60.
+#[test]
+fn no_version_7_id_is_paid_until_those_that_were_forgotten_early_have_been_checked() {
+    for path in PATHS {
+        let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
+        let early = transfer(dated_ahead(archived, Duration::from_secs(1200)), 1, 2);
+        assert_eq!(archived.outcome(1, 1, early), Accepted);
+        archived.forget();
+        raise(archived, path);
+        let new = transfer(dated_ahead(archived, Duration::ZERO), 1, 2);
+        let random = named(dated_now(archived, transfer(1, 1, 2)));
+        let all = [early, new, random].map(Operation::Transfer);
+        for sender in [Caller::Operator, PAYEE] {
+            let outcomes = send(archived, sender, &all[..2]);
+            assert_eq!(outcomes, [IdUnverifiable; 2]);
+        }
+        assert_eq!(
+            send(archived, PAYER, &all),
+            [IdUnverifiable, IdUnverifiable, Accepted]
+        );
+
+        raise_as_checked(archived);
+        for _ in 0..8 {
+            send(archived, Caller::Operator, &[account(1)]);
+        }
+        archived.rig.finish_maintenance();
+        archived.restart();
+        assert_eq!(pay(archived, PAYER, new), Accepted);
+    }
+}
+
 /// Bug S60. `mendlog level raise` and `mendlog open` log the transfer again with its first time.
 #[test]
 fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_been_logged_as_too_old()
  {
     // These are as far beyond the test's short window as days are beyond a real one.
     for lead in [600, 3605].map(Duration::from_secs) {
-        for (before, after) in [(Level::EVIDENCE, Level::V6), (Level::V6, Level::V6)] {
+        for before in [Level::EVIDENCE, Level::V6] {
             let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
             let early = transfer(dated_ahead(archived, lead * 2), 1, 2);
             assert_eq!(archived.outcome(1, 1, early), Accepted);
@@ -203,11 +255,7 @@ fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_be
             archived.forget();
             raise(archived, &[before]);
             assert_eq!(pay(archived, Caller::Operator, too_old), TooOld);
-            send(
-                archived,
-                Caller::Operator,
-                &[Operation::Control(Control::RaiseLevel(after))],
-            );
+            raise_as_checked(archived);
 
             for _ in 0..2 {
                 assert_eq!(
@@ -220,37 +268,34 @@ fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_be
     }
 }
 
+/// Bug S221.
 #[test]
-#[should_panic(expected = "the second use of the ID was paid again")]
-fn known_bug_s221_neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too_old()
- {
-    let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
-    let id = dated_ahead(archived, Duration::from_secs(1200));
-    let legs = [(PAYER, transfer(id, 1, 2)), (PAYEE, transfer(id, 2, 1))];
-    let too_old = legs.map(|(bank, leg)| {
-        let first = next_request(archived, bank, &[Operation::Transfer(leg)]);
-        assert_eq!(archived.send(&first).unwrap(), [Accepted]);
-        Operation::Transfer(dated_now(archived, leg))
-    });
-    archived.forget();
-    raise(archived, &[Level::EVIDENCE]);
-    let author = Author {
-        certificate: CertificateSerial([1; 20]),
-        name: Name::new(b"alice"),
-        step: Step::Alone,
-    };
-    let pass = next_request(archived, Caller::Operator, &too_old).with_author(author);
-    let outcomes = run(archived, Duration::from_millis(1), pass.unwrap());
-    assert_eq!(outcomes[0], TooOld);
-    let to_level_6 = Operation::Control(Control::RaiseLevel(Level::V6));
-    send(archived, Caller::Operator, &[to_level_6]);
+fn neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too_old() {
+    for level in [Level::EVIDENCE, Level::V6] {
+        let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
+        let id = dated_ahead(archived, Duration::from_secs(1200));
+        let legs = [(PAYER, transfer(id, 1, 2)), (PAYEE, transfer(id, 2, 1))];
+        let too_old = legs.map(|(bank, leg)| {
+            let first = next_request(archived, bank, &[Operation::Transfer(leg)]);
+            assert_eq!(archived.send(&first).unwrap(), [Accepted]);
+            Operation::Transfer(dated_now(archived, leg))
+        });
+        let paid_at = archived.rig.head().position;
+        archived.forget();
+        raise(archived, &[level]);
+        let pass = over_tls(archived, Caller::Operator, &too_old);
+        let outcomes = run(archived, Duration::from_millis(1), pass);
+        assert_eq!(outcomes, [TooOld, DuplicateId]);
+        raise_as_checked(archived);
 
-    let again = legs.map(|(bank, leg)| pay(archived, bank, leg));
-    assert_eq!(again[0], DuplicateId);
-    assert_ne!(
-        again[1], Accepted,
-        "the second use of the ID was paid again"
-    );
+        let told = legs.map(|(bank, leg)| repeat(archived, bank, leg));
+        let paid = [paid_at.0 - 1, paid_at.0].map(|it| FirstUse::Same(Position(it), Accepted));
+        let second = match level {
+            Level::V6 => (DuplicateId, paid[1]),
+            _ => (IdUnverifiable, FirstUse::Unknown),
+        };
+        assert_eq!(told, [(DuplicateId, paid[0]), second]);
+    }
 }
 
 /// The raises that take a ledger from below level 5 to a level at which it serves.

@@ -137,6 +137,11 @@ impl Controls {
             Rejection::LevelNotOffered(lacking)
         } else if needs_anchors(primary, level) && primary.anchors != Readiness::Ready {
             Rejection::NotAnchored
+        } else if primary.state_machine.stats().has_unchecked_early_ids
+            && level >= Level::V6
+            && !request.id().client.has_checked_early_ids()
+        {
+            Rejection::EarlyIdsUnchecked
         } else {
             return None;
         };

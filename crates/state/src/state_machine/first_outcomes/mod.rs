@@ -46,8 +46,13 @@ impl StateMachine {
                     (Doubt::UntilOwnerIsFound, others),
                     (Doubt::OnlyIfInUse, unverifiable),
                 ] {
+                    let mut wanted = Vec::from_iter(wanted.into_iter().map(|it| it.0));
                     if !wanted.is_empty() {
-                        search.find(caller, doubt, wanted.into_iter().map(|it| it.0).collect())?;
+                        search.find(caller, doubt, reborrowed(&mut wanted))?;
+                    }
+                    // A bank's own IDs have all that the operator sent for it.
+                    if caller == Caller::Operator && question.request.author().is_some() {
+                        self.find_other_senders(&mut search, doubt, wanted)?;
                     }
                 }
                 let uses = Vec::from_iter(chains(&asked).flat_map(judge::logged));
@@ -86,10 +91,22 @@ impl StateMachine {
         let caller = search.caller;
         let doubt = Doubt::UntilPaid { trusts_dates };
         search.find(caller, doubt, asked.iter_mut().collect())?;
+        self.find_other_senders(search, doubt, asked.iter_mut().collect())?;
+        let uses = chains(asked).flat_map(judge::unsent).enumerate();
+        Ok(uses.filter_map(|(nth, it)| Some((nth, it?))).collect())
+    }
 
+    /// Adds the uses by the other sender that can debit each transfer's account.
+    fn find_other_senders(
+        &self,
+        search: &mut Search,
+        doubt: Doubt,
+        wanted: Vec<&mut Asked>,
+    ) -> Result<(), Damage> {
+        let caller = search.caller;
         // A hold closes only once, so the other sender's posts and voids do not matter.
-        let unpaid = asked.iter_mut();
-        let unpaid = unpaid.filter(|it| it.transfer.kind.closes().is_none() && !it.has_paid_leg());
+        let unpaid = wanted.into_iter();
+        let unpaid = unpaid.filter(|it| it.transfer.kind.closes().is_none() && !it.was_paid());
         let mut by_other = BTreeMap::<Caller, Vec<&mut Asked>>::new();
         for asked in unpaid {
             let (_, bank) = self.with_ledger(|it| it.bank_of(asked.transfer.debit));
@@ -103,10 +120,13 @@ impl StateMachine {
         for (other, wanted) in by_other {
             search.find(other, doubt, wanted)?;
         }
-
-        let uses = chains(asked).flat_map(judge::unsent).enumerate();
-        Ok(uses.filter_map(|(nth, it)| Some((nth, it?))).collect())
+        Ok(())
     }
+}
+
+/// A shorter loan of the same transfers.
+fn reborrowed<'a, 'b>(asked: &'a mut [&mut Asked<'b>]) -> Vec<&'a mut Asked<'b>> {
+    asked.iter_mut().map(|it| &mut **it).collect()
 }
 
 /// The transfers of a question that is answered at `position`, with no uses found yet.

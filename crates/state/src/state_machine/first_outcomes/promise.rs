@@ -4,7 +4,7 @@
 //! which refuses the transfer now, will do so for ever.
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{Caller, Outcome};
+use mendlog_ledger::{Caller, IdOwner, Outcome};
 use mendlog_store::Damage;
 
 use super::chains;
@@ -87,15 +87,18 @@ impl StateMachine {
 
     /// For how long the ledger would refuse a transfer, whichever sender of its ID sent it.
     fn protection(&self, asked: &Asked, has_author: bool) -> Result<Protection, Damage> {
-        let of = |sender| Ok::<_, Damage>(self.protections(sender, &[asked.transfer])?[0]);
-        let is_shared = has_author && asked.transfer.kind.closes().is_none();
-        let (_, bank) = self.with_ledger(|it| it.sharing_bank(asked.transfer.debit));
+        let transfer = asked.transfer;
+        let of = |sender| Ok::<_, Damage>(self.protections(sender, &[transfer])?[0]);
+        let is_shared =
+            has_author && asked.caller == Caller::Operator && transfer.kind.closes().is_none();
+        let shared_with = is_shared.then_some(transfer.debit);
+        let (_, owner) = self.with_ledger(|it| it.id_owner(asked.caller, shared_with));
         let own = of(asked.caller)?;
-        Ok(
-            match bank.filter(|_| is_shared && asked.caller == Caller::Operator) {
-                Some(bank) => of(Caller::Bank(bank))?.max(own.min(Protection::ForNow)),
-                None => own,
-            },
-        )
+        // Only the owner's IDs can refuse it for ever.
+        Ok(match owner {
+            IdOwner::Sender(owner) if owner == asked.caller => own,
+            IdOwner::Sender(bank) => of(bank)?.max(own.min(Protection::ForNow)),
+            IdOwner::Account(_) => own.min(Protection::ForNow),
+        })
     }
 }

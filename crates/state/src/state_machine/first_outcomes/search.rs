@@ -57,20 +57,14 @@ impl Doubt {
                     .is_some_and(|it| it <= forgotten.until);
                 (is_old || !asked.uses.is_empty()) && !asked.was_paid()
             }
-            Self::UntilPaid { .. } => !asked.has_paid_leg(),
+            Self::UntilPaid { .. } => !asked.has_paid_leg() || forgotten.may_have_run_before(asked),
             Self::UntilOwnerIsFound => {
-                let transfer = &asked.transfer;
                 // Below level 5, the other sender's use left the caller free to pay, before it or after.
                 let may_have_paid_too =
                     !asked.was_paid() && !asked.decided().any(|it| it.sender == Some(asked.caller));
-                // The transfer may have run and been forgotten before its ID came with another date.
-                let may_have_run_before = forgotten.random.is_some()
-                    && transfer.created_at.is_some_and(|it| it <= forgotten.until)
-                    && !asked.decided().any(|it| {
-                        it.transfer.created_at == transfer.created_at
-                            || it.is_same && it.outcome == Outcome::Accepted
-                    });
-                asked.may_never_have_run() || may_have_paid_too || may_have_run_before
+                asked.may_never_have_run()
+                    || may_have_paid_too
+                    || forgotten.may_have_run_before(asked)
             }
         }
     }
@@ -84,6 +78,18 @@ struct Forgotten {
     random: Option<RangeInclusive<Timestamp>>,
     /// The end of the history from below level 4, if there is any.
     unchecked_until: Option<Timestamp>,
+}
+
+impl Forgotten {
+    /// Whether the transfer may have run and been forgotten before its ID came with another date.
+    fn may_have_run_before(&self, asked: &Asked) -> bool {
+        let date = asked.transfer.created_at;
+        self.random.is_some()
+            && date.is_some_and(|it| it <= self.until)
+            && !asked.decided().any(|it| {
+                it.transfer.created_at == date || it.is_same && it.outcome == Outcome::Accepted
+            })
+    }
 }
 
 /// The state of one question's searches.
@@ -192,7 +198,7 @@ impl Search<'_> {
         wanted: &mut [&mut Asked],
         times: RangeInclusive<Timestamp>,
     ) -> Result<(), Damage> {
-        let mut orphans = Vec::from_iter(wanted.iter_mut().map(|it| &mut **it));
+        let mut orphans = super::reborrowed(wanted);
         let mut end = *times.end();
         let mut step = 2 * FIRST_STEP;
         loop {

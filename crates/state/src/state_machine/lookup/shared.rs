@@ -169,7 +169,8 @@ impl StateMachine {
             let Some(Transfer { id, debit, .. }) = transfer_of(&duplicate) else {
                 continue;
             };
-            let keys = [Key::transfer(bank, id), Key::early_debit(debit, id)];
+            let mut keys = vec![Key::transfer(bank, id)];
+            keys.extend(Key::of_account(debit, id));
             let uses = |epochs: Range<u32>, include_kept| {
                 let owners = self.read(position, |it| {
                     owners_of(it, epochs.clone(), include_kept, &keys)
