@@ -418,10 +418,11 @@ const (
 	//   - the ID is undated, and a lower level has forgotten random IDs of the sender, of the operator, or of the bank for
 	//     which the operator sends it. Send it again with its message's date and `named_by_date`. Or
 	//   - the sender is a bank, the transfer closes no hold, and the operator owns the ID by an entry that named no bank:
-	//     one from below level 5, or without TLS.
+	//     one from below level 5, or without TLS. Or
+	//   - the ID is of version 7, the transfer closes no hold, and ForgottenIds.has_unchecked_early_ids is true.
 	//
-	// In both cases you can instead call CheckTransfers, and if it finds nothing, send the transfer with `id_checked`.
-	// It comes directly after OUTCOME_DUPLICATE_ID, but the first case comes after OUTCOME_TOO_OLD. Like
+	// In each case you can instead call CheckTransfers, and if it finds nothing, send the transfer with `id_checked`.
+	// It comes directly after OUTCOME_DUPLICATE_ID, but the first and last cases come after OUTCOME_TOO_OLD. Like
 	// OUTCOME_TOO_MANY_UNDATED_IDS, it is not final, does not use the ID, and is given to the whole chain.
 	Outcome_OUTCOME_ID_UNVERIFIABLE Outcome = 130
 	// From level 6. A CloseCycle found LIMIT_UNSETTLED_CYCLES cycles unsettled. The cycle stays open, and payments go on.
@@ -2262,6 +2263,9 @@ func (x *SettleCycle) GetCurrency() string {
 // afterwards releases that do not offer the level refuse to start. It must be the only control of its request.
 // It fails with FAILED_PRECONDITION, and is not logged, unless the primary can reach every replica and each offers
 // the level. It is accepted, and changes nothing, if the ledger is already at that level or above.
+//
+// If the ledger has forgotten history from below level 4, only `mendlog level raise` can raise it to level 6, since
+// that history must be checked first. Another raise fails with FAILED_PRECONDITION.
 type RaiseLevel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 255.
@@ -5027,8 +5031,11 @@ type ForgottenIds struct {
 	KeptSince *uint64 `protobuf:"varint,4,opt,name=kept_since,json=keptSince,proto3,oneof" json:"kept_since,omitempty"`
 	// Whether the caller's transfers could get OUTCOME_ID_UNVERIFIABLE without `id_checked`. It is false below level 6.
 	MayNeedIdChecked bool `protobuf:"varint,130,opt,name=may_need_id_checked,json=mayNeedIdChecked,proto3" json:"may_need_id_checked,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether history from below level 4 has been forgotten, and `mendlog level raise 6` has yet to check it for
+	// version 7 IDs that were dated ahead. See RaiseLevel.
+	HasUncheckedEarlyIds bool `protobuf:"varint,230,opt,name=has_unchecked_early_ids,json=hasUncheckedEarlyIds,proto3" json:"has_unchecked_early_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ForgottenIds) Reset() {
@@ -5092,6 +5099,13 @@ func (x *ForgottenIds) GetKeptSince() uint64 {
 func (x *ForgottenIds) GetMayNeedIdChecked() bool {
 	if x != nil {
 		return x.MayNeedIdChecked
+	}
+	return false
+}
+
+func (x *ForgottenIds) GetHasUncheckedEarlyIds() bool {
+	if x != nil {
+		return x.HasUncheckedEarlyIds
 	}
 	return false
 }
@@ -9249,14 +9263,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12\"\n" +
 	"\rnot_in_window\x18\x03 \x03(\tR\vnotInWindow\x12!\n" +
 	"\fwindow_start\x18\x04 \x01(\x04R\vwindowStart\x126\n" +
-	"\tforgotten\x18\x05 \x01(\v2\x18.mendlog.v1.ForgottenIdsR\tforgotten\"\xb5\x01\n" +
+	"\tforgotten\x18\x05 \x01(\v2\x18.mendlog.v1.ForgottenIdsR\tforgotten\"\xed\x01\n" +
 	"\fForgottenIds\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x16\n" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
 	"\n" +
 	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01\x12.\n" +
-	"\x13may_need_id_checked\x18\x82\x01 \x01(\bR\x10mayNeedIdCheckedB\r\n" +
+	"\x13may_need_id_checked\x18\x82\x01 \x01(\bR\x10mayNeedIdChecked\x126\n" +
+	"\x17has_unchecked_early_ids\x18\xe6\x01 \x01(\bR\x14hasUncheckedEarlyIdsB\r\n" +
 	"\v_kept_since\"\xaa\x03\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
