@@ -4,7 +4,7 @@
 const CACHE_LINE: usize = 64;
 
 /// An address that is only ever prefetched, and so need not be valid.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Line(*const i8);
 
 impl Line {
@@ -90,6 +90,15 @@ pub fn prefetch_all<T: ?Sized>(value: &T) {
     for line in 0..size_of_val(value).div_ceil(CACHE_LINE) {
         prefetch_address(start.wrapping_add(line * CACHE_LINE));
     }
+}
+
+/// Like [`prefetch_all`], and also fetches the line of the last byte, which that misses if the value
+/// begins late in its first line.
+#[inline(always)]
+pub fn prefetch_unaligned<T>(value: &T) {
+    prefetch_all(value);
+    let end = std::ptr::from_ref(value).wrapping_add(1).cast::<i8>();
+    prefetch_address(end.wrapping_sub(1));
 }
 
 /// Prefetches memory a little past the end of a list that is about to grow by one item. A write

@@ -168,12 +168,16 @@ impl Directory {
                 }
             }
             Line::fetch_all(&lines.as_flattened()[..probes.len()]);
-            for ((_, shard, print, range), lines) in probes.iter_mut().zip(&mut lines) {
+            let lines = lines.as_flattened_mut();
+            let mut count = 0;
+            for (_, shard, print, range) in &mut probes {
                 *range = shard.bucket(print.bucket);
-                *lines = shard.lines_of(range);
-                shard.prefetch_middle(range);
+                let [first, last] = shard.outer_lines(range);
+                lines[count] = first;
+                lines[count + 1] = last;
+                count += 1 + usize::from(first != last);
             }
-            Line::fetch_all(lines[..probes.len()].as_flattened());
+            Line::fetch_all(&lines[..count]);
             for (nth, shard, print, range) in &probes {
                 if shard.may_have(range, print.remainder) {
                     let perhaps = |member| perhaps(*nth, member);

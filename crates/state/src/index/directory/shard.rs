@@ -105,45 +105,45 @@ impl Shard {
         self.start(bucket) as usize..self.start(bucket + 1) as usize
     }
 
-    /// The first and the last line of the remainders in `range`.
+    /// The first and the last of the cache lines that hold the remainders in `range`, by their numbers
+    /// among the cells. Most buckets are within one line.
     #[inline(always)]
-    pub fn lines_of(&self, range: &Range<usize>) -> [Line; 2] {
-        let last = range.end.max(range.start + LINE) - 1;
-        [range.start, last].map(|it| Line::of(self.remainders().as_ptr().wrapping_add(it)))
+    fn ends_of(&self, range: &Range<usize>) -> [usize; 2] {
+        let last = range.end.saturating_sub(1).max(range.start);
+        [range.start, last].map(|it| (self.grid.buckets() + 1 + it) / LINE)
     }
 
-    /// Prefetches the lines between those two. Only a bucket with many members has any.
     #[inline(always)]
-    pub fn prefetch_middle(&self, range: &Range<usize>) {
-        for index in (range.start + LINE..range.end.saturating_sub(1)).step_by(LINE) {
-            Line::of(self.remainders().as_ptr().wrapping_add(index)).fetch();
-        }
+    fn line(&self, number: usize) -> Line {
+        Line::of(self.cells.as_ptr().wrapping_add(number * LINE))
     }
 
-    /// Whether `remainder` may be in `range`. It compares a line's worth at a time, and so a few that
-    /// are beside the range, to save branches.
+    /// The first and the last line of the remainders in `range`. It prefetches those between them,
+    /// which only a bucket with many members has.
+    #[inline(always)]
+    pub fn outer_lines(&self, range: &Range<usize>) -> [Line; 2] {
+        let [first, last] = self.ends_of(range);
+        (first + 1..last).for_each(|it| self.line(it).fetch());
+        [self.line(first), self.line(last)]
+    }
+
+    /// Whether `remainder` may be in `range`. It compares whole lines, and so a few cells that are
+    /// beside the range, to save branches.
     #[inline(always)]
     pub fn may_have(&self, range: &Range<usize>, remainder: u16) -> bool {
-        let mut found = self.line_has(range.start, remainder);
-        let mut end = range.end;
-        while end > range.start + LINE {
-            end -= LINE;
-            found |= self.line_has(end, remainder);
-        }
-        found
-    }
-
-    #[inline(always)]
-    fn line_has(&self, start: usize, remainder: u16) -> bool {
+        let [first, last] = self.ends_of(range);
+        let lines = self.cells.as_chunks::<LINE>().0;
         let mut matches = [0_u16; LINE / 4];
-        for lanes in self.remainders()[start..start + LINE]
-            .as_chunks::<{ LINE / 4 }>()
-            .0
-        {
-            for (matches, &lane) in matches.iter_mut().zip(lanes) {
-                *matches |= u16::from(lane == remainder).wrapping_neg();
+        let mut compare = |line: &[u16; LINE]| {
+            for lanes in line.as_chunks::<{ LINE / 4 }>().0 {
+                for (matches, &lane) in matches.iter_mut().zip(lanes) {
+                    *matches |= u16::from(lane == remainder).wrapping_neg();
+                }
             }
-        }
+        };
+        compare(&lines[first]);
+        compare(&lines[last]);
+        (first + 1..last).for_each(|it| compare(&lines[it]));
         matches != [0; LINE / 4]
     }
 
