@@ -53,6 +53,14 @@ pub fn write(out: &mut [u8; MAX_SIZE], number: u64) -> usize {
     last + 1
 }
 
+/// Returns the encoding of `number`, if that has nine bytes.
+#[inline(always)]
+pub fn nine_bytes(number: u64) -> Option<[u8; 9]> {
+    let mut bytes = [(number >> 56) as u8; 9];
+    bytes[..8].copy_from_slice(&(spread(number) | TOP_BITS).to_le_bytes());
+    (1..0x80).contains(&bytes[8]).then_some(bytes)
+}
+
 /// Puts the lowest 56 bits of `number` in the low seven bits of each byte.
 #[inline(always)]
 fn spread(number: u64) -> u64 {

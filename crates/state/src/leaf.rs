@@ -124,7 +124,7 @@ impl LeafEncoder {
 fn begin_entry(buffer: &mut [u8], position: Position, time: Timestamp) -> Message<'_> {
     let mut message = Message::new(buffer);
     message.number(1, position.0);
-    message.number(2, time.0);
+    message.time(2, time.0);
     message
 }
 

@@ -20,7 +20,7 @@ impl Message<'_> {
     /// Appends what [`body`](Self::body) would for the same entry.
     #[inline(always)]
     pub fn plain_body(&mut self, entry: &PlainEntry, outcome: Outcome, ids: IdForm) {
-        self.number(5, outcome as u8);
+        self.small(5, outcome as u8);
         let extras = Extras {
             reference: entry.reference,
             ..Extras::default()
@@ -105,15 +105,15 @@ impl Message<'_> {
     #[inline(always)]
     fn transfer(&mut self, transfer: &FlatTransfer, extras: Extras, ids: IdForm) {
         self.id(ids, [1, 170], transfer.id().0);
-        self.number(2, transfer.kind as u8);
+        self.small(2, transfer.kind as u8);
         self.number(3, transfer.debit.0);
         self.number(4, transfer.credit.0);
         self.number(5, transfer.amount);
         self.id(ids, [6, 171], transfer.hold().0);
-        self.number(7, transfer.timeout_seconds);
+        self.small(7, transfer.timeout_seconds);
         self.number(8, transfer.has(FlatTransfer::LINKED));
         self.text(9, extras.reference);
-        self.number(10, transfer.created_at);
+        self.time(10, transfer.created_at);
         if let Some(original) = extras.original {
             self.nested(11, |m| {
                 m.text_id(1, original.id.0);

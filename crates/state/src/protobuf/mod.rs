@@ -84,6 +84,31 @@ impl<'a> Message<'a> {
         self.optional(field, Some(number.into()).filter(|&number| number != 0));
     }
 
+    /// Like [`Self::number`], and quicker if the field's numbers are nearly always below 128.
+    #[inline(always)]
+    pub fn small(&mut self, field: u64, number: impl Into<u64>) {
+        match number.into() {
+            0 => {}
+            number @ ..0x80 => {
+                self.tag(field, VARINT);
+                self.put(&[number as u8]);
+            }
+            number => self.number(field, number),
+        }
+    }
+
+    /// Like [`Self::number`], and quicker for a time since 1972, which always takes nine bytes.
+    #[inline(always)]
+    pub fn time(&mut self, field: u64, nanos: u64) {
+        match varint::nine_bytes(nanos) {
+            Some(bytes) => {
+                self.tag(field, VARINT);
+                self.put(&bytes);
+            }
+            None => self.number(field, nanos),
+        }
+    }
+
     #[inline(always)]
     fn fixed(&mut self, field: u64, number: u64) {
         if number != 0 {
@@ -96,7 +121,10 @@ impl<'a> Message<'a> {
     fn text(&mut self, field: u64, text: &[u8]) {
         if !text.is_empty() {
             self.tag(field, LENGTH_DELIMITED);
-            self.varint(text.len() as u64);
+            match text.len() {
+                length @ ..0x80 => self.put(&[length as u8]),
+                length => self.varint(length as u64),
+            }
             self.put(text);
         }
     }
@@ -118,7 +146,7 @@ impl<'a> Message<'a> {
         }
         self.text(field, &[b'-'; 36]);
         let text = &mut self.buffer[self.length - 36..][..36];
-        let digits = hex_digits(id);
+        let digits = hex_digits(id.to_be_bytes());
         text[..8].copy_from_slice(&digits[..8]);
         text[9..13].copy_from_slice(&digits[8..12]);
         text[14..18].copy_from_slice(&digits[12..16]);
@@ -159,15 +187,33 @@ impl<'a> Message<'a> {
     }
 }
 
-/// The lower-case digits of `id`. It is written so that the compiler vectorizes it.
+/// The lower-case digits of `id`.
+#[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn hex_digits(id: u128) -> [u8; 32] {
-    let mut digits = [0; 32];
-    for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(id.to_be_bytes()) {
-        *pair = [byte >> 4, byte & 0xf];
+fn hex_digits(id: [u8; 16]) -> [u8; 32] {
+    // SAFETY: Every x86-64 processor has SSE2, and any bits are a valid vector or array.
+    unsafe {
+        use std::arch::x86_64::*;
+        use std::mem::transmute;
+        let bytes: __m128i = transmute(id);
+        let high = _mm_and_si128(_mm_srli_epi16(bytes, 4), _mm_set1_epi8(0xf));
+        let low = _mm_and_si128(bytes, _mm_set1_epi8(0xf));
+        let spell = |digits| {
+            let is_letter = _mm_cmpgt_epi8(digits, _mm_set1_epi8(9));
+            let gap = _mm_and_si128(is_letter, _mm_set1_epi8((b'a' - b'0' - 10) as i8));
+            _mm_add_epi8(_mm_add_epi8(digits, _mm_set1_epi8(b'0' as i8)), gap)
+        };
+        transmute([
+            spell(_mm_unpacklo_epi8(high, low)),
+            spell(_mm_unpackhi_epi8(high, low)),
+        ])
     }
-    for digit in &mut digits {
-        *digit += if *digit > 9 { b'a' - 10 } else { b'0' };
-    }
-    digits
+}
+
+/// The lower-case digits of `id`.
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn hex_digits(id: [u8; 16]) -> [u8; 32] {
+    let digit = |nth: usize| id[nth / 2] >> (4 - nth % 2 * 4) & 0xf;
+    std::array::from_fn(|nth| b"0123456789abcdef"[usize::from(digit(nth))])
 }
