@@ -6,6 +6,6 @@ mod huge_array;
 mod pages;
 
 pub(crate) use buffer::Buffer;
-pub use cache::{Burst, Line, prefetch, prefetch_all, prefetch_beyond};
+pub use cache::{Burst, Line, prefetch, prefetch_all, prefetch_beyond, prefetch_unaligned};
 pub use huge_array::HugeArray;
 pub use pages::{HUGE_PAGE, prefault_forever, prefer_huge_pages, will_write};

@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller, Holder, Restores};
+use mendlog_ledger::{Caller, Holder, Restores};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::Query;
 use mendlog_state::feed::{Cursor, PageEncoder, PageSummary, Tail, TailChunk};
@@ -209,10 +209,10 @@ impl Subscribers {
     fn add(&self, chunk: TailChunk) {
         let through = chunk.through();
         let entries = through - chunk.after();
-        let banks: Vec<BankId> = chunk.banks().collect();
         // Add the chunk before queuing wake-ups, so that a woken feed finds it.
         let pushed = self.tail.write().push(chunk);
 
+        let tail = self.tail.read();
         let Feeds {
             followed, queue, ..
         } = &mut *self.feeds.lock();
@@ -221,7 +221,7 @@ impl Subscribers {
         for (&caller, feed) in followed.iter_mut().filter(|it| !it.1.is_queued) {
             let has_entries = match caller {
                 Caller::Operator => true,
-                Caller::Bank(bank) => banks.binary_search(&bank).is_ok(),
+                Caller::Bank(bank) => tail.has_entries_after(through - entries, bank),
             };
             if has_entries
                 || !pushed.follows

@@ -1,15 +1,15 @@
 //! One range of the [tail](super::Tail): how it is read from the state machine, and how it is stored.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use mendlog_base::memory::prefetch_all;
+use mendlog_base::memory::{Line, prefetch_beyond, prefetch_unaligned};
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{BankId, Caller, Outcome, RequestId};
+use mendlog_ledger::{BankId, Outcome, RequestId};
 use mendlog_store::Damage;
 
+use super::chunk_index::ChunkIndex;
 use crate::applied_batch::AppliedBatch;
-use crate::bank_index::{self, BankKey};
+use crate::bank_index::BankKey;
 use crate::feed_pages;
 use crate::plain_entry::{EntrySink, FlatTransfer, PlainEntry};
 use crate::work::STEP_BLOCKS;
@@ -24,9 +24,6 @@ const CHUNK_ANNEX_BYTES: usize = 4 << 20;
 /// How many of its entries are decoded at a time. They fit in the processor's cache.
 const DECODED_ENTRIES: u64 = 2048;
 
-/// How far ahead of a bank's entry the next ones are fetched from memory.
-const PREFETCHED_ENTRIES: usize = 6;
-
 /// A range of consecutive applied entries, with an index by bank.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TailChunk {
@@ -36,8 +33,8 @@ pub struct TailChunk {
     runs: Vec<(Timestamp, Option<RequestId>)>,
     references: Vec<u8>,
     others: Vec<Entry>,
-    /// The index by bank, sorted. The keys' offsets are into `slots`.
-    keys: Vec<BankKey>,
+    /// Where each bank's entries are in `slots`.
+    by_bank: ChunkIndex,
     time: Timestamp,
     annex_bytes: usize,
     /// How many later entries had been applied when the chunk was read.
@@ -72,6 +69,7 @@ impl EntrySink for TailChunk {
         let Ok(run) = u16::try_from(self.runs.len() - 1) else {
             return self.other(entry.to_entry());
         };
+        prefetch_beyond(&self.slots);
         self.slots.push(Slot::Plain {
             transfer: *entry.transfer,
             reference_start: self.references.len() as u32,
@@ -99,7 +97,7 @@ impl TailChunk {
             runs: Vec::new(),
             references: Vec::new(),
             others: Vec::new(),
-            keys: Vec::new(),
+            by_bank: ChunkIndex::default(),
             time: Timestamp(0),
             annex_bytes: 0,
             behind: 0,
@@ -113,26 +111,26 @@ impl TailChunk {
         let mut chunk = Self::empty(after);
         chunk.time = head.time;
         chunk.slots.reserve_exact(count);
-        chunk.keys.reserve_exact(2 * count);
+        let mut keys = Vec::with_capacity(2 * count);
         for batch in batches {
             batch.visit(
                 #[inline(always)]
                 |entry| {
                     let offset = chunk.slots.len() as u64;
                     for bank in entry.recipients().banks() {
-                        chunk.keys.push(BankKey::lower_bound(bank, offset));
+                        keys.push(BankKey::lower_bound(bank, offset));
                     }
                     chunk.applied(entry);
                 },
             );
         }
         assert_eq!(chunk.through(), head.position);
+        chunk.by_bank = ChunkIndex::new(&keys);
         chunk
     }
 
-    /// Sorts the index, once the chunk has its entries.
+    /// Frees spare room, once the chunk has its entries.
     fn finish(mut self, applied: Position) -> Self {
-        bank_index::sort(&mut self.keys);
         self.runs.shrink_to_fit();
         self.references.shrink_to_fit();
         self.others.shrink_to_fit();
@@ -166,11 +164,9 @@ impl TailChunk {
         self.behind
     }
 
-    /// Iterates over the banks that have entries in the chunk, without repeats.
-    pub fn banks(&self) -> impl Iterator<Item = BankId> {
-        self.keys
-            .chunk_by(|a, b| a.bank() == b.bank())
-            .map(|keys| keys[0].bank())
+    /// Whether any of the chunk's entries is in the feed of `bank`.
+    pub fn has_entries_for(&self, bank: BankId) -> bool {
+        !self.by_bank.offsets_of(bank).is_empty()
     }
 
     /// About how many bytes of memory the chunk's attachments and long references take.
@@ -184,42 +180,48 @@ impl TailChunk {
             + size_of_val(&self.runs[..])
             + self.references.len()
             + size_of_val(&self.others[..])
-            + size_of_val(&self.keys[..])
+            + self.by_bank.bytes()
             + self.annex_bytes
     }
 
-    /// Visits a feed's entries after position `after`, unredacted, until `visit` breaks.
-    #[inline(always)]
-    pub(super) fn visit<B>(
-        &self,
-        feed: Caller,
-        after: Position,
-        mut visit: impl FnMut(Stored) -> ControlFlow<B>,
-    ) -> ControlFlow<B> {
-        let skipped = after.max(self.after) - self.after;
-        let keys = match feed {
-            Caller::Operator => None,
-            Caller::Bank(bank) => {
-                let least = BankKey::lower_bound(bank, skipped);
-                let keys = &self.keys[self.keys.partition_point(|&key| key < least)..];
-                Some(&keys[..keys.iter().take_while(|key| key.bank() == bank).count()])
-            }
-        };
-        let count = keys.map_or(self.slots.len() - skipped as usize, <[_]>::len);
-        let offset =
-            |nth: usize| keys.map_or(skipped as usize + nth, |it| it[nth].offset() as usize);
-        (0..count.min(PREFETCHED_ENTRIES)).for_each(|nth| prefetch_all(&self.slots[offset(nth)]));
-        for nth in 0..count {
-            if nth + PREFETCHED_ENTRIES < count {
-                prefetch_all(&self.slots[offset(nth + PREFETCHED_ENTRIES)]);
-            }
-            visit(self.get(offset(nth)))?;
-        }
-        ControlFlow::Continue(())
+    /// Where each bank's entries are.
+    pub(super) fn by_bank(&self) -> &ChunkIndex {
+        &self.by_bank
     }
 
+    /// How many entries the chunk has.
+    pub(super) fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Starts fetching an entry's slot from memory.
     #[inline(always)]
-    fn get(&self, offset: usize) -> Stored<'_> {
+    pub(super) fn prefetch_slot(&self, offset: usize) {
+        prefetch_unaligned(&self.slots[offset]);
+    }
+
+    /// Starts fetching what an entry's slot refers to.
+    #[inline(always)]
+    pub(super) fn prefetch_rest(&self, offset: usize) {
+        if let Slot::Plain {
+            run,
+            reference_start,
+            ..
+        } = self.slots[offset]
+        {
+            prefetch_unaligned(&self.runs[usize::from(run)]);
+            Line::of(
+                self.references
+                    .as_ptr()
+                    .wrapping_add(reference_start as usize),
+            )
+            .fetch();
+        }
+    }
+
+    /// Returns an entry, unredacted.
+    #[inline(always)]
+    pub(super) fn get(&self, offset: usize) -> Stored<'_> {
         match self.slots[offset] {
             Slot::Other(index) => Stored::Other(&self.others[index]),
             Slot::Plain {
@@ -299,8 +301,9 @@ impl StateMachine {
                     .for_each(|entry| chunk.whole(entry));
             }
             chunk.slots.shrink_to_fit();
-            chunk.keys =
+            let keys =
                 reader.bank_keys(after + 1..chunk.through() + 1, &self.shared.old_recipients)?;
+            chunk.by_bank = ChunkIndex::new(&keys);
             Ok(chunk)
         })
     }
@@ -308,6 +311,8 @@ impl StateMachine {
 
 #[cfg(test)]
 mod tests {
+    use mendlog_ledger::Caller;
+
     use super::*;
     use crate::applied_batch::tests::mixed_batch;
     use crate::feed::PageEncoder;
@@ -333,9 +338,9 @@ mod tests {
 
             let mut expected = expected.into_iter();
             let mut plain = 0;
-            let _ = chunk.visit(Caller::Operator, Position(0), |stored| {
+            for offset in 0..chunk.len() {
                 let expected = expected.next().unwrap();
-                match stored {
+                match chunk.get(offset) {
                     Stored::Plain(mut entry) => {
                         entry.redact_for(viewer);
                         assert_eq!(entry.to_entry(), expected);
@@ -344,8 +349,7 @@ mod tests {
                     }
                     Stored::Other(_) => mixed.other(expected),
                 }
-                ControlFlow::<()>::Continue(())
-            });
+            }
             assert!(plain > 300);
             assert_eq!(mixed.finish(Position(1), 1), whole.finish(Position(1), 1));
         }

@@ -17,9 +17,11 @@
 
 mod backlog;
 mod chunk;
+mod chunk_index;
 mod cursor;
 mod encoder;
 mod tail;
+mod walk;
 
 pub use backlog::Backlog;
 pub use chunk::TailChunk;

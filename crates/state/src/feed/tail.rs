@@ -5,13 +5,13 @@
 //! reads from history instead.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use mendlog_base::Position;
-use mendlog_ledger::Caller;
+use mendlog_ledger::{BankId, Caller};
 
 use super::chunk::{Stored, TailChunk};
+use super::walk::Walk;
 use crate::feed_pages::AnnexBudget;
 use crate::plain_entry::EntrySink;
 
@@ -24,6 +24,9 @@ const MAX_ENTRIES: usize = 1 << 22;
 
 /// The most bytes of attachments and long references in a tail.
 const MAX_ANNEX_BYTES: usize = 64 << 20;
+
+/// How many of a page's entries are fetched from memory together.
+const ENTRIES_PER_STEP: usize = 48;
 
 /// The latest chunks, covering a contiguous range of the log.
 pub struct Tail {
@@ -118,6 +121,14 @@ impl Tail {
         }
     }
 
+    /// Whether a chunk that ends after `after` has an entry in the feed of `bank`.
+    pub fn has_entries_after(&self, after: Position, bank: BankId) -> bool {
+        let newest_first = self.chunks.iter().rev();
+        newest_first
+            .take_while(|it| it.through() > after)
+            .any(|it| it.has_entries_for(bank))
+    }
+
     /// Estimates the bytes of memory used by the tail's entries and their keys.
     pub fn bytes(&self) -> usize {
         self.bytes
@@ -159,37 +170,39 @@ pub(super) fn read<'a>(
     let mut through = after;
     let mut room = limit;
     let mut budget = AnnexBudget::default();
-    for chunk in chunks {
-        let read = chunk.visit(
-            feed,
-            after,
-            #[inline(always)]
-            |stored| {
-                let position = match stored {
-                    Stored::Plain(mut entry) => {
-                        entry.redact_for(feed);
-                        sink.plain(entry);
-                        entry.position
-                    }
-                    Stored::Other(entry) => {
-                        budget.admits(entry);
-                        if let Some(shown) = entry.shown_to(feed) {
-                            sink.other(shown);
-                        }
-                        entry.position
-                    }
-                };
-                room -= 1;
-                match room > 0 && budget.has_room() {
-                    true => ControlFlow::Continue(()),
-                    false => ControlFlow::Break(position),
-                }
-            },
-        );
-        if let ControlFlow::Break(last) = read {
-            return last;
+    let mut walk = Walk::new(chunks.inspect(|it| through = it.through()), feed, after);
+    let mut places = Vec::with_capacity(ENTRIES_PER_STEP);
+    loop {
+        walk.take(room.min(ENTRIES_PER_STEP), &mut places);
+        if places.is_empty() {
+            drop(walk);
+            return through;
         }
-        through = chunk.through();
+        for (chunk, offset) in &places {
+            chunk.prefetch_slot(*offset);
+        }
+        for (chunk, offset) in &places {
+            chunk.prefetch_rest(*offset);
+        }
+        for (chunk, offset) in places.drain(..) {
+            let position = match chunk.get(offset) {
+                Stored::Plain(mut entry) => {
+                    entry.redact_for(feed);
+                    sink.plain(entry);
+                    entry.position
+                }
+                Stored::Other(entry) => {
+                    budget.admits(entry);
+                    if let Some(shown) = entry.shown_to(feed) {
+                        sink.other(shown);
+                    }
+                    entry.position
+                }
+            };
+            room -= 1;
+            if room == 0 || !budget.has_room() {
+                return position;
+            }
+        }
     }
-    through
 }
