@@ -208,7 +208,7 @@ impl Subscribers {
     /// Appends new entries to the tail, and queues a wake-up for each feed that needs one.
     fn add(&self, chunk: TailChunk) {
         let through = chunk.through();
-        let entries = through - chunk.after();
+        let after = chunk.after();
         // Add the chunk before queuing wake-ups, so that a woken feed finds it.
         let pushed = self.tail.write().push(chunk);
 
@@ -217,11 +217,11 @@ impl Subscribers {
             followed, queue, ..
         } = &mut *self.feeds.lock();
         let now = Instant::now();
-        queue.count_entries(entries, now);
+        queue.count_entries(through - after, now);
         for (&caller, feed) in followed.iter_mut().filter(|it| !it.1.is_queued) {
             let has_entries = match caller {
                 Caller::Operator => true,
-                Caller::Bank(bank) => tail.has_entries_after(through - entries, bank),
+                Caller::Bank(bank) => tail.has_entries_after(after, bank),
             };
             if has_entries
                 || !pushed.follows
