@@ -332,6 +332,27 @@ cases:
       - {as: restarted, connect: {holder: bank-3}}
       - {as: restarted, feed: {after: $read.position}, expect: {entries: [{transfer: {amount: 9}}]}}
 
+  - name: a feed gives each transfer its own date, or none
+    steps:
+      - as: bank-1
+        submit:
+          - {id: $id-a, created_at: $soon, debit: 1, credit: 3, amount: 1}
+          - {id: $id-b, created_at: $soon, debit: 1, credit: 3, amount: 2}
+          - {id: $id-c, debit: 1, credit: 3, amount: 3}
+          - {id: $id-d, created_at: $soon, named_by_date: true, debit: 1, credit: 3, amount: 4}
+          - {id: $id-e, created_at: $now, named_by_date: true, debit: 1, credit: 3, amount: 5}
+          - {id: $id-f, created_at: $soon, debit: 1, credit: 3, amount: 6}
+      - as: bank-3
+        feed: {after: $opened.4.position}
+        expect:
+          entries:
+            - {transfer: {amount: 1, created_at: $soon}}
+            - {transfer: {amount: 2, created_at: $soon}}
+            - {transfer: {amount: 3, created_at: null}}
+            - {transfer: {amount: 4, created_at: $soon, named_by_date: true}}
+            - {transfer: {amount: 5, created_at: $now, named_by_date: true}}
+            - {transfer: {amount: 6, created_at: $soon}}
+
   - name: IDs are the same whether they travel as text, below level 6, or as bytes
     level: 5
     steps:

@@ -4518,8 +4518,11 @@ type Entry struct {
 	// If that operator approved a proposal: the position of the proposal's first entry, and who made it.
 	ProposalPosition uint64 `protobuf:"varint,17,opt,name=proposal_position,json=proposalPosition,proto3" json:"proposal_position,omitempty"`
 	ProposedBy       string `protobuf:"bytes,18,opt,name=proposed_by,json=proposedBy,proto3" json:"proposed_by,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only for ReadLogRequest's `compact`. A transfer that lacks `created_at` has a date all the same if this is set,
+	// or if it has `named_by_date`. That date is the last one in the same message, plus this many nanoseconds.
+	DateStep      *int64 `protobuf:"zigzag64,19,opt,name=date_step,json=dateStep,proto3,oneof" json:"date_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -4691,6 +4694,13 @@ func (x *Entry) GetProposedBy() string {
 		return x.ProposedBy
 	}
 	return ""
+}
+
+func (x *Entry) GetDateStep() int64 {
+	if x != nil && x.DateStep != nil {
+		return *x.DateStep
+	}
+	return 0
 }
 
 type isEntry_Operation interface {
@@ -6885,7 +6895,8 @@ type ReadLogRequest struct {
 	// Neither this nor `until` can be combined with `follow`.
 	LastPosition uint64 `protobuf:"varint,8,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// From release 0.6. Halves the feed's size: transfers have `binary_id` and `binary_hold_id` instead of text, and
-	// an entry leaves out what follows from earlier ones in its message. See Entry's `binary_client_id` and `position_step`.
+	// an entry leaves out what follows from earlier ones in its message. See Entry's `binary_client_id`, `position_step`
+	// and `date_step`.
 	Compact       bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -9217,7 +9228,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\arepeats\x18\x02 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12\x1e\n" +
 	"\n" +
 	"unsearched\x18\x03 \x01(\x04R\n" +
-	"unsearched\"\xd7\x05\n" +
+	"unsearched\"\x87\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -9239,8 +9250,11 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\roperator_name\x18\x10 \x01(\tR\foperatorName\x12+\n" +
 	"\x11proposal_position\x18\x11 \x01(\x04R\x10proposalPosition\x12\x1f\n" +
 	"\vproposed_by\x18\x12 \x01(\tR\n" +
-	"proposedByB\v\n" +
-	"\toperation\"&\n" +
+	"proposedBy\x12 \n" +
+	"\tdate_step\x18\x13 \x01(\x12H\x01R\bdateStep\x88\x01\x01B\v\n" +
+	"\toperationB\f\n" +
+	"\n" +
+	"_date_step\"&\n" +
 	"\x12GetAccountsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
 	"\x13GetAccountsResponse\x12\x1a\n" +

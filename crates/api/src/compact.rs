@@ -1,5 +1,6 @@
 //! Reads the pages of a feed that was opened with `compact`.
 
+use crate::entry::OperationView;
 use crate::{EntryView, id};
 
 /// Restores what the entries of one `ReadLogResponse` leave out. It reads a page that is not
@@ -9,6 +10,7 @@ pub struct PageReader {
     position: u64,
     time: u64,
     client_id: Option<u128>,
+    date: Option<u64>,
 }
 
 /// The fields of an entry that may depend on earlier entries of its page.
@@ -20,6 +22,8 @@ pub struct Heading {
     pub time: u64,
     /// The client that sent the entry, if the reader is shown it.
     pub client_id: Option<u128>,
+    /// The date of the entry's transfer, if it has one.
+    pub created_at: Option<u64>,
 }
 
 impl PageReader {
@@ -40,10 +44,23 @@ impl PageReader {
             0 => None,
             _ => Some(self.client_id?),
         };
+        let created_at = match &entry.operation {
+            Some(OperationView::Transfer(it) | OperationView::Note(it)) => match it.created_at {
+                0 if it.named_by_date || entry.date_step.is_some() => Some(
+                    self.date?
+                        .checked_add_signed(entry.date_step.unwrap_or(0))?,
+                ),
+                0 => None,
+                date => Some(date),
+            },
+            _ => None,
+        };
+        self.date = created_at.or(self.date);
         Some(Heading {
             position: self.position,
             time: self.time,
             client_id,
+            created_at,
         })
     }
 }

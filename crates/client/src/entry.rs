@@ -426,7 +426,10 @@ impl Entry {
             Some(
                 api::entry::OperationView::Transfer(transfer)
                 | api::entry::OperationView::Note(transfer),
-            ) => Some(Operation::Transfer(Transfer::from_wire(transfer)?)),
+            ) => Some(Operation::Transfer(Transfer {
+                created_at: heading.created_at,
+                ..Transfer::from_wire(transfer)?
+            })),
             Some(api::entry::OperationView::Control(control)) => {
                 let control = Control::from_wire(control).unwrap_or(Control::Unknown);
                 Some(Operation::Control(control))

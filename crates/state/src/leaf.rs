@@ -10,7 +10,7 @@ use mendlog_receipt::{LeafBatch, Opening, TreeHash, leaf_hash, start_leaf};
 
 use crate::Entry;
 use crate::plain_entry::{EntrySink, PlainEntry};
-use crate::protobuf::{ENTRY_ROOM, IdForm, Message, PLAIN_ENTRY_ROOM};
+use crate::protobuf::{ENTRY_ROOM, Message, PLAIN_ENTRY_ROOM, TransferForm};
 
 const SALT_SIZE: usize = 16;
 
@@ -81,7 +81,7 @@ impl LeafEncoder {
         let attachment = if is_accepted { entry.attachment() } else { &[] };
         self.buffer.resize(ENTRY_ROOM, 0);
         let mut message = begin_entry(&mut self.buffer, entry.position, entry.time);
-        message.body(entry, shown, attachment, IdForm::Text);
+        message.body(entry, shown, attachment, TransferForm::WHOLE);
         let length = message.length();
         (&self.buffer[..length], opening)
     }
@@ -157,7 +157,7 @@ impl EntrySink for LeafHasher {
         let PlainEntry { position, time, .. } = entry;
         let shown = self.encoder.outcome_in_leaf(position, entry.outcome);
         let mut message = begin_entry(self.batch.room(), position, time);
-        message.plain_body(&entry, shown, IdForm::Text);
+        message.plain_body(&entry, shown, TransferForm::WHOLE);
         let length = message.length();
         let opening = (self.encoder).opening(time, position, entry.request, Some(entry.outcome));
         self.batch.push_written(opening, length);

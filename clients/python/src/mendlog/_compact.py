@@ -39,7 +39,7 @@ def with_binary_ids(request: api.CreateTransfersRequest) -> api.CreateTransfersR
 
 def expand(page: api.ReadLogResponse) -> api.ReadLogResponse:
     """Turns a compact page, in place, into the page that would have been sent without `compact`."""
-    position, time, client_id = 0, 0, ""
+    position, time, date, client_id = 0, 0, 0, ""
     for entry in page.entries:
         if step := entry.position_step:
             entry.position = position = position + step
@@ -52,6 +52,11 @@ def expand(page: api.ReadLogResponse) -> api.ReadLogResponse:
                 client_id, entry.binary_client_id = _to_text(entry.binary_client_id), b""
             entry.client_id = entry.client_id or client_id
         transfer = entry.note if entry.HasField("note") else entry.transfer
+        if created_at := transfer.created_at:
+            date = created_at
+        elif transfer.named_by_date or entry.HasField("date_step"):
+            transfer.created_at = date = date + entry.date_step
+            entry.ClearField("date_step")
         if parsed := transfer.binary_id:
             transfer.id, transfer.binary_id = _to_text(parsed), b""
         if parsed := transfer.binary_hold_id:

@@ -1061,12 +1061,22 @@ fn a_page_of_either_form_has_the_entries_that_other_calls_show() {
     use mendlog_api::entry::Operation::{Note, Transfer};
 
     let mut entries = entries();
+    entries.extend(entries.clone());
+    let date = 1 << 60;
+    let dates = [0, date, date, 0, date, date + 9, date - 9, u64::MAX, 1, 1];
+    let namings = [true, false].map(|is_named| dates.map(|it| (it, is_named && it != 0)));
+    let mut dates = namings.into_iter().flatten().cycle();
     entries[1].annex = mendlog_ledger::Annex::new(&"€".repeat(35), &[0xab; 4096]).into();
     for (index, entry) in entries.iter_mut().enumerate() {
         entry.position = Position(entry.position.0 + (index * index) as u64);
         entry.time = Timestamp(1 << 60 | (index as u64 / 3));
         if let Some(request) = &mut entry.request {
             request.client = ClientId(1 + index as u128 / 4);
+        }
+        if let Some((Operation::Transfer(transfer), _)) = &mut entry.result {
+            let (date, is_named) = dates.next().unwrap();
+            transfer.created_at = (date != 0).then_some(Timestamp(date));
+            transfer.named_by_date = is_named;
         }
         if index % 3 == 2 {
             entry.redact_for(Caller::Bank(BankId(2)));
@@ -1096,6 +1106,7 @@ fn a_page_of_either_form_has_the_entries_that_other_calls_show() {
         let id = mendlog_api::id::from_bytes(&std::mem::take(bytes));
         id.map(mendlog_api::id::format).unwrap_or_default()
     };
+    let mut steps = std::collections::BTreeSet::new();
     for (entry, view) in page.entries.iter_mut().zip(view.entries.iter()) {
         let heading = reader.read(view).unwrap();
         entry.position = heading.position;
@@ -1105,11 +1116,17 @@ fn a_page_of_either_form_has_the_entries_that_other_calls_show() {
         entry.position_step = 0;
         entry.time_step = 0;
         if let Some(Transfer(transfer) | Note(transfer)) = &mut entry.operation {
+            let date = heading.created_at.unwrap_or(0);
+            if transfer.created_at != date {
+                steps.insert(entry.date_step.take());
+            }
+            transfer.created_at = date;
             transfer.id = spell(&mut transfer.binary_id);
             transfer.hold_id = spell(&mut transfer.binary_hold_id);
         }
     }
     assert_eq!(page, expected);
+    assert_eq!(Vec::from_iter(steps), [None, Some(-18), Some(0), Some(9)]);
 }
 
 #[test]

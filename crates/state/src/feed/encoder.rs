@@ -4,8 +4,11 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{ClientId, RequestId};
 
 use crate::Entry;
-use crate::plain_entry::{EntrySink, PlainEntry};
-use crate::protobuf::{ENTRY_ROOM, IdForm, Message, PLAIN_ENTRY_ROOM};
+use crate::plain_entry::{EntrySink, FlatTransfer, PlainEntry};
+use crate::protobuf::{ENTRY_ROOM, IdForm, Message, PLAIN_ENTRY_ROOM, TransferForm};
+
+/// A longer step between two dates would save no bytes.
+const MAX_DATE_STEP: u64 = 1 << 47;
 
 /// Writes one page, an entry at a time.
 pub struct PageEncoder<'a> {
@@ -21,6 +24,8 @@ struct HeadingEncoder {
     /// In a compact page, the last entry's position and time, and the last client that was named.
     previous: Option<(Position, Timestamp)>,
     client: ClientId,
+    /// In a compact page, the last date of a transfer. It is 0 if there has been none.
+    date: u64,
 }
 
 impl HeadingEncoder {
@@ -53,6 +58,24 @@ impl HeadingEncoder {
             message.number(4, request.number);
         }
     }
+
+    /// Writes a transfer's date as a step, if that is shorter. `date` is 0 for none. Returns how the
+    /// transfer itself must then be written.
+    #[inline(always)]
+    fn write_date(&mut self, message: &mut Message, date: u64, is_named: bool) -> TransferForm {
+        let mut form = TransferForm {
+            ids: self.ids,
+            writes_date: true,
+        };
+        if self.ids == IdForm::Bytes && date != 0 {
+            let last = std::mem::replace(&mut self.date, date);
+            form.writes_date = last == 0 || date.abs_diff(last) >= MAX_DATE_STEP;
+            if !form.writes_date && (date != last || !is_named) {
+                message.signed(19, date.wrapping_sub(last) as i64);
+            }
+        }
+        form
+    }
 }
 
 impl<'a> PageEncoder<'a> {
@@ -69,6 +92,7 @@ impl<'a> PageEncoder<'a> {
                 },
                 previous: None,
                 client: ClientId(0),
+                date: 0,
             },
         }
     }
@@ -80,7 +104,11 @@ impl<'a> PageEncoder<'a> {
             self.heading
                 .write(m, entry.position, entry.time, entry.request.as_ref());
             let outcome = entry.result.as_ref().map(|result| result.1);
-            m.body(entry, outcome, entry.attachment(), self.heading.ids);
+            let transfer = entry.result.as_ref().and_then(|it| it.0.as_transfer());
+            let date = transfer.and_then(|it| it.created_at).map_or(0, |it| it.0);
+            let is_named = transfer.is_some_and(|it| it.named_by_date);
+            let form = self.heading.write_date(m, date, is_named);
+            m.body(entry, outcome, entry.attachment(), form);
             m.number(11, entry.annex.omitted() as u64);
         });
         self.length += message.length();
@@ -103,7 +131,9 @@ impl EntrySink for PageEncoder<'_> {
         let start = message.begin_nested(1);
         let request = entry.request.as_ref();
         (self.heading).write(&mut message, entry.position, entry.time, request);
-        message.plain_body(&entry, entry.outcome, self.heading.ids);
+        let is_named = entry.transfer.has(FlatTransfer::NAMED_BY_DATE);
+        let form = (self.heading).write_date(&mut message, entry.transfer.created_at, is_named);
+        message.plain_body(&entry, entry.outcome, form);
         message.end_nested(start);
         self.length += message.length();
     }

@@ -3,7 +3,7 @@
 
 use mendlog_ledger::{Account, Author, Caller, Operation, Original, Outcome, Step, TransferKind};
 
-use super::{IdForm, Message};
+use super::{Message, TransferForm};
 use crate::Entry;
 use crate::plain_entry::{FlatTransfer, PlainEntry};
 
@@ -19,14 +19,14 @@ struct Extras<'a> {
 impl Message<'_> {
     /// Appends what [`body`](Self::body) would for the same entry.
     #[inline(always)]
-    pub fn plain_body(&mut self, entry: &PlainEntry, outcome: Outcome, ids: IdForm) {
+    pub fn plain_body(&mut self, entry: &PlainEntry, outcome: Outcome, form: TransferForm) {
         self.small(5, outcome as u8);
         let extras = Extras {
             reference: entry.reference,
             ..Extras::default()
         };
         let start = self.begin_nested(7);
-        self.transfer(entry.transfer, extras, ids);
+        self.transfer(entry.transfer, extras, form);
         self.end_nested(start);
         self.sender(entry.sender());
     }
@@ -37,7 +37,7 @@ impl Message<'_> {
         entry: &Entry,
         outcome: Option<Outcome>,
         attachment: &[u8],
-        ids: IdForm,
+        form: TransferForm,
     ) {
         let operation = entry.result.as_ref().map(|result| &result.0);
         let transfer = operation.and_then(Operation::as_transfer);
@@ -54,7 +54,7 @@ impl Message<'_> {
                 terms: transfer.terms,
             };
             let shown = outcome.map_or(*transfer, |it| transfer.as_shown(it));
-            m.nested(field, |m| m.transfer(&(&shown).into(), extras, ids));
+            m.nested(field, |m| m.transfer(&(&shown).into(), extras, form));
         };
 
         self.number(5, outcome.map_or(0, |outcome| outcome as u8));
@@ -103,17 +103,19 @@ impl Message<'_> {
     }
 
     #[inline(always)]
-    fn transfer(&mut self, transfer: &FlatTransfer, extras: Extras, ids: IdForm) {
-        self.id(ids, [1, 170], transfer.id().0);
+    fn transfer(&mut self, transfer: &FlatTransfer, extras: Extras, form: TransferForm) {
+        self.id(form.ids, [1, 170], transfer.id().0);
         self.small(2, transfer.kind as u8);
         self.number(3, transfer.debit.0);
         self.number(4, transfer.credit.0);
         self.number(5, transfer.amount);
-        self.id(ids, [6, 171], transfer.hold().0);
+        self.id(form.ids, [6, 171], transfer.hold().0);
         self.small(7, transfer.timeout_seconds);
         self.number(8, transfer.has(FlatTransfer::LINKED));
         self.text(9, extras.reference);
-        self.time(10, transfer.created_at);
+        if form.writes_date {
+            self.time(10, transfer.created_at);
+        }
         if let Some(original) = extras.original {
             self.nested(11, |m| {
                 m.text_id(1, original.id.0);

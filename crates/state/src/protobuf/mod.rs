@@ -3,7 +3,7 @@
 //! Protobuf libraries do not promise identical bytes from one version to the next, and every replica
 //! must produce identical leaves for ever. So this module writes the bytes itself: fields in order
 //! of number, and no field that has its default value unless the field is `optional`. With
-//! [`IdForm::Text`], the bytes of an existing kind of entry must never change.
+//! [`TransferForm::WHOLE`], the bytes of an existing kind of entry must never change.
 //!
 //! The field numbers are those of `ledger.proto`.
 
@@ -28,6 +28,22 @@ pub(crate) const PLAIN_ENTRY_ROOM: usize = 320;
 pub(crate) enum IdForm {
     Text,
     Bytes,
+}
+
+/// How a transfer is written.
+#[derive(Clone, Copy)]
+pub(crate) struct TransferForm {
+    pub ids: IdForm,
+    /// False if the reader can work the date out from the rest of its page.
+    pub writes_date: bool,
+}
+
+impl TransferForm {
+    /// The form in a leaf.
+    pub const WHOLE: Self = Self {
+        ids: IdForm::Text,
+        writes_date: true,
+    };
 }
 
 /// Writes the fields of a protobuf message at the start of a buffer. It panics if the buffer is too
@@ -76,6 +92,12 @@ impl<'a> Message<'a> {
             self.tag(field, VARINT);
             self.varint(number);
         }
+    }
+
+    /// Appends an `optional sint64`.
+    #[inline(always)]
+    pub fn signed(&mut self, field: u64, number: i64) {
+        self.optional(field, Some((number << 1 ^ number >> 63) as u64));
     }
 
     /// Appends a number, unless it is 0.

@@ -33,11 +33,12 @@ final class Compact {
     return copy.build();
   }
 
-  /** A page's entries, each with its own position, time and client ID. */
+  /** A page's entries, each with its own position, time, client ID and date. */
   static List<io.mendlog.v1.Entry> entries(ReadLogResponse page) {
     var entries = new ArrayList<io.mendlog.v1.Entry>(page.getEntriesCount());
     long position = 0;
     long time = 0;
+    long date = 0;
     ByteString client = ByteString.EMPTY;
     for (var entry : page.getEntriesList()) {
       boolean follows = entry.getPositionStep() != 0;
@@ -47,6 +48,13 @@ final class Compact {
       var whole = entry.toBuilder().setPosition(position).setTime(time);
       if (entry.getRequestNumber() != 0) {
         whole.setBinaryClientId(client);
+      }
+      var transfer = entry.hasNote() ? entry.getNote() : entry.getTransfer();
+      if (transfer.getCreatedAt() != 0) {
+        date = transfer.getCreatedAt();
+      } else if (transfer.getNamedByDate() || entry.hasDateStep()) {
+        date += entry.getDateStep();
+        (entry.hasNote() ? whole.getNoteBuilder() : whole.getTransferBuilder()).setCreatedAt(date);
       }
       entries.add(whole.build());
     }
