@@ -192,3 +192,4 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [init.md](init.md) | One command for each machine, which founds a cluster only once |
 | [no-service-below-level-5.md](no-service-below-level-5.md) | Serving only from level 5, and migrating older ledgers with a plan |
 | [go-client.md](go-client.md) | A thin client in Go |
+| [loading.md](loading.md) | Loading another system's history with its times |

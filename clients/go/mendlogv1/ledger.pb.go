@@ -950,8 +950,13 @@ type Transfer struct {
 	// From release 0.6. `id` and `hold_id` as the UUID's 16 bytes, in the order of its text. Either form names the same ID,
 	// so a retry may use the other. If both are set, they must agree. An older replica refuses a request with these fields.
 	// Responses have them, in place of the text, only for ReadLogRequest's `compact`.
-	BinaryId      []byte `protobuf:"bytes,170,opt,name=binary_id,json=binaryId,proto3" json:"binary_id,omitempty"`
-	BinaryHoldId  []byte `protobuf:"bytes,171,opt,name=binary_hold_id,json=binaryHoldId,proto3" json:"binary_hold_id,omitempty"`
+	BinaryId     []byte `protobuf:"bytes,170,opt,name=binary_id,json=binaryId,proto3" json:"binary_id,omitempty"`
+	BinaryHoldId []byte `protobuf:"bytes,171,opt,name=binary_hold_id,json=binaryHoldId,proto3" json:"binary_hold_id,omitempty"`
+	// From level 6. Marks an older system's transfer, which happened at `created_at`. See BeginLoading. It is for the
+	// operator only, on all of a request's transfers or none. It cannot be a return or a note, or be set with `linked`,
+	// `named_by_date`, `id_checked`, `up_to` or `despite_freeze`. A loaded hold's timeout runs from `created_at`, and
+	// may be over 30 days.
+	Loaded        bool `protobuf:"varint,200,opt,name=loaded,proto3" json:"loaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1138,13 @@ func (x *Transfer) GetBinaryHoldId() []byte {
 	return nil
 }
 
+func (x *Transfer) GetLoaded() bool {
+	if x != nil {
+		return x.Loaded
+	}
+	return false
+}
+
 // The payment that a return pays back: an accepted immediate transfer or post.
 type Original struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,6 +1259,8 @@ type Control struct {
 	//	*Control_RequireApproval
 	//	*Control_WithdrawProposal
 	//	*Control_SettleCycle
+	//	*Control_BeginLoading
+	//	*Control_EndLoading
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1550,6 +1564,24 @@ func (x *Control) GetSettleCycle() *SettleCycle {
 	return nil
 }
 
+func (x *Control) GetBeginLoading() *BeginLoading {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_BeginLoading); ok {
+			return x.BeginLoading
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetEndLoading() *EndLoading {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_EndLoading); ok {
+			return x.EndLoading
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -1677,6 +1709,14 @@ type Control_SettleCycle struct {
 	SettleCycle *SettleCycle `protobuf:"bytes,190,opt,name=settle_cycle,json=settleCycle,proto3,oneof"`
 }
 
+type Control_BeginLoading struct {
+	BeginLoading *BeginLoading `protobuf:"bytes,200,opt,name=begin_loading,json=beginLoading,proto3,oneof"`
+}
+
+type Control_EndLoading struct {
+	EndLoading *EndLoading `protobuf:"bytes,201,opt,name=end_loading,json=endLoading,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
 
 func (*Control_SetIdWindow) isControl_Kind() {}
@@ -1734,6 +1774,10 @@ func (*Control_RequireApproval) isControl_Kind() {}
 func (*Control_WithdrawProposal) isControl_Kind() {}
 
 func (*Control_SettleCycle) isControl_Kind() {}
+
+func (*Control_BeginLoading) isControl_Kind() {}
+
+func (*Control_EndLoading) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return, but see Transfer's `despite_freeze`. Voids and expiries go on.
@@ -2601,6 +2645,98 @@ func (x *Open) GetConfirm() string {
 	return ""
 }
 
+// From level 6. Begins the loading phase, in which the operator fills a new ledger with an older system's history, or
+// hands that phase to another client. It gets OUTCOME_NOT_PERMITTED unless the ledger is loading, or has never had an
+// account, a restore or a loading phase. Until EndLoading, no hold expires, and every write gets UNAVAILABLE, apart
+// from the operator's accounts, controls and `loaded` transfers. A restore or a recovery ends the loading of transfers.
+//
+// Loaded transfers run in the order of their request numbers, so many requests can be in flight. Each gets
+// OUTCOME_TOO_OLD if its `created_at` is before that of the last, or in the future. No overdraft limit or cap refuses
+// one. It counts in no cycle and toward no limit, and is in no bank's feed. If it is accepted, the operator and the debit
+// account's bank own its ID for good. If it is refused, it does not use its ID, and the rest of its request gets
+// OUTCOME_CHAIN_FAILED. The client's later requests then get FAILED_PRECONDITION or OUTCOME_NOT_PERMITTED.
+type BeginLoading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The only client that may now send loaded transfers. It must number its requests 1, 2, 3 and so on.
+	ClientId      string `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginLoading) Reset() {
+	*x = BeginLoading{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginLoading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginLoading) ProtoMessage() {}
+
+func (x *BeginLoading) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginLoading.ProtoReflect.Descriptor instead.
+func (*BeginLoading) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BeginLoading) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+// Ends the loading phase for good, and so opens the ledger. It gets OUTCOME_NOT_PERMITTED if there is none.
+type EndLoading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndLoading) Reset() {
+	*x = EndLoading{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndLoading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndLoading) ProtoMessage() {}
+
+func (x *EndLoading) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndLoading.ProtoReflect.Descriptor instead.
+func (*EndLoading) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
 // Sets the minimum size of the ID window, the part of the log in which transfer IDs stay in use: at
 // least `seconds` of the log and also at least `entries` entries. Without this entry, that is 24
 // hours and 4,000,000,000 entries. Except at position 1, it can only widen the window.
@@ -2614,7 +2750,7 @@ type SetIdWindow struct {
 
 func (x *SetIdWindow) Reset() {
 	*x = SetIdWindow{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2762,7 @@ func (x *SetIdWindow) String() string {
 func (*SetIdWindow) ProtoMessage() {}
 
 func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2775,7 @@ func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
 func (*SetIdWindow) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetIdWindow) GetSeconds() uint32 {
@@ -2672,7 +2808,7 @@ type MoveHorizon struct {
 
 func (x *MoveHorizon) Reset() {
 	*x = MoveHorizon{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2820,7 @@ func (x *MoveHorizon) String() string {
 func (*MoveHorizon) ProtoMessage() {}
 
 func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2833,7 @@ func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
 func (*MoveHorizon) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveHorizon) GetPosition() uint64 {
@@ -2733,7 +2869,7 @@ type AllowDates struct {
 
 func (x *AllowDates) Reset() {
 	*x = AllowDates{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2881,7 @@ func (x *AllowDates) String() string {
 func (*AllowDates) ProtoMessage() {}
 
 func (x *AllowDates) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2894,7 @@ func (x *AllowDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowDates.ProtoReflect.Descriptor instead.
 func (*AllowDates) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AllowDates) GetUntil() uint64 {
@@ -2783,7 +2919,7 @@ type DropStore struct {
 
 func (x *DropStore) Reset() {
 	*x = DropStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2931,7 @@ func (x *DropStore) String() string {
 func (*DropStore) ProtoMessage() {}
 
 func (x *DropStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2944,7 @@ func (x *DropStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropStore.ProtoReflect.Descriptor instead.
 func (*DropStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DropStore) GetName() string {
@@ -2837,7 +2973,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2985,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2998,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Members) GetSerial() uint32 {
@@ -2894,7 +3030,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3042,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3055,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Place) GetMember() uint32 {
@@ -2954,7 +3090,7 @@ type Machines struct {
 
 func (x *Machines) Reset() {
 	*x = Machines{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3102,7 @@ func (x *Machines) String() string {
 func (*Machines) ProtoMessage() {}
 
 func (x *Machines) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3115,7 @@ func (x *Machines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machines.ProtoReflect.Descriptor instead.
 func (*Machines) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Machines) GetIncarnation() uint64 {
@@ -3007,7 +3143,7 @@ type MemberMachine struct {
 
 func (x *MemberMachine) Reset() {
 	*x = MemberMachine{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3155,7 @@ func (x *MemberMachine) String() string {
 func (*MemberMachine) ProtoMessage() {}
 
 func (x *MemberMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3168,7 @@ func (x *MemberMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberMachine.ProtoReflect.Descriptor instead.
 func (*MemberMachine) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberMachine) GetMember() uint32 {
@@ -3062,7 +3198,7 @@ type MemberAddress struct {
 
 func (x *MemberAddress) Reset() {
 	*x = MemberAddress{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3210,7 @@ func (x *MemberAddress) String() string {
 func (*MemberAddress) ProtoMessage() {}
 
 func (x *MemberAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3223,7 @@ func (x *MemberAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberAddress.ProtoReflect.Descriptor instead.
 func (*MemberAddress) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberAddress) GetMember() uint32 {
@@ -3121,7 +3257,7 @@ type MemberKey struct {
 
 func (x *MemberKey) Reset() {
 	*x = MemberKey{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3269,7 @@ func (x *MemberKey) String() string {
 func (*MemberKey) ProtoMessage() {}
 
 func (x *MemberKey) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3282,7 @@ func (x *MemberKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKey.ProtoReflect.Descriptor instead.
 func (*MemberKey) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberKey) GetMember() uint32 {
@@ -3189,7 +3325,7 @@ type AcceptDisks struct {
 
 func (x *AcceptDisks) Reset() {
 	*x = AcceptDisks{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3337,7 @@ func (x *AcceptDisks) String() string {
 func (*AcceptDisks) ProtoMessage() {}
 
 func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3350,7 @@ func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisks.ProtoReflect.Descriptor instead.
 func (*AcceptDisks) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptDisks) GetBefore() uint64 {
@@ -3239,7 +3375,7 @@ type RecordStore struct {
 
 func (x *RecordStore) Reset() {
 	*x = RecordStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3387,7 @@ func (x *RecordStore) String() string {
 func (*RecordStore) ProtoMessage() {}
 
 func (x *RecordStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3400,7 @@ func (x *RecordStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStore.ProtoReflect.Descriptor instead.
 func (*RecordStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordStore) GetRevision() uint32 {
@@ -3306,7 +3442,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3454,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3467,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -3389,7 +3525,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3537,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3550,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetAccess) GetBank() uint32 {
@@ -3458,7 +3594,7 @@ type RequireApproval struct {
 
 func (x *RequireApproval) Reset() {
 	*x = RequireApproval{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3606,7 @@ func (x *RequireApproval) String() string {
 func (*RequireApproval) ProtoMessage() {}
 
 func (x *RequireApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3619,7 @@ func (x *RequireApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireApproval.ProtoReflect.Descriptor instead.
 func (*RequireApproval) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RequireApproval) GetRequired() bool {
@@ -3503,7 +3639,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3651,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3664,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WithdrawProposal) GetPosition() uint64 {
@@ -3553,7 +3689,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3701,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3714,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -3619,7 +3755,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3767,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3780,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -3692,7 +3828,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3840,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3853,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -3774,7 +3910,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3922,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3935,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -3838,7 +3974,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3986,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3999,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ProposeRequest) GetClientId() string {
@@ -3916,7 +4052,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4064,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4077,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ApproveRequest) GetClientId() string {
@@ -3992,7 +4128,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4140,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4153,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Proposal) GetPosition() uint64 {
@@ -4070,7 +4206,7 @@ type ListProposalsRequest struct {
 
 func (x *ListProposalsRequest) Reset() {
 	*x = ListProposalsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4218,7 @@ func (x *ListProposalsRequest) String() string {
 func (*ListProposalsRequest) ProtoMessage() {}
 
 func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4231,7 @@ func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsRequest.ProtoReflect.Descriptor instead.
 func (*ListProposalsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 type ListProposalsResponse struct {
@@ -4112,7 +4248,7 @@ type ListProposalsResponse struct {
 
 func (x *ListProposalsResponse) Reset() {
 	*x = ListProposalsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4260,7 @@ func (x *ListProposalsResponse) String() string {
 func (*ListProposalsResponse) ProtoMessage() {}
 
 func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4273,7 @@ func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsResponse.ProtoReflect.Descriptor instead.
 func (*ListProposalsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListProposalsResponse) GetPosition() uint64 {
@@ -4185,7 +4321,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4333,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4346,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -4279,7 +4415,7 @@ type Repeat struct {
 
 func (x *Repeat) Reset() {
 	*x = Repeat{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4427,7 @@ func (x *Repeat) String() string {
 func (*Repeat) ProtoMessage() {}
 
 func (x *Repeat) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4440,7 @@ func (x *Repeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
 func (*Repeat) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Repeat) GetIndex() uint32 {
@@ -4359,7 +4495,7 @@ type CheckTransfersRequest struct {
 
 func (x *CheckTransfersRequest) Reset() {
 	*x = CheckTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4507,7 @@ func (x *CheckTransfersRequest) String() string {
 func (*CheckTransfersRequest) ProtoMessage() {}
 
 func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4520,7 @@ func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CheckTransfersRequest) GetTransfers() []*Transfer {
@@ -4429,7 +4565,7 @@ type CheckTransfersResponse struct {
 
 func (x *CheckTransfersResponse) Reset() {
 	*x = CheckTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4577,7 @@ func (x *CheckTransfersResponse) String() string {
 func (*CheckTransfersResponse) ProtoMessage() {}
 
 func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4590,7 @@ func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransfersResponse.ProtoReflect.Descriptor instead.
 func (*CheckTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CheckTransfersResponse) GetPosition() uint64 {
@@ -4482,7 +4618,7 @@ func (x *CheckTransfersResponse) GetUnsearched() uint64 {
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// Nanoseconds since 1970 by the cluster's clock, which never runs backward.
+	// Nanoseconds since 1970 by the cluster's clock, which never runs backward. But see `loaded_at`.
 	Time uint64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// The request that logged the entry. Empty and 0 on entries that the cluster wrote itself, and
 	// when a bank reads another sender's entry.
@@ -4520,14 +4656,17 @@ type Entry struct {
 	ProposedBy       string `protobuf:"bytes,18,opt,name=proposed_by,json=proposedBy,proto3" json:"proposed_by,omitempty"`
 	// Only for ReadLogRequest's `compact`. A transfer that lacks `created_at` has a date all the same if this is set,
 	// or if it has `named_by_date`. That date is the last one in the same message, plus this many nanoseconds.
-	DateStep      *int64 `protobuf:"zigzag64,19,opt,name=date_step,json=dateStep,proto3,oneof" json:"date_step,omitempty"`
+	DateStep *int64 `protobuf:"zigzag64,19,opt,name=date_step,json=dateStep,proto3,oneof" json:"date_step,omitempty"`
+	// On a loaded transfer that was accepted: when it was logged. Its `time` is then its `created_at`, by which statements
+	// and queries go. That is no earlier than any accepted transfer's before it, but may be earlier than other entries'.
+	LoadedAt      uint64 `protobuf:"varint,200,opt,name=loaded_at,json=loadedAt,proto3" json:"loaded_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4678,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4691,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -4703,6 +4842,13 @@ func (x *Entry) GetDateStep() int64 {
 	return 0
 }
 
+func (x *Entry) GetLoadedAt() uint64 {
+	if x != nil {
+		return x.LoadedAt
+	}
+	return 0
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -4743,7 +4889,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4901,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +4914,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -4790,7 +4936,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4802,7 +4948,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4815,7 +4961,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -4859,7 +5005,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +5017,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4884,7 +5030,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -4962,7 +5108,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5120,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5133,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -5050,7 +5196,7 @@ type ForgottenIds struct {
 
 func (x *ForgottenIds) Reset() {
 	*x = ForgottenIds{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5062,7 +5208,7 @@ func (x *ForgottenIds) String() string {
 func (*ForgottenIds) ProtoMessage() {}
 
 func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5075,7 +5221,7 @@ func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
 func (*ForgottenIds) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ForgottenIds) GetSince() uint64 {
@@ -5147,7 +5293,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5159,7 +5305,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5172,7 +5318,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -5270,7 +5416,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5428,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5441,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -5318,7 +5464,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5476,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5489,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -5381,7 +5527,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5539,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5552,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -5463,7 +5609,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5475,7 +5621,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5488,7 +5634,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -5520,7 +5666,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5532,7 +5678,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5545,7 +5691,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -5581,7 +5727,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5593,7 +5739,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5606,7 +5752,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -5633,7 +5779,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5791,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5804,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -5681,7 +5827,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +5839,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +5852,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -5740,7 +5886,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +5898,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +5911,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -5819,7 +5965,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +5977,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +5990,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -5886,7 +6032,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6044,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6057,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -5932,7 +6078,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5944,7 +6090,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5957,7 +6103,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -5990,7 +6136,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6002,7 +6148,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6015,7 +6161,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -6059,7 +6205,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6071,7 +6217,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6084,7 +6230,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -6127,7 +6273,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6285,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6298,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -6215,7 +6361,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6227,7 +6373,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6240,7 +6386,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -6265,7 +6411,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6277,7 +6423,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6290,7 +6436,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -6343,7 +6489,7 @@ type BankState struct {
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6355,7 +6501,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6368,7 +6514,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -6448,7 +6594,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +6606,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6619,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Debt) GetCycle() uint64 {
@@ -6512,7 +6658,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6524,7 +6670,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6537,7 +6683,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -6580,7 +6726,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6592,7 +6738,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6605,7 +6751,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -6641,7 +6787,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6653,7 +6799,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6666,7 +6812,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -6735,7 +6881,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6747,7 +6893,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6760,7 +6906,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -6802,7 +6948,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6814,7 +6960,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6827,7 +6973,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -6904,7 +7050,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +7062,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7075,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -7011,7 +7157,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7023,7 +7169,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7036,7 +7182,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -7070,7 +7216,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7082,7 +7228,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7095,7 +7241,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetIncarnationRequest) GetIncarnation() uint64 {
@@ -7124,7 +7270,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7136,7 +7282,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7149,7 +7295,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetIncarnationResponse) GetPosition() uint64 {
@@ -7203,7 +7349,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7215,7 +7361,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7228,7 +7374,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -7271,7 +7417,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7283,7 +7429,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7296,7 +7442,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -7324,7 +7470,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7336,7 +7482,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7349,7 +7495,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -7370,7 +7516,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7382,7 +7528,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7395,7 +7541,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -7413,7 +7559,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7425,7 +7571,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7438,7 +7584,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 type GetStatusResponse struct {
@@ -7534,14 +7680,16 @@ type GetStatusResponse struct {
 	// The number that the next member must have.
 	NextMember uint32 `protobuf:"varint,103,opt,name=next_member,json=nextMember,proto3" json:"next_member,omitempty"`
 	// The ID of the machine that this replica runs on. Empty if it has no founding file.
-	Machine       string `protobuf:"bytes,104,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine string `protobuf:"bytes,104,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Set from BeginLoading until EndLoading.
+	Loading       *LoadingStatus `protobuf:"bytes,200,opt,name=loading,proto3" json:"loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7553,7 +7701,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7566,7 +7714,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -7905,6 +8053,75 @@ func (x *GetStatusResponse) GetMachine() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetLoading() *LoadingStatus {
+	if x != nil {
+		return x.Loading
+	}
+	return nil
+}
+
+type LoadingStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many transfers have been loaded, and the time of the last, in nanoseconds since 1970.
+	Transfers  uint64 `protobuf:"varint,1,opt,name=transfers,proto3" json:"transfers,omitempty"`
+	LatestTime uint64 `protobuf:"varint,2,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// Whether the ledger has been restored or recovered since, so that no more can be loaded.
+	Interrupted   bool `protobuf:"varint,3,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadingStatus) Reset() {
+	*x = LoadingStatus{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadingStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadingStatus) ProtoMessage() {}
+
+func (x *LoadingStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadingStatus.ProtoReflect.Descriptor instead.
+func (*LoadingStatus) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *LoadingStatus) GetTransfers() uint64 {
+	if x != nil {
+		return x.Transfers
+	}
+	return 0
+}
+
+func (x *LoadingStatus) GetLatestTime() uint64 {
+	if x != nil {
+		return x.LatestTime
+	}
+	return 0
+}
+
+func (x *LoadingStatus) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the oldest committed entry that some store lacks has been waiting. 0 if none is.
@@ -7922,7 +8139,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7934,7 +8151,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7947,7 +8164,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -8004,7 +8221,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8016,7 +8233,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8029,7 +8246,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -8079,7 +8296,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8091,7 +8308,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8104,7 +8321,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -8138,7 +8355,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8150,7 +8367,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8163,7 +8380,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -8230,7 +8447,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8242,7 +8459,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8255,7 +8472,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
 }
 
 type GetStateHashResponse struct {
@@ -8272,7 +8489,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8284,7 +8501,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8297,7 +8514,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -8332,7 +8549,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8344,7 +8561,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8357,7 +8574,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Wait) GetKind() string {
@@ -8399,7 +8616,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8411,7 +8628,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8424,7 +8641,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -8451,7 +8668,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8463,7 +8680,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8476,7 +8693,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -8503,7 +8720,7 @@ type ChangeMembersRequest struct {
 
 func (x *ChangeMembersRequest) Reset() {
 	*x = ChangeMembersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8515,7 +8732,7 @@ func (x *ChangeMembersRequest) String() string {
 func (*ChangeMembersRequest) ProtoMessage() {}
 
 func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8528,7 +8745,7 @@ func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ChangeMembersRequest) GetAdd() uint32 {
@@ -8570,7 +8787,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8582,7 +8799,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8595,7 +8812,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Replacement) GetLeaver() uint32 {
@@ -8622,7 +8839,7 @@ type ChangeMembersResponse struct {
 
 func (x *ChangeMembersResponse) Reset() {
 	*x = ChangeMembersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8634,7 +8851,7 @@ func (x *ChangeMembersResponse) String() string {
 func (*ChangeMembersResponse) ProtoMessage() {}
 
 func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8647,7 +8864,7 @@ func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ChangeMembersResponse) GetSerial() uint32 {
@@ -8680,7 +8897,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8692,7 +8909,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8705,7 +8922,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *MemberStatus) GetMember() uint32 {
@@ -8774,7 +8991,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8786,7 +9003,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8799,7 +9016,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -8820,7 +9037,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8832,7 +9049,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8845,7 +9062,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -8863,7 +9080,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8875,7 +9092,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8888,7 +9105,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{108}
 }
 
 type ScrubResponse struct {
@@ -8903,7 +9120,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8915,7 +9132,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8928,7 +9145,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -8969,7 +9186,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\x9f\x05\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xb8\x05\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -8996,13 +9213,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x05up_to\x18\x13 \x01(\x04R\x04upTo\x12%\n" +
 	"\x0edespite_freeze\x18\x14 \x01(\bR\rdespiteFreeze\x12\x1c\n" +
 	"\tbinary_id\x18\xaa\x01 \x01(\fR\bbinaryId\x12%\n" +
-	"\x0ebinary_hold_id\x18\xab\x01 \x01(\fR\fbinaryHoldId\"v\n" +
+	"\x0ebinary_hold_id\x18\xab\x01 \x01(\fR\fbinaryHoldId\x12\x17\n" +
+	"\x06loaded\x18\xc8\x01 \x01(\bR\x06loaded\"v\n" +
 	"\bOriginal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x97\x0e\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x95\x0f\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -9039,7 +9257,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccess\x12H\n" +
 	"\x10require_approval\x18) \x01(\v2\x1b.mendlog.v1.RequireApprovalH\x00R\x0frequireApproval\x12K\n" +
 	"\x11withdraw_proposal\x18* \x01(\v2\x1c.mendlog.v1.WithdrawProposalH\x00R\x10withdrawProposal\x12=\n" +
-	"\fsettle_cycle\x18\xbe\x01 \x01(\v2\x17.mendlog.v1.SettleCycleH\x00R\vsettleCycleB\x06\n" +
+	"\fsettle_cycle\x18\xbe\x01 \x01(\v2\x17.mendlog.v1.SettleCycleH\x00R\vsettleCycle\x12@\n" +
+	"\rbegin_loading\x18\xc8\x01 \x01(\v2\x18.mendlog.v1.BeginLoadingH\x00R\fbeginLoading\x12:\n" +
+	"\vend_loading\x18\xc9\x01 \x01(\v2\x16.mendlog.v1.EndLoadingH\x00R\n" +
+	"endLoadingB\x06\n" +
 	"\x04kind\"[\n" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -9098,7 +9319,11 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\"B\n" +
 	"\x04Open\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\tR\aconfirm\"A\n" +
+	"\aconfirm\x18\x02 \x01(\tR\aconfirm\"+\n" +
+	"\fBeginLoading\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\"\f\n" +
+	"\n" +
+	"EndLoading\"A\n" +
 	"\vSetIdWindow\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"U\n" +
@@ -9228,7 +9453,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\arepeats\x18\x02 \x03(\v2\x12.mendlog.v1.RepeatR\arepeats\x12\x1e\n" +
 	"\n" +
 	"unsearched\x18\x03 \x01(\x04R\n" +
-	"unsearched\"\x87\x06\n" +
+	"unsearched\"\xa5\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -9251,7 +9476,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x11proposal_position\x18\x11 \x01(\x04R\x10proposalPosition\x12\x1f\n" +
 	"\vproposed_by\x18\x12 \x01(\tR\n" +
 	"proposedBy\x12 \n" +
-	"\tdate_step\x18\x13 \x01(\x12H\x01R\bdateStep\x88\x01\x01B\v\n" +
+	"\tdate_step\x18\x13 \x01(\x12H\x01R\bdateStep\x88\x01\x01\x12\x1c\n" +
+	"\tloaded_at\x18\xc8\x01 \x01(\x04R\bloadedAtB\v\n" +
 	"\toperationB\f\n" +
 	"\n" +
 	"_date_step\"&\n" +
@@ -9466,7 +9692,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bold_size\x18\x01 \x01(\x04R\aoldSize\".\n" +
 	"\x16GetConsistencyResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xa1\x0e\n" +
+	"\x10GetStatusRequest\"\xd7\x0e\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -9519,8 +9745,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0emembers_serial\x18f \x01(\rR\rmembersSerial\x12\x1f\n" +
 	"\vnext_member\x18g \x01(\rR\n" +
 	"nextMember\x12\x18\n" +
-	"\amachine\x18h \x01(\tR\amachineB\x14\n" +
-	"\x12_disk_seconds_left\"\x83\x02\n" +
+	"\amachine\x18h \x01(\tR\amachine\x124\n" +
+	"\aloading\x18\xc8\x01 \x01(\v2\x19.mendlog.v1.LoadingStatusR\aloadingB\x14\n" +
+	"\x12_disk_seconds_left\"p\n" +
+	"\rLoadingStatus\x12\x1c\n" +
+	"\ttransfers\x18\x01 \x01(\x04R\ttransfers\x12\x1f\n" +
+	"\vlatest_time\x18\x02 \x01(\x04R\n" +
+	"latestTime\x12 \n" +
+	"\vinterrupted\x18\x03 \x01(\bR\vinterrupted\"\x83\x02\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
 	"\x11uploaded_position\x18\x02 \x01(\x04R\x10uploadedPosition\x12'\n" +
@@ -9739,7 +9971,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -9769,101 +10001,104 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*Restored)(nil),               // 25: mendlog.v1.Restored
 	(*GaveUp)(nil),                 // 26: mendlog.v1.GaveUp
 	(*Open)(nil),                   // 27: mendlog.v1.Open
-	(*SetIdWindow)(nil),            // 28: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 29: mendlog.v1.MoveHorizon
-	(*AllowDates)(nil),             // 30: mendlog.v1.AllowDates
-	(*DropStore)(nil),              // 31: mendlog.v1.DropStore
-	(*Members)(nil),                // 32: mendlog.v1.Members
-	(*Place)(nil),                  // 33: mendlog.v1.Place
-	(*Machines)(nil),               // 34: mendlog.v1.Machines
-	(*MemberMachine)(nil),          // 35: mendlog.v1.MemberMachine
-	(*MemberAddress)(nil),          // 36: mendlog.v1.MemberAddress
-	(*MemberKey)(nil),              // 37: mendlog.v1.MemberKey
-	(*AcceptDisks)(nil),            // 38: mendlog.v1.AcceptDisks
-	(*RecordStore)(nil),            // 39: mendlog.v1.RecordStore
-	(*StoreRecord)(nil),            // 40: mendlog.v1.StoreRecord
-	(*SetAccess)(nil),              // 41: mendlog.v1.SetAccess
-	(*RequireApproval)(nil),        // 42: mendlog.v1.RequireApproval
-	(*WithdrawProposal)(nil),       // 43: mendlog.v1.WithdrawProposal
-	(*SetLimit)(nil),               // 44: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 45: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 46: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 47: mendlog.v1.ApplyControlsRequest
-	(*ProposeRequest)(nil),         // 48: mendlog.v1.ProposeRequest
-	(*ApproveRequest)(nil),         // 49: mendlog.v1.ApproveRequest
-	(*Proposal)(nil),               // 50: mendlog.v1.Proposal
-	(*ListProposalsRequest)(nil),   // 51: mendlog.v1.ListProposalsRequest
-	(*ListProposalsResponse)(nil),  // 52: mendlog.v1.ListProposalsResponse
-	(*WriteResponse)(nil),          // 53: mendlog.v1.WriteResponse
-	(*Repeat)(nil),                 // 54: mendlog.v1.Repeat
-	(*CheckTransfersRequest)(nil),  // 55: mendlog.v1.CheckTransfersRequest
-	(*CheckTransfersResponse)(nil), // 56: mendlog.v1.CheckTransfersResponse
-	(*Entry)(nil),                  // 57: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 58: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 59: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 60: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 61: mendlog.v1.GetTransfersResponse
-	(*ForgottenIds)(nil),           // 62: mendlog.v1.ForgottenIds
-	(*Hold)(nil),                   // 63: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 64: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 65: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 66: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 67: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 68: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 69: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 70: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 71: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 72: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 73: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 74: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 75: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 76: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 77: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 78: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 79: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 80: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 81: mendlog.v1.BankState
-	(*Debt)(nil),                   // 82: mendlog.v1.Debt
-	(*BankPosition)(nil),           // 83: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 84: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 85: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 86: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 87: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 88: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 89: mendlog.v1.ReadLogResponse
-	(*GetIncarnationRequest)(nil),  // 90: mendlog.v1.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil), // 91: mendlog.v1.GetIncarnationResponse
-	(*GetReceiptRequest)(nil),      // 92: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 93: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 94: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 95: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 96: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 97: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 98: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 99: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 100: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 101: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 102: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 103: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 104: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 105: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 106: mendlog.v1.EndWaitResponse
-	(*ChangeMembersRequest)(nil),   // 107: mendlog.v1.ChangeMembersRequest
-	(*Replacement)(nil),            // 108: mendlog.v1.Replacement
-	(*ChangeMembersResponse)(nil),  // 109: mendlog.v1.ChangeMembersResponse
-	(*MemberStatus)(nil),           // 110: mendlog.v1.MemberStatus
-	(*HandOverRequest)(nil),        // 111: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 112: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 113: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 114: mendlog.v1.ScrubResponse
+	(*BeginLoading)(nil),           // 28: mendlog.v1.BeginLoading
+	(*EndLoading)(nil),             // 29: mendlog.v1.EndLoading
+	(*SetIdWindow)(nil),            // 30: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 31: mendlog.v1.MoveHorizon
+	(*AllowDates)(nil),             // 32: mendlog.v1.AllowDates
+	(*DropStore)(nil),              // 33: mendlog.v1.DropStore
+	(*Members)(nil),                // 34: mendlog.v1.Members
+	(*Place)(nil),                  // 35: mendlog.v1.Place
+	(*Machines)(nil),               // 36: mendlog.v1.Machines
+	(*MemberMachine)(nil),          // 37: mendlog.v1.MemberMachine
+	(*MemberAddress)(nil),          // 38: mendlog.v1.MemberAddress
+	(*MemberKey)(nil),              // 39: mendlog.v1.MemberKey
+	(*AcceptDisks)(nil),            // 40: mendlog.v1.AcceptDisks
+	(*RecordStore)(nil),            // 41: mendlog.v1.RecordStore
+	(*StoreRecord)(nil),            // 42: mendlog.v1.StoreRecord
+	(*SetAccess)(nil),              // 43: mendlog.v1.SetAccess
+	(*RequireApproval)(nil),        // 44: mendlog.v1.RequireApproval
+	(*WithdrawProposal)(nil),       // 45: mendlog.v1.WithdrawProposal
+	(*SetLimit)(nil),               // 46: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 47: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 48: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 49: mendlog.v1.ApplyControlsRequest
+	(*ProposeRequest)(nil),         // 50: mendlog.v1.ProposeRequest
+	(*ApproveRequest)(nil),         // 51: mendlog.v1.ApproveRequest
+	(*Proposal)(nil),               // 52: mendlog.v1.Proposal
+	(*ListProposalsRequest)(nil),   // 53: mendlog.v1.ListProposalsRequest
+	(*ListProposalsResponse)(nil),  // 54: mendlog.v1.ListProposalsResponse
+	(*WriteResponse)(nil),          // 55: mendlog.v1.WriteResponse
+	(*Repeat)(nil),                 // 56: mendlog.v1.Repeat
+	(*CheckTransfersRequest)(nil),  // 57: mendlog.v1.CheckTransfersRequest
+	(*CheckTransfersResponse)(nil), // 58: mendlog.v1.CheckTransfersResponse
+	(*Entry)(nil),                  // 59: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 60: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 61: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 62: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 63: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 64: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 65: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 66: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 67: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 68: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 69: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 70: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 71: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 72: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 73: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 74: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 75: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 76: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 77: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 78: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 79: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 80: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 81: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 82: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 83: mendlog.v1.BankState
+	(*Debt)(nil),                   // 84: mendlog.v1.Debt
+	(*BankPosition)(nil),           // 85: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 86: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 87: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 88: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 89: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 90: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 91: mendlog.v1.ReadLogResponse
+	(*GetIncarnationRequest)(nil),  // 92: mendlog.v1.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil), // 93: mendlog.v1.GetIncarnationResponse
+	(*GetReceiptRequest)(nil),      // 94: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 95: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 96: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 97: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 98: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 99: mendlog.v1.GetStatusResponse
+	(*LoadingStatus)(nil),          // 100: mendlog.v1.LoadingStatus
+	(*ArchiveStatus)(nil),          // 101: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 102: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 103: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 104: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 105: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 106: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 107: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 108: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 109: mendlog.v1.EndWaitResponse
+	(*ChangeMembersRequest)(nil),   // 110: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 111: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 112: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 113: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 114: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 115: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 116: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 117: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	8,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,   // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
 	11,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	44,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	28,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	29,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	46,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	30,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	31,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
 	23,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
 	24,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
 	25,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
@@ -9877,141 +10112,144 @@ var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	20,  // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
 	22,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
 	19,  // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	30,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	32,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
 	17,  // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
-	39,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
-	31,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
-	38,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
-	32,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
-	36,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
-	37,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
-	34,  // 27: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
-	41,  // 28: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
-	42,  // 29: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
-	43,  // 30: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
+	41,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	33,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	40,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	34,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
+	38,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
+	39,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
+	36,  // 27: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
+	43,  // 28: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	44,  // 29: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
+	45,  // 30: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
 	21,  // 31: mendlog.v1.Control.settle_cycle:type_name -> mendlog.v1.SettleCycle
-	1,   // 32: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	33,  // 33: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
-	35,  // 34: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
-	40,  // 35: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
-	2,   // 36: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
-	3,   // 37: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	8,   // 38: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	10,  // 39: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	12,  // 40: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	8,   // 41: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
-	10,  // 42: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
-	12,  // 43: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
-	50,  // 44: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
-	4,   // 45: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	54,  // 46: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
-	5,   // 47: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
-	4,   // 48: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
-	10,  // 49: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	54,  // 50: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
-	4,   // 51: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	8,   // 52: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	10,  // 53: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	12,  // 54: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	10,  // 55: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
-	9,   // 56: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	57,  // 57: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	62,  // 58: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
-	6,   // 59: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	57,  // 60: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	63,  // 61: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	63,  // 62: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	9,   // 63: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	9,   // 64: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	57,  // 65: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	76,  // 66: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	77,  // 67: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	3,   // 68: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	81,  // 69: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,   // 70: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	83,  // 71: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	82,  // 72: mendlog.v1.BankState.debts:type_name -> mendlog.v1.Debt
-	78,  // 73: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	78,  // 74: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	11,  // 75: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	57,  // 76: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
-	57,  // 77: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	57,  // 78: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	7,   // 79: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	100, // 80: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	101, // 81: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	98,  // 82: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	104, // 83: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	110, // 84: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
-	99,  // 85: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	40,  // 86: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	7,   // 87: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	108, // 88: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
-	45,  // 89: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	46,  // 90: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	46,  // 91: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	47,  // 92: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	48,  // 93: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
-	49,  // 94: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
-	51,  // 95: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
-	58,  // 96: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	60,  // 97: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	55,  // 98: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
-	64,  // 99: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	66,  // 100: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	68,  // 101: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	70,  // 102: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	72,  // 103: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	74,  // 104: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	79,  // 105: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	84,  // 106: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	86,  // 107: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	88,  // 108: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	88,  // 109: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
-	90,  // 110: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
-	92,  // 111: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	94,  // 112: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	96,  // 113: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	102, // 114: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	113, // 115: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	105, // 116: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	111, // 117: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	107, // 118: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	53,  // 119: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	53,  // 120: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	53,  // 121: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	53,  // 122: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	53,  // 123: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
-	53,  // 124: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
-	52,  // 125: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
-	59,  // 126: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	61,  // 127: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	56,  // 128: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
-	65,  // 129: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	67,  // 130: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	69,  // 131: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	71,  // 132: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	73,  // 133: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	75,  // 134: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	80,  // 135: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	85,  // 136: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	87,  // 137: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	89,  // 138: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	89,  // 139: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
-	91,  // 140: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
-	93,  // 141: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	95,  // 142: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	97,  // 143: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	103, // 144: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	114, // 145: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	106, // 146: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	112, // 147: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	109, // 148: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	119, // [119:149] is the sub-list for method output_type
-	89,  // [89:119] is the sub-list for method input_type
-	89,  // [89:89] is the sub-list for extension type_name
-	89,  // [89:89] is the sub-list for extension extendee
-	0,   // [0:89] is the sub-list for field type_name
+	28,  // 32: mendlog.v1.Control.begin_loading:type_name -> mendlog.v1.BeginLoading
+	29,  // 33: mendlog.v1.Control.end_loading:type_name -> mendlog.v1.EndLoading
+	1,   // 34: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	35,  // 35: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
+	37,  // 36: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
+	42,  // 37: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,   // 38: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,   // 39: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	8,   // 40: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 41: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 42: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	8,   // 43: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 44: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 45: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
+	52,  // 46: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
+	4,   // 47: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	56,  // 48: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
+	5,   // 49: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
+	4,   // 50: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
+	10,  // 51: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	56,  // 52: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
+	4,   // 53: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	8,   // 54: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	10,  // 55: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	12,  // 56: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	10,  // 57: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
+	9,   // 58: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	59,  // 59: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	64,  // 60: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	6,   // 61: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	59,  // 62: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	65,  // 63: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	65,  // 64: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	9,   // 65: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	9,   // 66: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	59,  // 67: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	78,  // 68: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	79,  // 69: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,   // 70: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	83,  // 71: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,   // 72: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	85,  // 73: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	84,  // 74: mendlog.v1.BankState.debts:type_name -> mendlog.v1.Debt
+	80,  // 75: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	80,  // 76: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	11,  // 77: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	59,  // 78: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
+	59,  // 79: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	59,  // 80: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	7,   // 81: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	103, // 82: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	104, // 83: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	101, // 84: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	107, // 85: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	113, // 86: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	100, // 87: mendlog.v1.GetStatusResponse.loading:type_name -> mendlog.v1.LoadingStatus
+	102, // 88: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	42,  // 89: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	7,   // 90: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	111, // 91: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	47,  // 92: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	48,  // 93: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	48,  // 94: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	49,  // 95: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	50,  // 96: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
+	51,  // 97: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
+	53,  // 98: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
+	60,  // 99: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	62,  // 100: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	57,  // 101: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
+	66,  // 102: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	68,  // 103: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	70,  // 104: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	72,  // 105: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	74,  // 106: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	76,  // 107: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	81,  // 108: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	86,  // 109: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	88,  // 110: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	90,  // 111: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	90,  // 112: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
+	92,  // 113: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
+	94,  // 114: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	96,  // 115: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	98,  // 116: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	105, // 117: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	116, // 118: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	108, // 119: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	114, // 120: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	110, // 121: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	55,  // 122: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	55,  // 123: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	55,  // 124: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	55,  // 125: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	55,  // 126: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	55,  // 127: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	54,  // 128: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	61,  // 129: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	63,  // 130: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	58,  // 131: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
+	67,  // 132: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	69,  // 133: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	71,  // 134: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	73,  // 135: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	75,  // 136: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	77,  // 137: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	82,  // 138: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	87,  // 139: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	89,  // 140: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	91,  // 141: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	91,  // 142: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
+	93,  // 143: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
+	95,  // 144: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	97,  // 145: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	99,  // 146: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	106, // 147: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	117, // 148: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	109, // 149: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	115, // 150: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	112, // 151: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	122, // [122:152] is the sub-list for method output_type
+	92,  // [92:122] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -10049,44 +10287,46 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_RequireApproval)(nil),
 		(*Control_WithdrawProposal)(nil),
 		(*Control_SettleCycle)(nil),
+		(*Control_BeginLoading)(nil),
+		(*Control_EndLoading)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 		(*Entry_Note)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[89].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[92].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[99].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[103].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[104].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[77].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[78].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[91].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[95].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[102].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[106].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[107].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   107,
+			NumMessages:   110,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

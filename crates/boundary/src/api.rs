@@ -245,6 +245,12 @@ pub enum Rejection {
         "the ledger has forgotten history from below level 4, whose IDs must be checked before level 6; run `mendlog level raise 6`, which does that"
     )]
     EarlyIdsUnchecked,
+    /// The request has loaded transfers, and its client is not the one that is loading. Clients get
+    /// `FAILED_PRECONDITION`. It is sent only from level 6.
+    #[error(
+        "nothing ran: this client is not loading the ledger, because a transfer was refused, another load has begun, or the loading phase is over"
+    )]
+    NotLoading,
 }
 
 /// Which queue or quota had no room for a call.
@@ -324,6 +330,9 @@ pub enum Unavailability {
         "some committed data is damaged, and a replica that may have a copy has yet to read its disk"
     )]
     UnreadDisk,
+    /// The ledger is in its loading phase. It is sent only from level 6.
+    #[error("the ledger is being loaded, and is closed to payments until the operator opens it")]
+    Loading,
 }
 
 impl Rejection {
@@ -336,6 +345,7 @@ impl Rejection {
             | Self::TransferRateLimit
             | Self::NewClientLimit
             | Self::IdWindowFull
+            | Self::NotLoading
             | Self::AttachmentRateLimit => true,
             // These say that the write may have run.
             Self::Overloaded(_) | Self::Unavailable(_) | Self::DataLoss => false,
@@ -352,7 +362,7 @@ impl Rejection {
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 33] = [
+    pub const ALL: [Self; 35] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -368,6 +378,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Reloading),
         Self::Unavailable(Unavailability::ClockInDoubt),
         Self::Unavailable(Unavailability::Closed),
+        Self::Unavailable(Unavailability::Loading),
         Self::Unavailable(Unavailability::Denied),
         Self::Unavailable(Unavailability::Archive),
         Self::Unavailable(Unavailability::Unfinished),
@@ -386,6 +397,7 @@ impl Rejection {
         Self::NotAnchored,
         Self::EarlyIdsUnchecked,
         Self::Fenced(0),
+        Self::NotLoading,
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -408,6 +420,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",
             Self::Unavailable(Unavailability::Closed) => "unavailable_closed",
+            Self::Unavailable(Unavailability::Loading) => "unavailable_loading",
             Self::Unavailable(Unavailability::Denied) => "unavailable_denied",
             Self::Unavailable(Unavailability::Disconnected) => "unavailable_disconnected",
             Self::Unavailable(Unavailability::Archive) => "unavailable_archive",
@@ -424,6 +437,7 @@ impl Rejection {
             Self::NotAnchored => "not_anchored",
             Self::EarlyIdsUnchecked => "early_ids_unchecked",
             Self::Fenced(_) => "fenced",
+            Self::NotLoading => "not_loading",
         }
     }
 }

@@ -441,6 +441,7 @@ fn transfer(kind: TransferKind) -> Transfer {
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     }
 }
 

@@ -104,6 +104,8 @@ impl Names {
             Control::SetLimit(_)
             | Control::GaveUp(_)
             | Control::Open { .. }
+            | Control::BeginLoading { .. }
+            | Control::EndLoading
             | Control::Archived { .. }
             | Control::AcceptArchiveLoss { .. }
             | Control::AcceptDisks { .. }

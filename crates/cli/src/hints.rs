@@ -65,6 +65,7 @@ mod tests {
                     | Rejection::NotAnchored
                     | Rejection::EarlyIdsUnchecked
                     | Rejection::Fenced(_)
+                    | Rejection::NotLoading
                     | Rejection::ForgedReturn
             );
             let is_recognized = super::is_from_replica(&rejection.to_string());

@@ -15,7 +15,10 @@ pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
 
 /// Parses a date, a time of day and an offset, from 1970 on.
 pub fn parse_with_offset(text: &str) -> Option<SystemTime> {
-    let time = DateTime::parse_from_rfc3339(text).ok().or_else(|| {
+    // PostgreSQL leaves out an offset's minutes. The general way is too slow for millions of its rows.
+    let with_minutes = || DateTime::parse_from_rfc3339(&[text, ":00"].concat());
+    let usual = DateTime::parse_from_rfc3339(text).or_else(|_| with_minutes());
+    let time = usual.ok().or_else(|| {
         let text = text.to_ascii_uppercase().replace(',', ".");
         let (date, rest) = text.split_once(['T', ' '])?;
         let (clock, offset) = rest.split_at(rest.find(['Z', 'U', '+', '-'])?);

@@ -136,6 +136,8 @@ impl Command {
             Self::Resolve(write, _) => write.request.transfers().unwrap_or_default(),
         };
         let lanes = transfers.iter().map(|it| match it.kind {
+            // These wait for no clock, and must stay in order.
+            _ if it.loaded => Lane::Plain,
             TransferKind::Return { .. } => Lane::Returns,
             TransferKind::Hold { .. } => Lane::Holds,
             TransferKind::Post { .. } => Lane::Posts,

@@ -277,6 +277,19 @@ impl Client {
             .await
     }
 
+    /// Begins the loading phase of a new ledger, or takes it over from an earlier client. Returns the
+    /// position of that entry, and the client to [submit](Self::submit) the [loaded](Transfer::loaded)
+    /// transfers with. That client must write nothing else.
+    ///
+    /// Its calls run in the order in which they are first polled, so several can be in flight. After a
+    /// refusal or an error, none of the later ones runs, and you must call this again.
+    pub async fn begin_loading(&self) -> Result<(u64, Self)> {
+        let loader = Self::over(self.route.clone(), self.deadline, None);
+        let client_id = loader.numbering.client_id;
+        let receipts = self.apply_controls(vec![Control::BeginLoading { client_id }]);
+        Ok((receipts.await?.all_accepted()?, loader))
+    }
+
     /// Sends a write as a unary call, bypassing the pipeline.
     pub(crate) async fn write(&self, items: Items) -> Result<Receipts> {
         self.write_as(&self.numbering, items).await

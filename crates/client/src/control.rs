@@ -221,6 +221,13 @@ pub enum Control {
         /// The highest number.
         last: u64,
     },
+    /// Begins the loading phase, or hands it to another client. [`Client::begin_loading`](crate::Client::begin_loading) sends it.
+    BeginLoading {
+        /// The client that may send loaded transfers.
+        client_id: uuid::Uuid,
+    },
+    /// Ends the loading phase for good, and so opens the ledger.
+    EndLoading,
     /// Ends the open settlement cycle at this entry, and begins the next.
     CloseCycle {
         /// The number of the cycle to close, or `None` for whichever is open. If the given cycle is

@@ -358,8 +358,12 @@ pub enum Operation {
 pub struct Entry {
     /// The entry's position. Positions start at 1 and have no gaps.
     pub position: u64,
-    /// When the entry was logged, in nanoseconds since 1970 by the cluster's clock.
+    /// When the entry was logged, in nanoseconds since 1970 by the cluster's clock. A loaded transfer
+    /// has the time that it has kept instead.
     pub time: u64,
+    /// When the entry was logged, if it is a loaded transfer that was accepted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loaded_at: Option<u64>,
     /// The bank that sent the entry. `None` for the operator, and for the cluster itself.
     pub sender_bank: Option<u32>,
     /// The ID of the client that sent the entry. It is nil if the cluster wrote the entry itself,
@@ -440,6 +444,7 @@ impl Entry {
         Some(Self {
             position: heading.position,
             time: heading.time,
+            loaded_at: Some(wire.loaded_at).filter(|&it| it != 0),
             sender_bank: Some(wire.sender_bank).filter(|&bank| bank != 0),
             client_id: Uuid::from_u128(heading.client_id.unwrap_or(0)),
             request_number: wire.request_number,

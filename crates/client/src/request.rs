@@ -15,7 +15,7 @@ use crate::{Account, Change, Control, Proposal, Receipts, Transfer};
 /// Assigns a client's request numbers. The client ID is random, so an ID and number are never
 /// reused, even after a crash.
 pub(crate) struct Numbering {
-    client_id: Uuid,
+    pub client_id: Uuid,
     next: AtomicU64,
     /// The incarnation that requests of transfers name.
     pub incarnation: Option<u64>,

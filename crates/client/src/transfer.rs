@@ -163,6 +163,10 @@ pub struct Transfer {
     /// It is not part of the payment, so an entry that is read back never has it.
     #[serde(skip)]
     pub id_checked: bool,
+    /// Whether this is an older system's transfer, which happened at `created_at`. See
+    /// [`Client::begin_loading`](crate::Client::begin_loading).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub loaded: bool,
 }
 
 impl Transfer {
@@ -187,6 +191,7 @@ impl Transfer {
             created_at: Some(date_now()),
             named_by_date: false,
             id_checked: false,
+            loaded: false,
         }
     }
 
@@ -260,6 +265,7 @@ impl Transfer {
             created_at: date_in(id).filter(|_| self.firm),
             named_by_date: false,
             id_checked: false,
+            loaded: false,
             ..self
         }
     }
@@ -273,6 +279,7 @@ impl Transfer {
             created_at: Some(nanos_since_1970(created_at)),
             named_by_date: false,
             id_checked: false,
+            loaded: false,
             ..self
         }
     }
@@ -402,6 +409,7 @@ impl Transfer {
             created_at: self.created_at.unwrap_or(0),
             named_by_date: self.named_by_date,
             id_checked: self.id_checked,
+            loaded: self.loaded,
             ..Default::default()
         }
     }
@@ -438,6 +446,7 @@ impl Transfer {
             created_at: Some(wire.created_at).filter(|&date| date != 0),
             named_by_date: wire.named_by_date,
             id_checked: false,
+            loaded: wire.loaded,
         })
     }
 }

@@ -194,7 +194,7 @@ impl Transfer {
             }
             TransferKind::Immediate => Ok(()),
             TransferKind::Hold { timeout_seconds } => require(
-                (1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds),
+                timeout_seconds > 0 && (timeout_seconds <= MAX_TIMEOUT_SECONDS || self.loaded),
                 "a hold's timeout must be from one second to 30 days",
             ),
             TransferKind::Post { hold_id } | TransferKind::Void { hold_id } => {

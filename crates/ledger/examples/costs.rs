@@ -277,6 +277,7 @@ impl Bench {
                 named_by_date: false,
                 id_checked: false,
                 terms: mendlog_ledger::Terms::NONE,
+                loaded: false,
                 reference: Reference::EMPTY,
             })
         };

@@ -49,7 +49,7 @@ impl Record {
 
     /// Returns how much more may be debited or held: the balance, less the held amount, plus the
     /// overdraft limit. The result is at most 2^64 - 2. It is negative only if the operator has
-    /// lowered the overdraft limit below what the account already uses.
+    /// lowered the overdraft limit below what the account already uses, or loaded transfers past it.
     #[inline]
     pub fn available(&self) -> i128 {
         let Balances { balance, held, .. } = self.balances;

@@ -27,6 +27,7 @@ impl Control {
             | Self::SetAccountRange { .. } => true,
             // These give banks their caps again.
             Self::CloseCycle { .. } | Self::SettleCycle(_) => true,
+            Self::BeginLoading { .. } => true,
             Self::SetBankStatus { status, .. } => status == BankStatus::Releasing,
             // Otherwise an operator could let a leaver's or a stolen key back in, and use it.
             Self::SetAccess { is_allowed, .. } => is_allowed,
@@ -40,6 +41,7 @@ impl Control {
             Self::Restored(_)
             | Self::GaveUp(_)
             | Self::Open { .. }
+            | Self::EndLoading
             | Self::Archived { .. }
             | Self::AcceptArchiveLoss { .. }
             | Self::RecordStore(_)

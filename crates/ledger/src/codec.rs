@@ -33,6 +33,8 @@ const NOTE: u8 = 132;
 const ID_CHECKED: u8 = 135;
 /// From level 6, this byte and one of bits come first in a transfer that has [`Terms`].
 const TERMS: u8 = 134;
+/// From level 6, this byte comes before a [loaded](Transfer::loaded) transfer.
+const LOADED: u8 = 131;
 const LINKED: u8 = 8;
 /// Two flags, either of which says that the transfer has a `created_at` date after its amount. The
 /// date takes four bytes if it is a whole number of seconds that fits in them, and otherwise eight
@@ -74,6 +76,8 @@ const MEMBERS: u8 = 36;
 const MEMBER_ADDRESS: u8 = 37;
 const MEMBER_KEY: u8 = 38;
 const MACHINES: u8 = 80;
+const BEGIN_LOADING: u8 = 118;
+const END_LOADING: u8 = 119;
 const SET_ACCESS: u8 = 40;
 const REQUIRE_APPROVAL: u8 = 41;
 const WITHDRAW_PROPOSAL: u8 = 42;
@@ -192,6 +196,11 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, OPEN]);
                 varint::put(out, *incarnation);
             }
+            Self::Control(Control::BeginLoading { client }) => {
+                out.extend_from_slice(&[CONTROL, BEGIN_LOADING]);
+                out.extend_from_slice(&client.0.to_be_bytes());
+            }
+            Self::Control(Control::EndLoading) => out.extend_from_slice(&[CONTROL, END_LOADING]),
             Self::Control(Control::SetIdWindow(window)) => {
                 out.extend_from_slice(&[CONTROL, SET_ID_WINDOW]);
                 window.encode(out);
@@ -289,6 +298,10 @@ impl Operation {
         let operation = match *bytes.split_off_first()? {
             ACCOUNT => Self::Account(Account::take(&mut bytes).filter(|_| bytes.is_empty())?),
             CONTROL => Self::Control(Control::take(&mut bytes).filter(|_| bytes.is_empty())?),
+            LOADED => Self::Transfer(Transfer {
+                loaded: true,
+                ..Transfer::decode(*bytes.split_off_first()?, bytes)?
+            }),
             TERMS => {
                 let [bits, first] = take_array(&mut bytes)?;
                 let transfer = Transfer::decode_from(first, bytes)?.with_terms(bits);
@@ -305,7 +318,11 @@ impl Operation {
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
             [TERMS, bits, ..] => bits > Terms::UP_TO | Terms::DESPITE_FREEZE,
-            [] | [TERMS] | [ACCOUNT | ID_CHECKED, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
+            []
+            | [TERMS]
+            | [ACCOUNT | ID_CHECKED | LOADED, ..]
+            | [CONTROL]
+            | [CONTROL, SET_LIMIT] => false,
             [
                 CONTROL,
                 ARCHIVED | ACCEPT_ARCHIVE_LOSS | RESTORED | OPEN,
@@ -319,6 +336,7 @@ impl Operation {
             [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
             [CONTROL, MEMBERS..=MEMBER_KEY, ..] => false,
             [CONTROL, GAVE_UP | SETTLE_CYCLE, ..] => false,
+            [CONTROL, BEGIN_LOADING | END_LOADING, ..] => false,
             [CONTROL, SET_ACCESS..=WITHDRAW_PROPOSAL, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
@@ -375,6 +393,10 @@ impl Control {
             OPEN => Some(Self::Open {
                 incarnation: varint::take(bytes)?,
             }),
+            BEGIN_LOADING => Some(Self::BeginLoading {
+                client: crate::ClientId(u128::from_be_bytes(take_array(bytes)?)),
+            }),
+            END_LOADING => Some(Self::EndLoading),
             SET_ID_WINDOW => IdWindow::take(bytes).map(Self::SetIdWindow),
             MOVE_HORIZON => Horizon::take(bytes).map(Self::MoveHorizon),
             ALLOW_DATES => Some(Self::AllowDates {
@@ -595,6 +617,9 @@ impl Transfer {
         if self.id_checked {
             out.push(ID_CHECKED);
         }
+        if self.loaded {
+            out.push(LOADED);
+        }
         out.push(kind | dated | has_reason | if self.linked { LINKED } else { 0 });
         if kind != EXPIRE {
             out.extend_from_slice(&self.id.0.to_be_bytes());
@@ -659,6 +684,7 @@ impl Transfer {
             named_by_date: flags & NAMED_BY_DATE == NAMED_BY_DATE,
             id_checked: false,
             terms: crate::Terms::NONE,
+            loaded: false,
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
                 FUNDING => TransferKind::Funding,

@@ -31,6 +31,14 @@ pub enum Control {
         /// The incarnation that the operator means to open.
         incarnation: u64,
     },
+    /// Begins [the loading phase](crate::Loading), or hands it to another client. It is refused unless
+    /// the ledger is loading, or is new and has no account.
+    BeginLoading {
+        /// The client whose requests, numbered from 1, may have loaded transfers.
+        client: crate::ClientId,
+    },
+    /// Ends the loading phase for good, and so opens the ledger. It is refused if there is none.
+    EndLoading,
     /// Records that the first `epochs` epochs, and a base checkpoint (a full copy of the state to
     /// restore from) that covers them, have been uploaded to every bucket of the archive and read
     /// back. The primary logs this control; clients cannot submit it.
@@ -179,6 +187,7 @@ impl Control {
             Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::FINALITY,
             Self::GaveUp(_) => Level::FINALITY,
             Self::Machines(_) | Self::SettleCycle(_) => Level::V6,
+            Self::BeginLoading { .. } | Self::EndLoading => Level::V6,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit >= Limit::TotalUndatedIds => Level::V6,
@@ -220,6 +229,8 @@ impl Control {
             | Self::Restored(_)
             | Self::GaveUp(_)
             | Self::Open { .. }
+            | Self::BeginLoading { .. }
+            | Self::EndLoading
             | Self::Archived { .. }
             | Self::AcceptArchiveLoss { .. }
             | Self::RecordStore(_)

@@ -142,6 +142,7 @@ mod tests {
             named_by_date: false,
             id_checked: false,
             terms: crate::Terms::NONE,
+            loaded: false,
             reference: Reference::EMPTY,
         }
     }

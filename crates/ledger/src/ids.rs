@@ -78,3 +78,9 @@ impl Caller {
         })
     }
 }
+
+/// A client's ID: a UUID, read as a big-endian number.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ClientId(pub u128);

@@ -39,6 +39,7 @@ mod incoming_holds;
 mod kept_refusals;
 mod ledger;
 mod limits;
+mod loading;
 mod members;
 mod operation;
 mod posting;
@@ -67,7 +68,7 @@ pub use fence::Passage;
 pub use holder::{Holder, Name};
 pub use id_budget::IdBudget;
 pub use id_use::{SpentNames, TransferName};
-pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
+pub use ids::{AccountId, BankId, Caller, ClientId, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use kept_refusals::Withheld;
 pub use ledger::{
@@ -75,6 +76,7 @@ pub use ledger::{
     SnapshotLoader, UndatedIds, UnusedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, MAX_UNSETTLED_CYCLES, SetLimit};
+pub use loading::{LoadedStretch, Loading, LoadingPhase};
 pub use members::{MemberAddress, MemberKey, Members, NewMachines};
 pub use operation::{
     Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference, Terms,
@@ -82,7 +84,7 @@ pub use operation::{
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
 pub use prepared::{Prepared, PreparedBatch, PreparedTransfer};
-pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestBuilder, RequestId};
+pub use request::{Invalid, MAX_ITEMS, Request, RequestBuilder, RequestId};
 pub use restores::{Restores, StaleCursor};
 pub use returns::{AcceptedReturn, KeySeed, MacKey};
 pub use stores::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};

@@ -313,6 +313,9 @@ pub struct Transfer {
     pub id_checked: bool,
     /// From level 6, whether it moves up to an amount, and whether it passes a freeze.
     pub terms: Terms,
+    /// From level 6, whether this is an older system's transfer, which happened at `created_at`. Only
+    /// the operator may send it, during [the loading phase](crate::Loading).
+    pub loaded: bool,
 }
 
 impl Transfer {
@@ -320,7 +323,7 @@ impl Transfer {
     pub fn deadline(&self, time: Timestamp) -> Option<Timestamp> {
         let start = self
             .created_at
-            .filter(|_| self.kind.is_firm())
+            .filter(|_| self.kind.is_firm() || self.loaded)
             .unwrap_or(time);
         Some(start + Duration::from_secs(self.kind.timeout_seconds()?.into()))
     }

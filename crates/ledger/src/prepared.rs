@@ -33,6 +33,7 @@ pub struct PreparedBatch {
     has_others: bool,
     /// Whether any transfer opens or closes a hold.
     pub(crate) names_holds: bool,
+    has_loaded: bool,
 }
 
 /// One operation of a [`PreparedBatch`].
@@ -89,6 +90,8 @@ pub(crate) enum Naming {
     ByDate,
     /// See [`Transfer::id_checked`].
     Checked,
+    /// See [`Transfer::loaded`].
+    Loaded,
 }
 
 /// A [`TransferKind`] without its fields.
@@ -181,6 +184,12 @@ impl PreparedTransfer {
         self.naming == Naming::Checked
     }
 
+    /// See [`Transfer::loaded`].
+    #[inline]
+    pub fn is_loaded(&self) -> bool {
+        self.naming == Naming::Loaded
+    }
+
     /// Returns the whole transfer, given the parts that its batch keeps.
     #[inline]
     pub fn whole(&self, kind: TransferKind, reference: &[u8]) -> Transfer {
@@ -197,6 +206,7 @@ impl PreparedTransfer {
             named_by_date: self.named_by_date(),
             id_checked: self.id_checked(),
             terms: Terms::NONE,
+            loaded: self.is_loaded(),
         }
         .with_terms(self.marks)
     }
@@ -267,11 +277,18 @@ impl PreparedBatch {
         !self.has_others && self.controls.is_empty()
     }
 
+    /// Whether any transfer is [loaded](Transfer::loaded).
+    #[inline]
+    pub fn has_loaded(&self) -> bool {
+        self.has_loaded
+    }
+
     /// Appends an operation, which must be well-formed.
     #[inline]
     pub fn push(&mut self, operation: &Operation) {
         match operation {
             Operation::Transfer(transfer) => {
+                self.has_loaded |= transfer.loaded;
                 self.push_transfer(transfer, transfer.reference.as_bytes())
             }
             Operation::Account(account) => {
@@ -352,6 +369,7 @@ impl PreparedBatch {
             naming: match (transfer.named_by_date, transfer.id_checked) {
                 (true, _) => Naming::ByDate,
                 (_, true) => Naming::Checked,
+                _ if transfer.loaded => Naming::Loaded,
                 _ => Naming::Plain,
             },
             marks: transfer.terms.bits(),
@@ -389,6 +407,7 @@ mod tests {
                 named_by_date: false,
                 id_checked: false,
                 terms: crate::Terms::NONE,
+                loaded: false,
             })
         };
         for hints in [[0, 1], [1, 0], [2, 2], [3, Slot::MAX]] {

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Level};
 
 use crate::{
-    Annex, Author, Caller, CertificateSerial, Control, Operation, Step, Transfer, TransferKind,
+    Annex, Author, Caller, CertificateSerial, ClientId, Control, Operation, Step, Transfer,
+    TransferKind,
 };
 
 /// The most items in one request or look-up.
@@ -22,12 +23,6 @@ const TRANSFER_BYTES: usize = 125;
 
 /// In place of an item's length, this byte says that the item begins with an [`Annex`].
 const ANNEXED: u8 = u8::MAX;
-
-/// A client's ID: a UUID, read as a big-endian number.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct ClientId(pub u128);
 
 /// Identifies a request. A request with a given ID runs at most once.
 #[derive(
@@ -75,6 +70,7 @@ struct Bulk {
     /// Whether a transfer is named by its date, or has a checked ID or terms.
     needs_level_6: bool,
     has_returns: bool,
+    is_loaded: bool,
 }
 
 /// Checks a request's annexes, and adds up its sizes.
@@ -108,6 +104,7 @@ impl Sizes {
         self.bulk.needs_level_4 |= annex.size() > 0 || crate::codec::is_level_4_transfer(item);
         self.bulk.needs_level_6 |=
             transfer.named_by_date || transfer.id_checked || transfer.terms != crate::Terms::NONE;
+        self.bulk.is_loaded = transfer.loaded;
         self.bulk.has_returns |= matches!(transfer.kind, TransferKind::Return { .. });
         let is_note = matches!(transfer.kind, TransferKind::Note);
         self.bulk.annex_bytes += annex.size() as u32;
@@ -243,6 +240,7 @@ impl Request {
             Some(Author {
                 step: Step::Alone, ..
             }) => return Ok(()),
+            Some(_) if self.is_loaded() => "a loaded transfer cannot be proposed".into(),
             Some(Author { name: None, .. }) => "proposing and approving need a name".into(),
             Some(_) => match self.controls().position(|it| !it.needs_approval()) {
                 Some(index) => format!(
@@ -264,7 +262,7 @@ impl Request {
 
     /// The lowest level at which the request may be logged.
     pub fn level(&self) -> Level {
-        if self.bulk.needs_level_6 {
+        if self.bulk.needs_level_6 || self.bulk.is_loaded {
             return Level::V6;
         }
         if self.bulk.needs_level_4 {
@@ -286,6 +284,18 @@ impl Request {
     /// Whether the request opens a restored ledger.
     pub fn has_opening(&self) -> bool {
         self.controls().any(|it| matches!(it, Control::Open { .. }))
+    }
+
+    /// Whether the request's transfers are [loaded](Transfer::loaded). Either all are, or none.
+    #[inline]
+    pub fn is_loaded(&self) -> bool {
+        self.bulk.is_loaded
+    }
+
+    /// Whether the request changes the loading phase.
+    pub fn changes_loading(&self) -> bool {
+        let is_change = |it| matches!(it, Control::BeginLoading { .. } | Control::EndLoading);
+        self.id.caller == Caller::Operator && self.controls().any(is_change)
     }
 
     /// Whether any of the request's transfers is a return.
@@ -414,7 +424,7 @@ impl Request {
         if !rest.is_empty() {
             Err(Invalid("there are bytes after the last item".into()))
         } else {
-            self.check_author().map(|()| sizes.bulk)
+            Ok(sizes.bulk)
         }
     }
 }
@@ -432,9 +442,9 @@ impl BorshDeserialize for Request {
             items,
             author: crate::author_wire::deserialize(reader)?,
         };
-        request.bulk = request
-            .check()
-            .map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;
+        let malformed = |invalid| io::Error::new(io::ErrorKind::InvalidData, invalid);
+        request.bulk = request.check().map_err(malformed)?;
+        request.check_author().map_err(malformed)?;
         Ok(request)
     }
 }
@@ -508,6 +518,12 @@ fn check_item(
         ) => Some(
             "kind must not be TRANSFER_KIND_EXPIRE, which only the cluster logs; void the hold instead",
         ),
+        (Operation::Transfer(first), Operation::Transfer(it)) if first.loaded != it.loaded => {
+            Some("loaded must be set on all of a request's transfers, or on none")
+        }
+        (_, Operation::Transfer(Transfer { loaded: true, .. })) if caller != Caller::Operator => {
+            Some("loaded must be set only by the operator")
+        }
         (_, Operation::Transfer(Transfer { linked: true, .. })) if index + 1 == count => {
             Some("linked must not be set on the last transfer, which has no next one to chain to")
         }

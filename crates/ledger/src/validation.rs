@@ -37,6 +37,10 @@ impl Operation {
             Self::Control(Control::SetLimit(change)) => change.flaw(),
             Self::Control(Control::SettleCycle(settlement)) => settlement.flaw(),
             Self::Control(Control::GaveUp(_)) => None,
+            Self::Control(Control::BeginLoading { client }) => {
+                (client.0 == 0).then_some("begin_loading.client_id must be a UUID other than nil")
+            }
+            Self::Control(Control::EndLoading) => None,
             Self::Control(Control::Restored(restored)) => {
                 (restored.incarnation == 0).then_some("restored.incarnation must not be 0")
             }
@@ -183,6 +187,7 @@ impl Transfer {
             return Some(flaw);
         }
         Some(match self.kind {
+            _ if self.loaded => return self.flaw_when_loaded(),
             TransferKind::Expire { .. } if !self.has_no_client_fields() => {
                 "kind is an expiry, which has no ID, link or text"
             }
@@ -209,6 +214,23 @@ impl Transfer {
                 "original.amount must be from 1 to 2^63 - 1"
             }
             TransferKind::Expire { .. } => return self.flaw_in_attributes(),
+            _ if self.id == TransferId::NIL => "id must be a UUID other than nil",
+            _ => return self.flaw_in_attributes(),
+        })
+    }
+
+    #[cold]
+    fn flaw_when_loaded(&self) -> Option<Flaw> {
+        Some(match self.kind {
+            TransferKind::Return { .. } | TransferKind::Note | TransferKind::Expire { .. } => {
+                "loaded must not be set on a return, a note or an expiry"
+            }
+            _ if self.created_at.is_none() => "created_at must be set with loaded",
+            _ if self.linked || self.named_by_date || self.id_checked => {
+                "loaded must not be set with linked, named_by_date or id_checked"
+            }
+            _ if self.terms != Terms::NONE => "loaded must not be set with up_to or despite_freeze",
+            kind if kind.timeout_seconds() == Some(0) => "timeout_seconds of a hold must not be 0",
             _ if self.id == TransferId::NIL => "id must be a UUID other than nil",
             _ => return self.flaw_in_attributes(),
         })

@@ -387,6 +387,12 @@ pub enum Mark {
     RefusedRaise,
     /// A write may have been from before a restore, and did not name the incarnation.
     RefusedFenced,
+    /// A loaded transfer was accepted.
+    TransferLoaded,
+    /// A bank sent a loaded transfer again, after that entry had left the ID window.
+    LoadedIdOutlastedWindow,
+    /// Loaded transfers came from a client that was not loading.
+    RefusedNotLoading,
     /// A replica stopped, or refused to start, because its release does not support the cluster's
     /// compatibility level.
     OldReleaseTurnedAway,
@@ -473,6 +479,7 @@ impl Mark {
             | Rejection::NotAnchored
             | Rejection::EarlyIdsUnchecked => Self::RefusedRaise,
             Rejection::Fenced(_) => Self::RefusedFenced,
+            Rejection::NotLoading => Self::RefusedNotLoading,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
             Rejection::ForgedReturn => {
                 panic!("a return was called forged, but no client has the key")

@@ -27,6 +27,7 @@ pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
         reference: Reference::EMPTY,
     }
 }

@@ -236,6 +236,7 @@ pub(crate) mod tests {
             named_by_date: nth % 3 == 1,
             id_checked: nth % 3 == 2,
             terms: mendlog_ledger::Terms::NONE,
+            loaded: false,
         }
     }
 

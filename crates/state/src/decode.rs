@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{
-    AccountIndex, Annex, Author, Caller, JointRequest, KeySeed, Operation, PreparedBatch,
+    AccountIndex, Annex, Author, Caller, JointRequest, KeySeed, Operation, Prepared, PreparedBatch,
     RequestId, Transfer, TransferId,
 };
 use mendlog_store::Batch;
@@ -24,10 +24,10 @@ pub(crate) struct Decoded {
     pub key_seed: Option<KeySeed>,
     /// The requests that propose or approve, by their first positions.
     pub joint: BTreeMap<Position, JointRequest>,
-    /// The first positions of the requests of transfers that an operator sent over TLS.
+    /// The first positions of the requests of transfers that an operator sent over TLS, unless they are loaded.
     pub authored: BTreeSet<Position>,
     /// The positions, in order, of the entries that have more than `prepared` and `groups` keep: all
-    /// but the transfers that have no author, no annex and no terms.
+    /// but the transfers that have no author, no annex and no terms, and are not loaded.
     pub unusual: Vec<Position>,
 }
 
@@ -95,6 +95,7 @@ impl Decoder {
             .as_ref()
             .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST))
             .filter(|it| is_cluster_written(it) == payload.label.is_none());
+        let is_loaded = matches!(operation, Some(Operation::Transfer(it)) if it.loaded);
         let (Some(group), Some(operation)) = (&mut self.group, operation) else {
             self.group = None;
             let unknown = payload.is_of_unknown_kind().then_some(payload.position);
@@ -103,7 +104,7 @@ impl Decoder {
         };
         let has_author = !payload.author.is_empty();
         let is_transfer = operation.as_transfer().is_some();
-        if has_author && payload.position == group.first && is_transfer {
+        if has_author && payload.position == group.first && is_transfer && !is_loaded {
             decoded.authored.insert(group.first);
         }
         if has_author
@@ -114,8 +115,8 @@ impl Decoder {
             decoded.prepared.push(operation);
         }
         group.operations.end += 1;
-        let is_ordinary =
-            (operation.as_transfer()).is_some_and(|it| it.terms == mendlog_ledger::Terms::NONE);
+        let is_ordinary = (operation.as_transfer())
+            .is_some_and(|it| it.terms == mendlog_ledger::Terms::NONE && !it.loaded);
         if !is_ordinary || has_author || payload.long_reference.len() + payload.piece.end() > 0 {
             decoded.unusual.push(payload.position);
         }
@@ -165,6 +166,14 @@ impl Decoded {
     pub fn is_well_formed(&self) -> bool {
         let grouped = self.groups.iter().map(|it| it.operations.len());
         grouped.sum::<usize>() == self.entries()
+    }
+
+    /// Whether a group is a request of [loaded transfers](Transfer::loaded).
+    #[inline]
+    pub fn is_loaded(&self, group: &Group) -> bool {
+        let operations = &self.prepared.operations()[group.operations.clone()];
+        let is_loaded = |it: &Prepared| it.as_transfer().is_some_and(|it| it.is_loaded());
+        self.prepared.has_loaded() && operations.iter().all(is_loaded)
     }
 
     /// Marks each group that has the same request ID as an earlier one in this batch.

@@ -12,7 +12,7 @@ use crate::payload::Payload;
 pub struct Entry {
     /// The entry's position in the log.
     pub position: Position,
-    /// The time of the entry's batch.
+    /// The time of the entry's batch. Callers are shown [`Self::shown_time`].
     pub time: Timestamp,
     /// The request that the entry belongs to. `None` if the primary logged the entry on its own
     /// initiative, as it does for an expiry.
@@ -124,6 +124,21 @@ impl Entry {
             }
             _ => None,
         }
+    }
+
+    /// The time that a loaded transfer has kept, if the entry is one and was accepted.
+    #[inline]
+    pub fn kept_time(&self) -> Option<Timestamp> {
+        match &self.result {
+            Some((Operation::Transfer(it), Outcome::Accepted)) if it.loaded => it.created_at,
+            _ => None,
+        }
+    }
+
+    /// The API's `time`, by which statements and returns go.
+    #[inline]
+    pub fn shown_time(&self) -> Timestamp {
+        self.kept_time().unwrap_or(self.time)
     }
 
     /// The reference of the entry's transfer, whatever its length. Other entries have an empty one.

@@ -80,7 +80,7 @@ impl LeafEncoder {
         let is_accepted = outcome == Some(Outcome::Accepted);
         let attachment = if is_accepted { entry.attachment() } else { &[] };
         self.buffer.resize(ENTRY_ROOM, 0);
-        let mut message = begin_entry(&mut self.buffer, entry.position, entry.time);
+        let mut message = begin_entry(&mut self.buffer, entry.position, entry.shown_time());
         message.body(entry, shown, attachment, TransferForm::WHOLE);
         let length = message.length();
         (&self.buffer[..length], opening)

@@ -10,7 +10,7 @@ use mendlog_ledger::{
 use crate::Entry;
 use crate::applied_batch::EntryView;
 
-/// The entry of a transfer that is no note or return, and has no author, annex or terms.
+/// The entry of a transfer that is no note or return, is not loaded, and has no author, annex or terms.
 #[derive(Clone, Copy)]
 pub(crate) struct PlainEntry<'a> {
     pub position: Position,
@@ -35,6 +35,7 @@ pub(crate) trait EntrySink {
             Some((Operation::Transfer(transfer), outcome))
                 if is_plain(&transfer.kind)
                     && transfer.terms == mendlog_ledger::Terms::NONE
+                    && !transfer.loaded
                     && entry.author.is_none()
                     && entry.annex.bytes() == 0 =>
             {
@@ -68,6 +69,7 @@ pub(crate) trait EntrySink {
                     named_by_date: view.transfer.named_by_date(),
                     id_checked: view.transfer.id_checked(),
                     terms: mendlog_ledger::Terms::NONE,
+                    loaded: false,
                 };
                 self.plain(PlainEntry {
                     position: view.position,
@@ -148,6 +150,7 @@ impl PlainEntry<'_> {
             named_by_date: flat.has(FlatTransfer::NAMED_BY_DATE),
             id_checked: flat.has(FlatTransfer::ID_CHECKED),
             terms: mendlog_ledger::Terms::NONE,
+            loaded: false,
         };
         Entry {
             position: self.position,

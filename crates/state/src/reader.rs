@@ -2,6 +2,7 @@
 //! disk or still in memory.
 
 pub(crate) mod attachments;
+mod kept_times;
 
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
@@ -37,6 +38,9 @@ pub(crate) struct LogReader<'a> {
     /// fetching the list from the archive again.
     last_epoch: RefCell<Vec<SegmentIndex>>,
     memo: Option<&'a Memo>,
+    /// Gives the ledger's loading phase, which may be ahead of `position`. Without it,
+    /// [`Self::position_at`] goes by entries' own times.
+    pub loading: &'a dyn Fn() -> std::sync::Arc<mendlog_ledger::Loading>,
 }
 
 /// A range of more log blocks than this is read sequentially and bypasses every cache, so that it
@@ -74,6 +78,7 @@ impl<'a> LogReader<'a> {
             last_annotations: RefCell::default(),
             last_epoch: RefCell::default(),
             memo: None,
+            loading: &Default::default,
         }
     }
 
@@ -402,7 +407,7 @@ impl<'a> LogReader<'a> {
     /// Returns the last position that was logged at or before `time`, or 0. Times never decrease
     /// along the log, so this uses binary search: first over the epochs, then over one epoch's
     /// segments, and then over one segment's blocks.
-    pub fn position_at(&self, time: Timestamp) -> Result<Position, Damage> {
+    fn last_logged_by(&self, time: Timestamp) -> Result<Position, Damage> {
         let mut start = self.catalog.last_boundary_at(time);
         if let Some(epoch) = self.pruned_epoch(start.position + 1) {
             let segments = epoch.segments(self.store)?;

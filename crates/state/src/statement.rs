@@ -146,7 +146,7 @@ pub(crate) fn page(
         &links[unread..],
         Anchor::at(anchor.nth - unread, anchor.balance),
     )?;
-    let is_wanted = |entry: &Entry| entry.position < before && bounds.times.contains(&entry.time);
+    let is_wanted = |it: &Entry| it.position < before && bounds.times.contains(&it.shown_time());
     let lines = page.entries.into_iter().zip(page.balances);
     let (entries, balances) = lines
         .filter(|(entry, _)| is_wanted(entry))

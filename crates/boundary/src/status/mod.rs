@@ -145,6 +145,8 @@ pub struct Status {
     pub restored_at: Option<Position>,
     /// Whether the operator has yet to open the ledger after a restore.
     pub closed: bool,
+    /// The state of the loading phase.
+    pub loading: std::sync::Arc<mendlog_ledger::Loading>,
     /// Whether this replica has every denial that was answered until a few seconds ago. If not, any
     /// caller may have been denied.
     pub has_fresh_denials: bool,

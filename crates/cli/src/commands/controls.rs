@@ -192,6 +192,8 @@ pub fn describe(control: &Control) -> String {
         Control::AllowDates { until } => {
             format!("the latest allowed date to {}", output::time(until))
         }
+        Control::BeginLoading { client_id } => format!("the ledger loading, by client {client_id}"),
+        Control::EndLoading => "the ledger open, after loading".to_owned(),
         Control::RaiseLevel { level } => format!("the level to at least {level}"),
         Control::Open { incarnation } | Control::OpenGivingUp { incarnation, .. } => {
             format!("the ledger open, in incarnation {incarnation}")

@@ -95,7 +95,7 @@ pub async fn run(args: Args) -> Result {
             .iter()
             .filter(|entry| entry.position >= cycle.first_position)
             .filter_map(|entry| Some((entry, entry.payment()?)))
-            .filter(|(_, payment)| !payment.funding)
+            .filter(|(_, payment)| !payment.funding && !payment.loaded)
             .collect();
         let own = own_accounts(&client, bank, &payments).await?;
         let mut lines = csv::WriterBuilder::new()

@@ -213,6 +213,9 @@ fn describe(transfer: &Transfer) -> String {
     if !reference.is_empty() {
         text += &format!("  {reference:?}");
     }
+    if transfer.loaded {
+        text += "  loaded";
+    }
     if !transfer.attachment.is_empty() {
         text += &format!("  with {} bytes attached", transfer.attachment.len());
     }

@@ -325,6 +325,10 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
         ("state", hold.map(describe_state).unwrap_or_default()),
         ("position", entry.position.to_string()),
         ("time", output::time(entry.time)),
+        (
+            "loaded",
+            entry.loaded_at.map(output::time).unwrap_or_default(),
+        ),
     ];
     Some(output::card(lines))
 }

@@ -26,6 +26,7 @@ mod init;
 mod inspect;
 mod level;
 mod limits;
+mod load;
 mod log;
 mod lookup;
 mod member;
@@ -36,6 +37,7 @@ mod pay;
 mod position_at;
 mod post;
 mod receipt;
+mod reconcile;
 mod recover;
 mod restore;
 mod return_payment;
@@ -70,6 +72,8 @@ pub enum Command {
     Log(log::Args),
     PositionAt(position_at::Args),
     Import(import::Args),
+    Load(load::Args),
+    Reconcile(reconcile::Args),
     Bank(bank::Args),
     Cycle(cycle::Args),
     Export(export::Args),
@@ -121,6 +125,8 @@ impl Command {
             Self::Log(args) => block_on(log::run(args)),
             Self::PositionAt(args) => block_on(position_at::run(args)),
             Self::Import(args) => block_on(import::run(args)),
+            Self::Load(args) => block_on(load::run(args)),
+            Self::Reconcile(args) => block_on(reconcile::run(args)),
             Self::Bank(args) => block_on(bank::run(args)),
             Self::Cycle(args) => block_on(cycle::run(args)),
             Self::Export(args) => export::run(args),

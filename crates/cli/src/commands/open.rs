@@ -1,4 +1,4 @@
-//! `mendlog open`: opens a restored ledger to writes.
+//! `mendlog open`: opens a restored or loaded ledger to writes.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,9 @@ use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::Format;
 
-/// Open a restored ledger to writes and expiries; only the operator may
+/// Open a restored or loaded ledger to writes and expiries; only the operator may
+///
+/// After `mendlog load`, this ends the loading phase for good: nothing can be backdated afterwards.
 ///
 /// After `mendlog restore` the cluster answers reads, refuses writes and lets no hold expire, so
 /// that you can check it and tell the banks. Holds whose time ran out meanwhile expire as soon as
@@ -57,6 +59,14 @@ pub async fn run(args: Args) -> Result {
     };
     let incarnation = latest.incarnation;
     let was_closed = latest.closed;
+    let is_loading = latest.loading.is_set();
+    if is_loading && !was_closed {
+        let position = end_loading(&client).await?;
+        return args.format.print_one_written(
+            &json!({"incarnation": incarnation, "position": position}),
+            || format!("Opened the ledger at position {position}. Nothing more can be loaded."),
+        );
+    }
     // A migration has not made this check, and a restore may have undone it.
     let mut early = Vec::new();
     if latest.level >= 6 && client.has_unchecked_early_ids().await? {
@@ -86,13 +96,16 @@ pub async fn run(args: Args) -> Result {
         Err(error) if refusal(&error).is_none() => open(&client, &control).await,
         result => result,
     };
-    let position = opened.map_err(|error| match refusal(&error) {
+    let mut position = opened.map_err(|error| match refusal(&error) {
         Some(why) if was_closed => Error::new(why).help(
             "docs/disaster-recovery.md says what to do, under \"If the ledger stays closed\"",
         ),
         Some(why) => Error::new(why.replace(STAYS_CLOSED, "the token was refused")),
         None => error.into(),
     })?;
+    if is_loading {
+        position = end_loading(&client).await?;
+    }
     args.format.print_one_written(
         &json!({"incarnation": incarnation, "position": position}),
         || match was_closed {
@@ -125,6 +138,13 @@ async fn finish_check(client: &Client, early: &[Transfer]) -> Result {
             .during("version 7 IDs are refused until the IDs from below level 4 have been checked")
             .help("run this again")
     })
+}
+
+/// Ends the loading phase, and returns the position of that entry.
+async fn end_loading(client: &Client) -> Result<u64> {
+    let receipts = client.apply_controls(vec![Control::EndLoading]).await?;
+    // It is refused only if another call has just ended the phase.
+    Ok(receipts.first_position)
 }
 
 /// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client

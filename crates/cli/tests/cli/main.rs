@@ -30,6 +30,7 @@ mod import_edits;
 mod init;
 mod limits;
 mod load;
+mod loading;
 mod local;
 mod machines;
 mod members;

@@ -228,6 +228,12 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::BeginLoading { client_id } => api::BeginLoading {
+                client_id: client_id.to_string(),
+                ..Default::default()
+            }
+            .into(),
+            Self::EndLoading => api::EndLoading::default().into(),
             Self::CloseCycle { cycle } => api::CloseCycle {
                 cycle: cycle.unwrap_or(0),
                 ..Default::default()
@@ -387,6 +393,10 @@ impl Control {
                 bank: it.bank,
                 currency: it.currency.map(str::to_owned),
             },
+            api::control::KindView::BeginLoading(begin) => Self::BeginLoading {
+                client_id: begin.client_id.parse().ok()?,
+            },
+            api::control::KindView::EndLoading(_) => Self::EndLoading,
             api::control::KindView::CloseCycle(close) => Self::CloseCycle {
                 cycle: Some(close.cycle).filter(|&cycle| cycle != 0),
             },

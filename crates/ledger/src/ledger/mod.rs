@@ -3,6 +3,7 @@
 mod early_ids;
 mod firm;
 mod lists;
+mod loading;
 mod lookahead;
 mod request;
 mod review;
@@ -71,6 +72,7 @@ pub struct Ledger {
     /// The denied banks and certificates. They are copied on write, so that the replica can share them.
     pub(crate) denials: Arc<Denials>,
     pub(crate) members: Arc<Members>,
+    pub(crate) loading: Arc<crate::Loading>,
     pub(crate) approvals: Approvals,
     pub(crate) window: WindowState,
     pub(crate) window_shares: WindowShares,
@@ -104,6 +106,7 @@ impl Ledger {
             restores: Arc::default(),
             denials: Arc::default(),
             members: Arc::default(),
+            loading: Arc::default(),
             approvals: Approvals::default(),
             window: WindowState::default(),
             window_shares: WindowShares::default(),
@@ -322,6 +325,7 @@ impl Ledger {
             named_by_date: false,
             id_checked: false,
             terms: crate::Terms::NONE,
+            loaded: false,
         }
     }
 

@@ -47,18 +47,8 @@ impl Ledger {
         taken: &[bool],
         emit: impl FnMut(Applied),
     ) {
-        assert!(
-            first.position > self.applied,
-            "position {} was applied after position {}",
-            first.position,
-            self.applied
-        );
         let operations = &batch.prepared.operations[start..][..taken.len()];
-        self.returns.forget_old(first.time, &self.limits);
-        while let Some(limit) = self.holds.begin_request(first.position, operations.len()) {
-            self.queue_holds_before(limit);
-        }
-        self.copy_changes_if_due();
+        self.begin_request(first, operations.len());
         let unused = self.unused_ids(first.caller, operations, first.time);
         let with_unused = unused.added_to(taken);
         let run = &mut Run {
@@ -93,6 +83,22 @@ impl Ledger {
         self.applied = Position(first.position.0 - 1) + operations.len() as u64;
     }
 
+    /// Does the upkeep that is due before a request of `count` operations.
+    #[inline(always)]
+    pub(super) fn begin_request(&mut self, first: EntryContext, count: usize) {
+        assert!(
+            first.position > self.applied,
+            "position {} was applied after position {}",
+            first.position,
+            self.applied
+        );
+        self.returns.forget_old(first.time, &self.limits);
+        while let Some(limit) = self.holds.begin_request(first.position, count) {
+            self.queue_holds_before(limit);
+        }
+        self.copy_changes_if_due();
+    }
+
     /// Runs the operations from `nth` on, for as long as they are unlinked transfers of the `expected` kind
     /// with no terms. Returns the index of the next.
     #[inline(never)]
@@ -118,6 +124,7 @@ impl Ledger {
                 chain_total: 0,
                 terms: 0,
                 hold_hint: run.batch.hold_hint(run.start + nth),
+                is_loaded: false,
             };
             match self.check_transfer(context, attempt, &run.batch.prepared.originals) {
                 Ok(change) => {

@@ -18,8 +18,8 @@ use crate::id_use::Dating;
 use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{
-    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, Posting, Prepared,
-    PreparedTransfer, Side, StatementLink, Terms, Transfer, TransferId,
+    BankId, Caller, Control, Ledger, Limit, LoadingPhase, MAX_AMOUNT, MAX_BANK_AMOUNT, Original,
+    Outcome, Posting, Prepared, PreparedTransfer, Side, StatementLink, Terms, Transfer, TransferId,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -48,6 +48,8 @@ pub(super) struct Attempt<'a> {
     pub hold_hint: Slot,
     /// The [bits](Terms::bits) of its terms, which the compiler may know to be 0.
     pub terms: u8,
+    /// Whether it is [loaded](Transfer::loaded). The compiler knows that an ordinary one is not.
+    pub is_loaded: bool,
 }
 
 /// The effect of an accepted transfer.
@@ -56,6 +58,7 @@ pub(super) struct Change {
     credit: Slot,
     moved: u64,
     is_funding: bool,
+    is_loaded: bool,
     opened: Option<Hold>,
     closed: Option<Slot>,
     refund: Option<Refund>,
@@ -115,6 +118,7 @@ impl Ledger {
             Control::Restored(restored) => {
                 // A proposal may have been withdrawn in the entries that were lost.
                 self.approvals.proposals.clear();
+                _ = self.stop_loading(LoadingPhase::Interrupted);
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
             Control::Members(roster) => {
@@ -151,6 +155,8 @@ impl Ledger {
             Control::Open { incarnation } => {
                 return Arc::make_mut(&mut self.restores).open(incarnation, context.time);
             }
+            Control::BeginLoading { client } => return outcome_of(self.begin_loading(client)),
+            Control::EndLoading => return outcome_of(self.stop_loading(LoadingPhase::Ended)),
             Control::SetIdWindow(policy)
                 if !self.window.allows_policy(policy, context.position) =>
             {
@@ -267,6 +273,7 @@ impl Ledger {
                         chain_total,
                         hold_hint: Slot::MAX,
                         terms: transfer.marks & (Terms::UP_TO | Terms::DESPITE_FREEZE),
+                        is_loaded: false,
                     };
                     self.check_transfer(context, attempt, originals).map(Some)
                 }
@@ -381,6 +388,7 @@ impl Ledger {
             kind,
             chain_total,
             hold_hint,
+            is_loaded,
             ..
         } = attempt;
         let &PreparedTransfer { id, amount, .. } = transfer;
@@ -439,14 +447,19 @@ impl Ledger {
             refuse_if(self.level < Level::FINALITY, Outcome::NotPermitted)?;
             refuse_if(is_late, Outcome::DeadlinePassed)?;
         }
-        if payer.row != payee.row {
+        if payer.row != payee.row && !is_loaded {
             self.banks.row(payee.row).receiving.check(kind)?;
         }
         let original = (kind == Kind::Return).then(|| &originals[transfer.detail as usize]);
         if let Some(original) = original {
             self.check_return(context.time, transfer, original)?;
         }
-        if closed.is_none() {
+        if closed.is_none() && is_loaded {
+            refuse_if(
+                left_after(transfer, payer) < -i128::from(MAX_AMOUNT),
+                Outcome::Overflow,
+            )?;
+        } else if closed.is_none() {
             refuse_if(
                 i128::from(amount) > payer.available(),
                 Outcome::InsufficientFunds,
@@ -504,7 +517,7 @@ impl Ledger {
         };
         // Check the net debit cap, unless the transfer is funding, stays within one bank or closes a
         // hold. The cap already counted the hold when it was placed.
-        if closed.is_none() && payer.row != payee.row && !is_funding {
+        if closed.is_none() && payer.row != payee.row && !is_funding && !is_loaded {
             let position = &self.banks.row(payer.row).position;
             refuse_if(
                 position.would_pass_cap(amount),
@@ -532,6 +545,7 @@ impl Ledger {
             credit,
             moved,
             is_funding,
+            is_loaded,
             opened,
             closed,
             refund,
@@ -688,7 +702,8 @@ impl Ledger {
         Some(Flow {
             from,
             to,
-            moved: change.moved,
+            // A loaded hold is still reserved, since it counts in the cycle in which a bank posts it.
+            moved: if change.is_loaded { 0 } else { change.moved },
             reserved: change.opened.as_ref().map_or(0, |hold| hold.amount),
             released: closed.map_or(0, |hold| hold.amount),
         })
@@ -722,10 +737,14 @@ fn exceeds_bank_range(transfer: &PreparedTransfer, payer: &Record, chain_total: 
     let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;
     // A post or a void draws no new funds, because its hold has already reserved them.
     let draws_funds = !transfer.kind.closes_hold();
-    let left = i128::from(payer.balances.balance)
-        - i128::from(payer.balances.held)
-        - i128::from(transfer.amount);
-    too_large || draws_funds && left < -i128::from(MAX_BANK_AMOUNT)
+    too_large || draws_funds && left_after(transfer, payer) < -i128::from(MAX_BANK_AMOUNT)
+}
+
+/// The payer's balance, less its holds and the transfer's amount.
+#[inline]
+fn left_after(transfer: &PreparedTransfer, payer: &Record) -> i128 {
+    let Balances { balance, held, .. } = payer.balances;
+    i128::from(balance) - i128::from(held) - i128::from(transfer.amount)
 }
 
 #[inline]

@@ -51,6 +51,7 @@ fn one_of_each() -> Vec<Operation> {
         Transfer {
             named_by_date: true,
             id_checked: false,
+            loaded: false,
             created_at: Some(mendlog_base::Timestamp(1_000_000_000)),
             ..longest
         },

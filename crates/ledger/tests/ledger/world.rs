@@ -207,6 +207,7 @@ pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     }
 }
 

@@ -149,6 +149,8 @@ impl Found {
     /// Takes the log's next entry.
     fn add(&mut self, entry: Entry) {
         match entry.request.and(entry.result) {
+            // A loaded transfer's refusal has not used its ID.
+            Some((Operation::Transfer(Transfer { loaded: true, .. }), _)) => self.end_chain(),
             Some((Operation::Transfer(_), outcome)) if outcome.is_final_refusal() => {
                 self.bytes += TRANSFER_BYTES + entry.annex.get().size();
                 self.entries.push(entry);

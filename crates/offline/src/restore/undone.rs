@@ -141,6 +141,8 @@ fn describe(control: Control) -> Option<String> {
         Control::Restored(_)
         | Control::GaveUp(_)
         | Control::Open { .. }
+        | Control::BeginLoading { .. }
+        | Control::EndLoading
         | Control::Archived { .. }
         | Control::AcceptArchiveLoss { .. }
         | Control::RecordStore(_)

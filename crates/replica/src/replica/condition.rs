@@ -139,6 +139,8 @@ impl Replica {
             incarnation: ledger.incarnation,
             restored_at: ledger.restored_at,
             closed: ledger.closed,
+            loading: (checkpoints.state_machine().map(|it| it.loading().clone()))
+                .unwrap_or_default(),
             has_fresh_denials: self.requests.has_fresh_denials(&self.cx),
             lacked_store: ledger.closed.then(lacked_store).flatten(),
             foreign_peers: self.support.fencing.founder().foreign_peers(&self.cx),

@@ -168,10 +168,17 @@ impl Replica {
         let early_ids = state_machine
             .filter(|it| is_level_6 && it.stats().has_unchecked_early_ids)
             .map(|_| EARLY_IDS_NOTICE.to_owned());
+        let loading = state_machine.map(|it| it.loading());
+        let loading = loading.filter(|it| it.is_closed()).map(|it| {
+            format!(
+                "the ledger has loaded {} transfers, and takes no payment until you run `mendlog open`",
+                it.count()
+            )
+        });
         let deadline = self
             .replication
             .leadership()
-            .and(state_machine)
+            .and(state_machine.filter(|_| loading.is_none()))
             .and_then(|it| it.stats().next_deadline);
         let expiry = deadline.and_then(|deadline| {
             let clocks = self.support.cluster.clocks();
@@ -179,6 +186,7 @@ impl Replica {
         });
         let disks = self.support.cluster.slow_disks().notice(&self.cx);
         let notices = [
+            loading,
             disks,
             clocks,
             expiry,

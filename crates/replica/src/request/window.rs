@@ -399,6 +399,7 @@ mod tests {
             named_by_date: false,
             id_checked: false,
             terms: mendlog_ledger::Terms::NONE,
+            loaded: false,
             reference: Reference::EMPTY,
         };
         Request::new(id, &vec![Operation::Transfer(transfer); transfers]).unwrap()

@@ -36,6 +36,7 @@ pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     }
 }
 

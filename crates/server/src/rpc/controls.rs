@@ -103,6 +103,12 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
         api::control::KindView::Open(open) => Control::Open {
             incarnation: open.incarnation,
         },
+        api::control::KindView::BeginLoading(begin) => Control::BeginLoading {
+            client: api::id::parse(begin.client_id)
+                .map(mendlog_ledger::ClientId)
+                .ok_or(".begin_loading.client_id must be a UUID, with its hyphens")?,
+        },
+        api::control::KindView::EndLoading(_) => Control::EndLoading,
         api::control::KindView::SetIdWindow(_)
         | api::control::KindView::RecordStore(_)
         | api::control::KindView::Members(_)
@@ -316,6 +322,12 @@ pub fn encode(control: Control) -> api::Control {
             ..Default::default()
         }
         .into(),
+        Control::BeginLoading { client } => api::BeginLoading {
+            client_id: api::id::format(client.0),
+            ..Default::default()
+        }
+        .into(),
+        Control::EndLoading => api::EndLoading::default().into(),
         Control::SetIdWindow(IdWindow { seconds, entries }) => api::SetIdWindow {
             seconds,
             entries,

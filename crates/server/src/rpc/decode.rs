@@ -377,6 +377,7 @@ pub fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, 
             up_to: std::num::NonZeroU64::new(transfer.up_to),
             despite_freeze: transfer.despite_freeze,
         },
+        loaded: transfer.loaded,
         // A longer reference is in the annex.
         reference: match transfer.reference {
             "" => Reference::EMPTY,

@@ -31,6 +31,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::NotAnchored
         | Rejection::EarlyIdsUnchecked
         | Rejection::Fenced(_)
+        | Rejection::NotLoading
         | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
         Rejection::ForgedReturn => ErrorCode::InvalidArgument,
         Rejection::DataLoss => ErrorCode::DataLoss,
@@ -156,7 +157,8 @@ pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
 pub fn entry(entry: Entry) -> api::Entry {
     let mut message = api::Entry {
         position: entry.position.0,
-        time: entry.time.0,
+        time: entry.shown_time().0,
+        loaded_at: entry.kept_time().map_or(0, |_| entry.time.0),
         omitted_attachment: entry.annex.omitted() as u32,
         ..Default::default()
     };
@@ -262,6 +264,7 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
         id_checked: transfer.id_checked,
         up_to: transfer.terms.up_to.map_or(0, u64::from),
         despite_freeze: transfer.terms.despite_freeze,
+        loaded: transfer.loaded,
         original,
         reason: transfer.kind.reason().as_str().to_owned(),
         reference: entry.reference().to_owned(),

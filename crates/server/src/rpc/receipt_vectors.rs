@@ -64,6 +64,7 @@ fn entries() -> Vec<Entry> {
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     };
     let of_kind = |kind| Transfer {
         kind,
@@ -1167,6 +1168,12 @@ fn a_leaf_says_that_a_hold_is_firm_and_what_a_bank_has_chosen() {
         id_checked: true,
         ..hold
     };
+    let loaded = Transfer {
+        named_by_date: false,
+        loaded: true,
+        ..hold
+    };
+    let client = ClientId(5);
     let choice = Control::SetReceiving {
         bank: BankId(3),
         firm_only: Some(false),
@@ -1175,6 +1182,9 @@ fn a_leaf_says_that_a_hold_is_firm_and_what_a_bank_has_chosen() {
     for operation in [
         Operation::Transfer(hold),
         Operation::Transfer(checked),
+        Operation::Transfer(loaded),
+        Operation::Control(Control::BeginLoading { client }),
+        Operation::Control(Control::EndLoading),
         Operation::Control(choice),
     ] {
         let mut entry = entry((Some(operation), PAID));

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
 use mendlog_api as api;
 use mendlog_ledger::Credentials;
+use mendlog_ledger::{Loading, LoadingPhase};
 use mendlog_replica::{
     ArchiveStatus, BucketHealth, BucketStatus, Call, Decision, PeerStatus, Rejection, Reply, Role,
     StateTransferProgress, Status, Unavailability, WaitKind, WireVersion,
@@ -217,6 +218,15 @@ fn redact(status: &mut Status) {
     }
 }
 
+fn loading(loading: &Loading) -> Option<api::LoadingStatus> {
+    loading.is_closed().then(|| api::LoadingStatus {
+        transfers: loading.count(),
+        latest_time: loading.latest().0,
+        interrupted: loading.phase() == LoadingPhase::Interrupted,
+        ..Default::default()
+    })
+}
+
 /// Only what a client needs to choose a replica and to say why it waits, for a caller that may be denied.
 fn bare(full: api::GetStatusResponse) -> api::GetStatusResponse {
     api::GetStatusResponse {
@@ -273,6 +283,7 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         incarnation: status.incarnation,
         restored_position: status.restored_at.unwrap_or_default().0,
         closed: status.closed,
+        loading: loading(&status.loading).into(),
         archive: status.archive.map(archive).into(),
         disk_seconds_left,
         version: shared.version.to_owned(),

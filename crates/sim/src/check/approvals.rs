@@ -10,7 +10,7 @@ use crate::seconds;
 /// Whether the rule is in force, and the proposals that nothing but time has closed, oldest first.
 #[derive(Clone, Default)]
 pub(crate) struct ApprovalsModel {
-    is_required: bool,
+    pub(super) is_required: bool,
     proposals: Vec<Proposed>,
     denied: Vec<Subject>,
 }
@@ -139,6 +139,7 @@ fn is_covered(operation: &Operation) -> bool {
             | Control::SetAccountRange { .. }
             | Control::CloseCycle { .. }
             | Control::SettleCycle(_)
+            | Control::BeginLoading { .. }
             | Control::SetBankStatus {
                 status: BankStatus::Releasing,
                 ..

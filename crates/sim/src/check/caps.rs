@@ -76,7 +76,8 @@ pub(super) fn check(mut level: Level, log: &[Entry]) {
             Operation::Control(_) => {}
             Operation::Transfer(transfer)
                 if owners[&transfer.debit] == owners[&transfer.credit]
-                    || transfer.kind == TransferKind::Funding => {}
+                    || transfer.kind == TransferKind::Funding
+                    || transfer.loaded => {}
             Operation::Transfer(transfer) => {
                 let moved = i128::from(if moves_money(transfer) {
                     transfer.amount

@@ -68,6 +68,8 @@ impl FenceModel {
                 Some((_, Outcome::DuplicateId | Outcome::TooOld)) => {}
                 Some((Operation::Transfer(transfer), Outcome::IdUnverifiable))
                     if model.window.is_before(transfer) => {}
+                // The model checks that no restored ledger accepts one.
+                _ if super::reads::is_loaded(entry) => {}
                 // While the ledger is closed, only a plan logs transfers.
                 Some((Operation::Transfer(transfer), _)) if !model.is_closed() => {
                     let is_alone = entry

@@ -40,6 +40,8 @@ pub(super) fn check<'a>(
             paid.entry(transfer.id).or_default().push(entry);
         }
     }
+    // A loaded transfer that is refused does not use its ID.
+    refused.retain(|it| !super::reads::is_loaded(it));
     for entry in refused {
         let (transfer, outcome) = transfer_of(entry).expect("only transfers are listed");
         let Some(sender) = sender_of(entry) else {

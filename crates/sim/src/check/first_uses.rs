@@ -261,12 +261,14 @@ impl Asked<'_> {
             created_at,
             named_by_date,
             id_checked,
+            loaded,
             ..
         } = self.transfer;
         transfer_of(entry).map(|it| Transfer {
             created_at,
             named_by_date,
             id_checked,
+            loaded,
             ..it
         }) == Some(self.transfer)
             && entry.annex.get() == self.annex

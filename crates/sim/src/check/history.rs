@@ -758,11 +758,39 @@ impl Replay<'_> {
             "{:?} was logged while the ledger was closed",
             entries[0]
         );
+        // Only a request that was sealed together with `BeginLoading` can slip in.
+        let is_set_up = caller == Caller::Operator && operations[0].as_transfer().is_none();
+        let same_batch = self.log[..self.done].iter().rev();
+        let mut same_batch = same_batch.take_while(|it| it.time == entries[0].time);
+        let begins = |it: &Entry| {
+            matches!(
+                it.result,
+                Some((Operation::Control(Control::BeginLoading { .. }), _))
+            )
+        };
+        ensure!(
+            !self.model.loading.is_closed()
+                || is_set_up
+                || reads::is_loaded(&entries[0])
+                || self.model.kept_refusal(&entries[0]).is_some()
+                || same_batch.any(begins),
+            Guarantee::Ledger,
+            "{:?} was logged while the ledger was loading",
+            entries[0]
+        );
         let outcomes = self.model.run(caller, &entries[0], operations);
         for (entry, operation) in entries.iter().zip(operations) {
             let Some(transfer) = operation.as_transfer() else {
                 continue;
             };
+            let first = self.model.owners(transfer.id).first().map(|it| it.1);
+            if let Some(first) = first.filter(|it| reads::is_loaded(&self.log[it.0 as usize - 1])) {
+                if first == entry.position {
+                    coverage.reach(Mark::TransferLoaded);
+                } else if first <= self.model.window.horizon.position {
+                    coverage.reach(Mark::LoadedIdOutlastedWindow);
+                }
+            }
             let mut own = self
                 .model
                 .owners(transfer.id)

@@ -176,6 +176,9 @@ impl WindowModel {
                 outcome,
                 Outcome::TooManyUndatedIds | Outcome::IdUnverifiable
             ) && date > Some(entry.time + seconds(FUTURE_SECONDS));
+            // Nor does a loaded transfer that is refused.
+            let is_loaded = operation.as_transfer().is_some_and(|it| it.loaded);
+            let is_unused = is_unused || is_loaded && outcome != Outcome::Accepted;
             let was_decided =
                 !is_unused && !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
             is_covered &= entry.time <= to.time && (!was_decided || date <= Some(to.time));

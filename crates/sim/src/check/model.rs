@@ -4,6 +4,7 @@
 //! It uses the product's data types but none of its logic. For example, it rolls a failed chain
 //! back by restoring a copy of the whole state.
 
+pub(super) mod loading;
 mod shared_ids;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ pub(crate) struct Model {
     pub(crate) old_ids: OldIdsModel,
     pub(crate) approvals: ApprovalsModel,
     shared: SharedIdsModel,
+    pub(crate) loading: loading::LoadingModel,
     /// For each transfer ID except the nil ID, the sender and position of every entry that used the
     /// ID and came to own it, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
@@ -89,8 +91,10 @@ pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
 /// The deadline of the hold that `transfer` places at `time`, if it places one.
 pub(crate) fn deadline_of(transfer: Transfer, time: Timestamp) -> Option<Timestamp> {
     match transfer.kind {
-        TransferKind::Hold { timeout_seconds } => Some(time + seconds(timeout_seconds.into())),
-        TransferKind::FirmHold { timeout_seconds } => {
+        TransferKind::Hold { timeout_seconds } if !transfer.loaded => {
+            Some(time + seconds(timeout_seconds.into()))
+        }
+        TransferKind::Hold { timeout_seconds } | TransferKind::FirmHold { timeout_seconds } => {
             Some(transfer.created_at? + seconds(timeout_seconds.into()))
         }
         _ => None,
@@ -428,6 +432,7 @@ impl Model {
             return refusal;
         }
         let level = self.level();
+        let has_accounts = !self.money.accounts.is_empty();
         let outcome = self.money.control(caller, time, control);
         let levels = [self.founding_level, level, self.level()];
         self.old_ids
@@ -444,6 +449,9 @@ impl Model {
         }
         match control {
             _ if outcome != Outcome::Accepted => {}
+            _ if self.loading.control(control, has_accounts) != Outcome::Accepted => {
+                return Outcome::NotPermitted;
+            }
             Control::Restored(restored) => {
                 let count = IncarnationFlags::voided_seals(restored.incarnation, position);
                 let first = Position(position.0.saturating_sub(count));
@@ -487,9 +495,16 @@ impl Model {
         let first = entry.position;
         let time = entry.time;
         let author = entry.author.as_deref().copied();
+        let first_transfer = operations[0].as_transfer();
+        if first_transfer.is_some_and(|it| it.loaded) {
+            return self.load(entry, operations);
+        }
+        let is_shut_out =
+            self.loading.is_closed() && (caller != Caller::Operator || first_transfer.is_some());
         let kept_refusals = self.asked_refusals(entry, operations);
         let withheld = match (&kept_refusals, entry.sender()) {
             (Some(asked), _) => asked.iter().copied().map(Some).collect(),
+            _ if is_shut_out => vec![Some(Outcome::NotPermitted); operations.len()],
             (None, Some(Caller::Operator)) => {
                 self.approvals
                     .review(author, (first, time), operations, self.level())
@@ -666,30 +681,30 @@ impl Model {
             {
                 self.told_to_payer.insert(first + nth as u64, told);
             }
-            if let (&Operation::Transfer(payment), Outcome::Accepted) = (operation, outcome)
-                && matches!(
-                    payment.kind,
-                    TransferKind::Immediate | TransferKind::Post { .. }
-                )
-            {
-                self.payments
-                    .insert(first + nth as u64, (payment, time, self.money.incarnation));
-                if payment.kind.closes().is_some() {
-                    self.posts
-                        .insert(self.placed[&hold_name(payment)], first + nth as u64);
-                }
-            }
-            if let (&Operation::Transfer(hold), Outcome::Accepted) = (operation, outcome)
-                && let Some(deadline) = deadline_of(hold, time)
-            {
-                self.placed.insert(hold_name(hold), first + nth as u64);
-                self.timeouts
-                    .entry(hold_name(hold))
-                    .or_default()
-                    .push(deadline);
+            if let (&Operation::Transfer(transfer), Outcome::Accepted) = (operation, outcome) {
+                self.note_accepted(transfer, first + nth as u64, time);
             }
         }
         outcomes
+    }
+
+    /// Remembers a payment or a hold that has been accepted for good.
+    fn note_accepted(&mut self, transfer: Transfer, position: Position, time: Timestamp) {
+        let name = hold_name(transfer);
+        if matches!(
+            transfer.kind,
+            TransferKind::Immediate | TransferKind::Post { .. }
+        ) {
+            self.payments
+                .insert(position, (transfer, time, self.money.incarnation));
+            if transfer.kind.closes().is_some() {
+                self.posts.insert(self.placed[&name], position);
+            }
+        }
+        if let Some(deadline) = deadline_of(transfer, time) {
+            self.placed.insert(name, position);
+            self.timeouts.entry(name).or_default().push(deadline);
+        }
     }
 
     /// Judges a transfer's ID and dates, and returns the refusal that they earn, if any. Records the
@@ -928,7 +943,9 @@ impl Model {
 
     /// Whether the entry at `position`, which came to own `id`, still does after the ID window.
     pub(crate) fn keeps(&self, id: TransferId, position: Position) -> bool {
-        self.kept.contains_key(&position) || self.window.carries(id, position)
+        self.kept.contains_key(&position)
+            || self.loading.accepted.contains(&position)
+            || self.window.carries(id, position)
     }
 
     /// How many IDs and names a sender keeps for good.
@@ -1131,6 +1148,8 @@ impl Money {
             | Control::WithdrawProposal(_)
             | Control::MemberAddress { .. }
             | Control::AcceptArchiveLoss { .. }
+            | Control::BeginLoading { .. }
+            | Control::EndLoading
             | Control::CloseCycle { .. } => {}
             Control::RaiseLevel(level) => self.level = self.level.max(level),
             Control::SetAccountRange { bank, range } => {
@@ -1300,7 +1319,10 @@ impl Money {
             debit.balance -= transfer.amount as i64;
             credit.balance += transfer.amount as i64;
             let Account { bank, currency, .. } = debit.account;
-            if bank != credit.account.bank && transfer.kind != TransferKind::Funding {
+            if bank != credit.account.bank
+                && transfer.kind != TransferKind::Funding
+                && !transfer.loaded
+            {
                 self.scheme
                     .pay(bank, credit.account.bank, currency, transfer.amount);
             }
@@ -1359,7 +1381,7 @@ impl Money {
         let receiving_refusal = self
             .scheme
             .receiving_refusal(credit.account.bank, transfer)
-            .filter(|_| debit.account.bank != credit.account.bank);
+            .filter(|_| debit.account.bank != credit.account.bank && !transfer.loaded);
         let fits = |hold: Transfer| {
             let in_part = moves_money(transfer) && transfer.amount < hold.amount && !closes_firm;
             (hold.debit, hold.credit) == (transfer.debit, transfer.credit)
@@ -1436,7 +1458,11 @@ impl Money {
             ),
             (
                 Outcome::InsufficientFunds,
-                closes.is_none() && amount > available,
+                closes.is_none() && amount > available && !transfer.loaded,
+            ),
+            (
+                Outcome::Overflow,
+                transfer.loaded && closes.is_none() && overdrawn > i64::MAX.into(),
             ),
             (Outcome::Overflow, moves_money(transfer) && amount > room),
             (
@@ -1452,6 +1478,7 @@ impl Money {
                 Outcome::NetDebitCapExceeded,
                 closes.is_none()
                     && !is_funding
+                    && !transfer.loaded
                     && self.passes_cap(debit.account, credit.account, amount, is_hold),
             ),
             (

@@ -11,6 +11,7 @@ use mendlog_ledger::{
 };
 use mendlog_state::{Entry, Found, HoldStatus, NoProof, Query, ReceiptOf};
 
+use super::model::loading::{position_at, shown_time};
 use super::model::{Model, Owner, deadline_of, moves_money};
 
 /// Whether `found` is a correct answer to `query`. `log` must end at the answer's position.
@@ -119,12 +120,9 @@ pub(crate) fn is_right(
         (&Query::AccountList { bank, after, limit }, _) => {
             account_list(model, log, caller, bank, after, limit) == *found
         }
-        (&Query::PositionAt(time), Found::Position(found)) => {
-            log.iter().filter(|entry| entry.time <= time).count() as u64 == found.0
-        }
+        (&Query::PositionAt(time), Found::Position(found)) => position_at(log, time) == *found,
         (&Query::FeedStart { time, after }, Found::Position(found)) => {
-            let earlier = log.iter().filter(|entry| entry.time <= time).count();
-            after.max(Position(earlier as u64)) == *found
+            after.max(position_at(log, time)) == *found
         }
         (&Query::Log { after, limit }, Found::Log { entries, through }) => {
             let end = Position(log.len() as u64);
@@ -243,6 +241,9 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
     if entry.sender() == Some(caller) {
         return Some(entry.clone());
     }
+    if is_accepted_transfer(entry) && is_loaded(entry) {
+        return names(entry, |id| model.may_see(caller, id)).then(|| shown_to(caller, entry));
+    }
     let is_revealing = caller != Caller::Operator
         && entry
             .result
@@ -280,7 +281,8 @@ fn statement(
             let sign = if transfer.debit == account { -1 } else { 1 };
             balance += sign * transfer.amount as i64;
         }
-        if times.contains(&entry.time) && before.is_none_or(|before| entry.position < before) {
+        if times.contains(&shown_time(entry)) && before.is_none_or(|before| entry.position < before)
+        {
             lines.push((shown_to(caller, entry), balance));
         }
     }
@@ -564,19 +566,23 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
 /// The entries in `stretch`, a range of the log, that belong in a caller's feed. The operator's
 /// feed has every entry. A bank's feed has the transfers and account openings, accepted or not,
 /// that name an account which the bank owned when the entry was logged. It lacks other senders'
-/// refused openings.
+/// refused openings, and loaded transfers.
 pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
     let is_due = |entry: &&Entry| {
         let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;
         let is_private = entry.sender() != Some(caller)
             && matches!(entry.result, Some((Operation::Account(_), it)) if it != Outcome::Accepted);
-        caller == Caller::Operator || names(entry, was_theirs) && !is_private
+        caller == Caller::Operator || names(entry, was_theirs) && !is_private && !is_loaded(entry)
     };
     stretch
         .iter()
         .filter(is_due)
         .map(|entry| shown_to(caller, entry))
         .collect()
+}
+
+pub(super) fn is_loaded(entry: &Entry) -> bool {
+    matches!(entry.result, Some((Operation::Transfer(it), _)) if it.loaded)
 }
 
 fn is_accepted_transfer(entry: &Entry) -> bool {

@@ -137,6 +137,12 @@ impl RealTimeChecker {
                 _ => continue,
             };
             match (transfer.kind, entry.request) {
+                (TransferKind::Hold { .. }, _) if transfer.loaded => {
+                    firm.remove(&hold_name(transfer));
+                    let deadline = deadline_of(transfer, entry.time).expect("it has a date");
+                    let deadline = deadline - Clock::TRUE.wall(Duration::ZERO);
+                    deadlines.insert(hold_name(transfer), deadline);
+                }
                 (TransferKind::Hold { timeout_seconds }, Some(request)) => {
                     firm.remove(&hold_name(transfer));
                     deadlines.insert(
@@ -151,7 +157,7 @@ impl RealTimeChecker {
                     firm.insert(hold_name(transfer));
                 }
                 (TransferKind::Post { .. }, Some(request))
-                    if firm.contains(&hold_name(transfer)) =>
+                    if firm.contains(&hold_name(transfer)) && !transfer.loaded =>
                 {
                     let late =
                         self.first_sent[&request].saturating_sub(deadlines[&hold_name(transfer)]);

@@ -5,6 +5,7 @@ mod enquiries;
 mod firm;
 mod late_traffic;
 mod limits;
+mod loader;
 mod messages;
 mod operators;
 mod rare_refusals;
@@ -23,6 +24,7 @@ use crate::{Clock, Fault, Response, Rng, World, micros, millis, seconds};
 use firm::FirmTraffic;
 pub(crate) use late_traffic::LateTraffic;
 use limits::LimitChanges;
+use loader::Loader;
 use operators::Operators;
 use rare_refusals::RareRefusals;
 use scheme::SchemeTraffic;
@@ -59,6 +61,8 @@ pub(crate) struct Clients {
     firm: Option<FirmTraffic>,
     /// The operators who use the two-person rule, in the runs that have them.
     operators: Option<Operators>,
+    /// The operator who loads an older history, in the runs that have one.
+    loader: Option<Loader>,
 }
 
 /// A call, and what to do once it is answered.
@@ -77,6 +81,8 @@ enum ClientTask {
     Firm(Call),
     /// A call drawn by [`Operators`]. If it is a write, it is retried until it is answered.
     Operators(Call),
+    /// A call drawn by [`Loader`]. If the flag is set it has not been made yet, and the next is drawn when it is.
+    Loader(Call, bool),
     /// A call that is made once, and not retried.
     Once(Call),
     /// A call by a client that follows the log, and has read it up to the given position. The call
@@ -100,6 +106,7 @@ impl Clients {
             rare_refusals: None,
             firm: None,
             operators: None,
+            loader: None,
             rng,
         };
         if clients.rng.one_in(2) {
@@ -144,6 +151,17 @@ impl Clients {
         self.operators = Some(Operators::new(rng));
         // The rule would keep the other clients from opening their first accounts.
         self.plan_next_of_operators(millis(500));
+    }
+
+    /// Adds an operator who loads an older history. The ledger must be in its loading phase.
+    pub(crate) fn load(&mut self, rng: Rng, now: Duration) {
+        self.loader = Some(Loader::new(rng, Clock::TRUE.wall(now)));
+        self.plan_next_of_loader(now);
+    }
+
+    /// Lets the banks refer to what has been loaded.
+    pub(crate) fn note_opening(&mut self) {
+        self.loader.iter_mut().for_each(|it| it.is_open = true);
     }
 
     /// Adds attachments, long references and notes, if `seed` is one of those that have them.
@@ -252,8 +270,12 @@ impl Clients {
                 | ClientTask::RareRefusal(call)
                 | ClientTask::Firm(call)
                 | ClientTask::Operators(call)
+                | ClientTask::Loader(call, _)
                 | ClientTask::Feed(call, _) => call.clone(),
             };
+            if let ClientTask::Loader(_, true) = task {
+                self.plan_next_of_loader(now);
+            }
             let replica = frontend.unwrap_or(world.any_member(&mut self.rng));
             let token = world.call(replica, call);
             match world.responses.remove(&token) {
@@ -348,6 +370,16 @@ impl Clients {
         }
     }
 
+    fn plan_next_of_loader(&mut self, now: Duration) {
+        if let Some(loader) = self.loader.as_mut().filter(|_| self.next.is_some()) {
+            let task = ClientTask::Loader(loader.next_call(Clock::TRUE.wall(now)), true);
+            let is_busy = self.waiting.len() + self.in_flight.len() > 2 * MAX_OUTSTANDING;
+            let gap = if is_busy { seconds(2) } else { millis(40) };
+            let time = now + self.rng.span(micros(10), gap * 2);
+            self.plan(time, task);
+        }
+    }
+
     fn plan_next_rare_refusal(&mut self, now: Duration) {
         let bank = self.rare_refusals.as_mut().filter(|_| self.next.is_some());
         if let Some(call) = bank.and_then(RareRefusals::next_call) {
@@ -426,6 +458,11 @@ impl Clients {
                     operators.observe(reply);
                 }
                 self.plan_next_of_operators(now);
+            }
+            (ClientTask::Loader(call, _), response) => {
+                if (self.loader.as_mut()).is_some_and(|it| it.observe(&call, &response)) {
+                    self.plan(later, ClientTask::Loader(call, false));
+                }
             }
             (ClientTask::RareRefusal(_), Ok(reply)) => {
                 if let Some(bank) = &mut self.rare_refusals {

@@ -315,6 +315,6 @@ impl Workload {
     }
 }
 
-fn bank_of(account: u64) -> Caller {
+pub(super) fn bank_of(account: u64) -> Caller {
     Caller::Bank(BankId(1 + (account % BANKS) as u32))
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{
-    AccountId, Caller, ClientId, MAX_ITEMS, Operation, Outcome, Request, RequestId, Transfer,
-    TransferId,
+    AccountId, Caller, ClientId, Control, MAX_ITEMS, Operation, Outcome, Request, RequestId,
+    Transfer, TransferId,
 };
 use mendlog_replica::{Call, CallToken, Reply};
 use mendlog_state::{Entry, Found, Query, Receipt};
@@ -160,6 +160,27 @@ impl Cluster {
     pub fn commit_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Receipt {
         let request = self.request_all(operations);
         self.write(&request)
+    }
+
+    /// Begins the loading phase, and returns the ID of the loader's first request.
+    #[track_caller]
+    pub fn begin_loading(&mut self) -> RequestId {
+        let client = ClientId(self.world.rng.uuid());
+        let receipt = self.commit_all([Operation::Control(Control::BeginLoading { client })]);
+        assert_eq!(*receipt.outcomes, [Outcome::Accepted]);
+        RequestId {
+            caller: Caller::Operator,
+            client,
+            number: 1,
+        }
+    }
+
+    /// Ends the loading phase, as `mendlog open` does.
+    #[track_caller]
+    pub fn end_loading(&mut self) -> &mut Self {
+        let receipt = self.commit_all([Operation::Control(Control::EndLoading)]);
+        assert_eq!(*receipt.outcomes, [Outcome::Accepted]);
+        self
     }
 
     /// Sends a query to the running replicas until one answers.

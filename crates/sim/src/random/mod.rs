@@ -33,7 +33,7 @@ pub use archive::scrub_despite_bucket_faults;
 use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
 pub use disaster::{simulate_disaster, simulate_disaster_with_loss, start_after_disaster};
 pub use forks::simulate_fork;
-pub use members::{simulate_every_feature, simulate_members};
+pub use members::{simulate_every_feature, simulate_loading, simulate_members};
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
@@ -103,6 +103,12 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         && replicas >= mendlog_base::Roster::MIN_SEATS
     {
         coverage.add(&simulate_every_feature(seed, replicas, trace));
+    }
+    if seed >= Setup::FIRST_FULL_SEED
+        && seed % 8 == 1
+        && replicas >= mendlog_base::Roster::MIN_SEATS
+    {
+        coverage.add(&simulate_loading(seed, replicas, trace));
     }
     if seed % 8 == 7 {
         coverage.add(&simulate_statement_index(seed, replicas, trace));

@@ -37,6 +37,7 @@ mod key_tables;
 mod late_posts;
 mod leadership;
 mod limits;
+mod loading;
 mod lost_entries;
 mod named_by_date;
 mod offline_tools;

@@ -320,5 +320,6 @@ fn transfer(
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     }
 }

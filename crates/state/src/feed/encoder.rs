@@ -101,8 +101,12 @@ impl<'a> PageEncoder<'a> {
     pub fn push(&mut self, entry: &Entry) {
         let mut message = Message::new(room(self.buffer, self.length, ENTRY_ROOM));
         message.nested(1, |m| {
-            self.heading
-                .write(m, entry.position, entry.time, entry.request.as_ref());
+            self.heading.write(
+                m,
+                entry.position,
+                entry.shown_time(),
+                entry.request.as_ref(),
+            );
             let outcome = entry.result.as_ref().map(|result| result.1);
             let transfer = entry.result.as_ref().and_then(|it| it.0.as_transfer());
             let date = transfer.and_then(|it| it.created_at).map_or(0, |it| it.0);

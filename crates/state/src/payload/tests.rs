@@ -75,6 +75,7 @@ fn transfer(rng: &mut Rng, now: Timestamp, accounts: &[u64]) -> Transfer {
         named_by_date,
         id_checked: !named_by_date && rng.u8(..16) == 0,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     }
 }
 
@@ -206,6 +207,7 @@ fn example() -> [Request; 2] {
         named_by_date: true,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
     };
     let post = Transfer {
         id: TransferId(1_800_000_000_120 << 80 | 0x7abc_8def_0123_4567_89ab),

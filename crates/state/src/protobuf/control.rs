@@ -31,6 +31,8 @@ impl Message<'_> {
                 m.optional(2, firm_only.map(u64::from));
                 m.optional(3, signed_off.map(u64::from));
             }),
+            Control::BeginLoading { client } => self.nested(200, |m| m.text_id(1, client.0)),
+            Control::EndLoading => self.nested(201, |_| {}),
             Control::AllowDates { until } => self.nested(18, |m| m.number(1, until.0)),
             Control::Archived { epochs } => self.nested(6, |m| m.number(1, epochs)),
             Control::AcceptArchiveLoss { epochs } => self.nested(7, |m| m.number(1, epochs)),

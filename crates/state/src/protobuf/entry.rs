@@ -14,6 +14,7 @@ struct Extras<'a> {
     original: Option<&'a Original>,
     attachment: &'a [u8],
     terms: mendlog_ledger::Terms,
+    is_loaded: bool,
 }
 
 impl Message<'_> {
@@ -52,6 +53,7 @@ impl Message<'_> {
                 },
                 attachment,
                 terms: transfer.terms,
+                is_loaded: transfer.loaded,
             };
             let shown = outcome.map_or(*transfer, |it| transfer.as_shown(it));
             m.nested(field, |m| m.transfer(&(&shown).into(), extras, form));
@@ -73,6 +75,9 @@ impl Message<'_> {
         }
         if let Some(author) = &entry.author {
             self.author(author);
+        }
+        if entry.kept_time().is_some() {
+            self.number(200, entry.time.0);
         }
     }
 
@@ -133,5 +138,6 @@ impl Message<'_> {
         self.number(18, transfer.has(FlatTransfer::FUNDING));
         self.number(19, extras.terms.up_to.map_or(0, u64::from));
         self.number(20, extras.terms.despite_freeze);
+        self.number(200, extras.is_loaded);
     }
 }

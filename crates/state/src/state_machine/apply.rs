@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLockWriteGuard};
 
 use super::id_window::WindowUse;
 use super::late_claims::LateClaims;
+use super::loading::LoadedIds;
 use super::resolve::IdSearchResult;
 use super::results::{RequestResult, Results};
 use super::shared_ids::{self, SharedIds};
@@ -83,6 +84,7 @@ impl Writer {
                 )?;
                 search_result.shared_ids = shared_ids;
             }
+            search_result.loaded_ids = LoadedIds::search(&self.reader, catalog, &batch.decoded)?;
             Ok((catalog.clone(), search_result))
         })?;
         Ok(self.execute(&catalog, &batch.decoded, search_result, None))
@@ -102,6 +104,7 @@ impl Writer {
             && search.segments == open.number
             && self.is_current(&catalog, search)
             && resolved.decoded.authored.is_empty()
+            && !resolved.decoded.prepared.has_loaded()
         {
             open.claim_early(batch, &search.claims);
         }
@@ -118,6 +121,7 @@ impl Writer {
             && !self.ends_segment(catalog.open(), batch.batch().head())
             && batch.decoded.prepared.has_only_transfers()
             && batch.decoded.authored.is_empty()
+            && !batch.decoded.prepared.has_loaded()
             && Self::shared_keys(&*self.shared.state.try_read()?, batch).is_empty();
         if !is_quick {
             return None;
@@ -158,7 +162,9 @@ impl Writer {
                 &mut search_result,
             ),
         };
-        let are_all = late.is_empty() && search_result.shared_ids.is_empty();
+        let are_all = late.is_empty()
+            && search_result.shared_ids.is_empty()
+            && !decoded.prepared.has_loaded();
         for lost in open.claim_batch(&decoded.batch, &search_result.claims, are_all) {
             search_result.taken[decoded.offset(lost)] = true;
         }
@@ -389,6 +395,23 @@ impl Writer {
                 results.answer(group);
                 continue;
             }
+            if let Some(id) = group.request.filter(|_| decoded.is_loaded(group)) {
+                let loaded_ids = &search_result.loaded_ids;
+                let batch = (decoded, &mut *batch);
+                taken[0] = !loaded_ids.run(ledger, open, batch, (id, group), first, &mut results);
+                results.answer(group);
+                continue;
+            }
+            // The primary logs no such request, unless it follows `BeginLoading` in the same batch.
+            if ledger.loading().is_closed()
+                && (caller != Caller::Operator || operations[0].as_transfer().is_some())
+            {
+                let refusal = Outcome::NotPermitted;
+                ledger.withhold(operations, first, taken, refusal, |it| results.add(it));
+                spend_names(ledger, &mut results);
+                results.answer(group);
+                continue;
+            }
             if caller == Caller::Operator && group.request.is_some() {
                 let joint = decoded.joint.get(&group.first);
                 let range = group.operations.clone();
@@ -520,6 +543,7 @@ mod tests {
             named_by_date: false,
             id_checked: false,
             terms: mendlog_ledger::Terms::NONE,
+            loaded: false,
             reference: Reference::EMPTY,
         };
         let id = RequestId {

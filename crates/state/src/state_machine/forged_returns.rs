@@ -54,7 +54,7 @@ fn quotes(transfer: &Transfer, original: &Original, entry: &Entry) -> bool {
     accepted_transfer(entry).is_some_and(|payment| {
         payment.kind.is_returnable()
             && (payment.id == original.id || payment.kind.closes() == Some(original.id))
-            && entry.time == original.time
+            && entry.shown_time() == original.time
             && payment.amount == original.amount
             && payment.debit == transfer.credit
             && payment.credit == transfer.debit

@@ -5,7 +5,7 @@
 //!
 //! - An open hold owns its ID even after the ID window, but may close partway through the batch.
 //! - Some refusals [leave the ID unused](mendlog_ledger::Outcome::leaves_id_unused).
-//! - The operator may [take a bank's ID](super::shared_ids) earlier in the batch.
+//! - The operator may [take a bank's ID](super::shared_ids), or [load one](super::loading), earlier in the batch.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -43,6 +43,9 @@ impl LateClaims {
             let contested = search_result.claims.iter().filter(|it| shared.has(it.0));
             late.extend(contested.map(|it| it.1));
             late.sort_unstable();
+        }
+        if decoded.prepared.has_loaded() {
+            late = Vec::from_iter(search_result.claims.iter().map(|it| it.1));
         }
         if late.is_empty() {
             return Self::default();

@@ -26,6 +26,7 @@ mod holds;
 mod id_window;
 mod late_claims;
 mod limits;
+mod loading;
 mod lookup;
 mod maintenance;
 mod open;
@@ -236,7 +237,12 @@ impl StateMachine {
     ) -> Result<T, Damage> {
         let store = self.history.as_ref().unwrap_or(&self.shared.store);
         let memo = self.memo.as_deref();
-        self.with_catalog(|catalog| read(&LogReader::new(store, catalog, position).with_memo(memo)))
+        let loading = || self.with_ledger(|it| it.loading().clone()).1;
+        self.with_catalog(|catalog| {
+            let mut reader = LogReader::new(store, catalog, position).with_memo(memo);
+            reader.loading = &loading;
+            read(&reader)
+        })
     }
 
     /// Calls `read` with the current catalog. Compaction may delete a run while a slow reader is

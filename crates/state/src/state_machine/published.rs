@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use mendlog_base::{Addresses, Level, Position, Roster, Timestamp};
-use mendlog_ledger::{Denials, IdBudget, Ledger, Limits, Members, Restores, StoreSet, WindowState};
+use mendlog_ledger::{
+    Denials, IdBudget, Ledger, Limits, Loading, Members, Restores, StoreSet, WindowState,
+};
 
 use super::State;
 use crate::{ArchiveMarks, LossConsent, StateMachine, WindowUse};
@@ -19,6 +21,7 @@ pub struct Published {
     denials: Arc<Denials>,
     members: Arc<Members>,
     restores: Arc<Restores>,
+    loading: Arc<Loading>,
     stores: Arc<StoreSet>,
     loss_accepted_in_drop: u32,
     loss_consent: Option<LossConsent>,
@@ -34,6 +37,7 @@ impl Published {
             denials: state.ledger.denials().clone(),
             members: state.ledger.members().clone(),
             restores: state.ledger.restores().clone(),
+            loading: state.ledger.loading().clone(),
             stores: state.stores.clone(),
             loss_accepted_in_drop: state.loss_accepted_in_drop,
             loss_consent: state.loss_consent,
@@ -107,6 +111,11 @@ impl StateMachine {
     /// Returns the history of restores in this handle's summary.
     pub fn restores(&self) -> Arc<Restores> {
         self.published.restores.clone()
+    }
+
+    /// Returns the loading phase in this handle's summary.
+    pub fn loading(&self) -> &Arc<Loading> {
+        &self.published.loading
     }
 
     /// Returns the limits in this handle's summary.

@@ -105,7 +105,9 @@ impl StateMachine {
                     // archive to say where in that epoch `time` is.
                     let epochs = &reader.catalog.epochs;
                     let passed = epochs.partition_point(|epoch| epoch.end.position <= after);
-                    if epochs[..passed].last().is_some_and(|it| it.end.time > time) {
+                    let is_passed = epochs[..passed].last().is_some_and(|it| it.end.time > time);
+                    let loaded = (reader.loading)().stretches().last().map(|it| it.last);
+                    if is_passed && loaded <= Some(after) {
                         return Ok(after);
                     }
                     Ok(reader.position_at(time)?.max(after))
@@ -185,8 +187,8 @@ impl StateMachine {
         ))
     }
 
-    /// For a bank, keeps only the entries that are in its feed, and redacts them for that bank. For
-    /// the operator, returns all the entries unchanged. No entry may be after `position`.
+    /// For a bank, keeps only the entries that are in its feed or were loaded on its accounts, and
+    /// redacts them for that bank. For the operator, returns all the entries unchanged. No entry may be after `position`.
     pub(crate) fn visible_entries(
         &self,
         position: Position,

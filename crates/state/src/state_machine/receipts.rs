@@ -178,7 +178,7 @@ impl StateMachine {
     }
 
     /// Reads the unredacted entry at `wanted`, if `caller` may see it. A bank may see the entries
-    /// that it sent, and those in its feed.
+    /// that it sent, those in its feed, and the loaded transfers of its accounts.
     fn entry_visible_to(
         &self,
         caller: Caller,
@@ -189,6 +189,11 @@ impl StateMachine {
             let entry = entries_at(reader, &[wanted])?.pop();
             let is_sender = entry.as_ref().and_then(Entry::sender) == Some(caller);
             let is_visible = match caller {
+                Caller::Bank(_) if entry.as_ref().is_some_and(|it| it.kept_time().is_some()) => {
+                    let visible =
+                        self.visible_entries(position, caller, entry.iter().cloned().collect());
+                    !visible?.is_empty()
+                }
                 Caller::Bank(bank) if !is_sender => reader.is_in_feed(bank, wanted)?,
                 Caller::Bank(_) | Caller::Operator => true,
             };

@@ -19,6 +19,7 @@ use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
 
 use super::Shared;
+use super::loading::LoadedIds;
 use super::shared_ids::{SharedIds, taken_before_raise};
 use super::spent_names::{Among, Names};
 use super::unshared_ids::UnsharedIds;
@@ -83,6 +84,8 @@ pub(crate) struct IdSearchResult {
     pub taken: Vec<bool>,
     /// Filled in just before the batch is applied, because it depends on the accounts.
     pub shared_ids: SharedIds,
+    /// Likewise.
+    pub loaded_ids: LoadedIds,
     /// The names that earlier duplicates have spent, and the owners of this batch's duplicates.
     pub names: Names,
     /// The banks' IDs that the operator may have used without naming a bank.
@@ -207,6 +210,7 @@ impl StateMachine {
             claims: Arc::new(claims),
             taken,
             shared_ids: SharedIds::default(),
+            loaded_ids: LoadedIds::default(),
             names: Names::default(),
             unshared_ids,
         };
@@ -299,12 +303,13 @@ pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
 }
 
 /// Returns what [`claim_of`] gives for each operation of the requests that are not `repeated`, with
-/// the operation's position.
+/// the operation's position. [Loaded transfers](super::loading) are left out.
 fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
     let mut claims = Vec::with_capacity(decoded.prepared.operations().len());
     let mut unhashed = UnhashedIds::NONE;
     for (group, &is_repeated) in decoded.groups.iter().zip(repeated) {
-        let Some(request) = group.request.filter(|_| !is_repeated) else {
+        let claims_now = !is_repeated && !decoded.is_loaded(group);
+        let Some(request) = group.request.filter(|_| claims_now) else {
             continue;
         };
         for (operation, nth) in decoded.prepared.operations()[group.operations.clone()]

@@ -60,7 +60,7 @@ impl StateMachine {
                     .bank_of(account)
                     .is_some_and(|bank| may_see(caller, bank))
             };
-            let original = ledger.original(&payment, entry.position, entry.time);
+            let original = ledger.original(&payment, entry.position, entry.shown_time());
             (owns(payment.debit) || owns(payment.credit)).then_some(Payment {
                 returnable: Returnable {
                     original,

@@ -309,7 +309,7 @@ fn authored(decoded: &Decoded) -> impl Iterator<Item = &Group> {
 }
 
 /// The accounts that a batch tries to open, each with its bank.
-fn opening(decoded: &Decoded) -> BTreeSet<(AccountId, BankId)> {
+pub(super) fn opening(decoded: &Decoded) -> BTreeSet<(AccountId, BankId)> {
     let operations = decoded.prepared.operations().iter();
     operations
         .filter_map(|it| match it {
@@ -320,7 +320,7 @@ fn opening(decoded: &Decoded) -> BTreeSet<(AccountId, BankId)> {
 }
 
 /// The banks that may own `account` at some point in a batch that tries to open the accounts `opening`.
-fn possible_banks(
+pub(super) fn possible_banks(
     ledger: &Ledger,
     opening: &BTreeSet<(AccountId, BankId)>,
     account: AccountId,

@@ -48,6 +48,7 @@ pub fn transfer(id: u128, debit: u64, credit: u64) -> Transfer {
         named_by_date: false,
         id_checked: false,
         terms: mendlog_ledger::Terms::NONE,
+        loaded: false,
         reference: Reference::EMPTY,
     }
 }

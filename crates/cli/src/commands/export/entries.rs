@@ -108,7 +108,7 @@ impl Row {
             debit,
             credit,
             amount: payment.amount,
-            is_netted: debit.bank != credit.bank && !payment.funding,
+            is_netted: debit.bank != credit.bank && !payment.funding && !payment.loaded,
         })
     }
 
@@ -203,9 +203,10 @@ pub const COLUMNS: Columns<Row> = &[
     ("proposed_by", Text(|row| row.entry.proposed_by.as_deref().unwrap_or_default().into())),
     ("proposal_position", Unsigned(|row| row.entry.proposal_position.unwrap_or(0))),
     ("detail", Text(Row::detail)),
-    ("named_by_date", Flag(|row| row.transfer(|it| it.named_by_date))),
     ("up_to", Signed(|row| row.transfer(|it| it.up_to.unwrap_or(0).cast_signed()))),
     ("despite_freeze", Flag(|row| row.transfer(|it| it.despite_freeze))),
+    ("loaded_at", Unsigned(|row| row.entry.loaded_at.unwrap_or(0))),
+    ("named_by_date", Flag(|row| row.transfer(|it| it.named_by_date))),
 ];
 
 fn timeout_seconds(transfer: &Transfer) -> u32 {

@@ -6,21 +6,21 @@
 
 mod amount_comma;
 mod announce;
-mod derived_id;
+pub(super) mod derived_id;
 mod earlier;
 mod hold_references;
 mod markers;
-mod records;
+pub(super) mod records;
 mod refused;
 mod repeats;
 mod resemblance;
 mod senders;
-mod sheet;
+pub(super) mod sheet;
+pub(super) mod table;
 mod turns;
 mod uses;
 
 use std::cell::RefCell;
-use std::io::Read;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -35,7 +35,7 @@ use self::turns::{TakeOver, Turns};
 use self::uses::Uses;
 use super::account::why_not_opened;
 use crate::connect::Cluster;
-use crate::error::{Context, Error, Exit, Result};
+use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::times::parse_time;
@@ -108,12 +108,7 @@ struct Refusal {
 /// Runs `mendlog import`.
 pub async fn run(args: Args) -> Result {
     let name = args.name.as_deref();
-    let mut bytes = Vec::new();
-    let read = match args.file.to_str() {
-        Some("-") => std::io::stdin().read_to_end(&mut bytes),
-        _ => std::fs::File::open(&args.file).and_then(|mut it| it.read_to_end(&mut bytes)),
-    };
-    read.context(format!("cannot read {}", args.file.display()))?;
+    let bytes = table::read_file(&args.file)?;
     match Sheet::read(&bytes, name)? {
         Sheet::Accounts(lines) if args.dry_run => report_form(&args, lines.items.len()),
         Sheet::Transfers(lines, _) if args.dry_run => report_form(&args, lines.items.len()),

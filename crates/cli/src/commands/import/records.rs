@@ -48,6 +48,10 @@ impl<'a> Records<'a> {
         let header = mendlog_text::lines(text).find(|it| it.trim().contains(DELIMITERS));
         let is_used = |delimiter: &char| header.is_some_and(|it| it.contains(*delimiter));
         let delimiter = DELIMITERS.into_iter().find(is_used).unwrap_or(',');
+        Self::from_line(text, delimiter, 1)
+    }
+
+    fn from_line(text: &'a str, delimiter: char, line: u64) -> Self {
         let reader = csv::ReaderBuilder::new()
             .delimiter(delimiter as u8)
             .has_headers(false)
@@ -59,13 +63,42 @@ impl<'a> Records<'a> {
             reader,
             buffer: csv::StringRecord::new(),
             offset: 0,
-            line: 1,
+            line,
         }
     }
 
     /// What separates this file's fields.
     pub fn delimiter(&self) -> char {
         self.delimiter
+    }
+
+    /// Divides the records that are left into parts of about `size` bytes, for threads to read. A part
+    /// ends where no quote is open. If a quote is stray, its part reports that.
+    pub fn split(self, size: usize) -> Vec<Self> {
+        let mut start = self.reader.position().byte() as usize;
+        // The reader stops within a CRLF.
+        start +=
+            usize::from(self.text[..start].ends_with('\r') && self.text[start..].starts_with('\n'));
+        let mut line = 1 + mendlog_text::lines(&self.text[..start]).count() as u64;
+        let mut rest = &self.text[start..];
+        let mut parts = Vec::new();
+        while !rest.is_empty() {
+            let mut length = rest.floor_char_boundary(size);
+            let mut quotes = rest[..length].matches('"').count();
+            for piece in rest[length..].split_inclusive('\n') {
+                length += piece.len();
+                quotes += piece.matches('"').count();
+                // The CSV reader would drop a byte order mark that began a part.
+                if quotes.is_multiple_of(2) && !rest[length..].starts_with('\u{feff}') {
+                    break;
+                }
+            }
+            let part;
+            (part, rest) = rest.split_at(length);
+            parts.push(Self::from_line(part, self.delimiter, line));
+            line += mendlog_text::lines(part).count() as u64;
+        }
+        parts
     }
 
     /// Reads the next record into the buffer, and returns it as the file has it.
@@ -136,6 +169,30 @@ impl Iterator for Records<'_> {
             if !names_delimiter && !fields.as_ref().is_ok_and(is_empty) {
                 let line = self.line;
                 return Some(Record { line, fields });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_have_the_same_records_and_line_numbers_as_the_whole() {
+        let lines = "a,b\n1,\"x\ny\"\n\n2,Zoë\n\u{feff}3,\"\"\"\"\n4,\"\n\n\"\n5,z\n";
+        let read = |it: Record| {
+            let texts = it.fields.unwrap().into_iter().map(|it| it.text);
+            (it.line, Vec::from_iter(texts))
+        };
+        for ending in ["\n", "\r\n", "\r"] {
+            let text = lines.replace('\n', ending);
+            let whole = Vec::from_iter(Records::new(&text).skip(1).map(read));
+            for size in 1..text.len() {
+                let mut records = Records::new(&text);
+                records.next();
+                let parts = records.split(size).into_iter().flatten();
+                assert_eq!(Vec::from_iter(parts.map(read)), whole, "{ending:?}, {size}");
             }
         }
     }

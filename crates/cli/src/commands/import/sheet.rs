@@ -2,18 +2,24 @@
 //! moves.
 
 use std::collections::HashMap;
-use std::str::FromStr;
 
 use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
 
-use super::amount_comma::may_be_one_number;
 use super::derived_id::{DerivedId, Ids};
-use super::records::{Fault, Field, Records};
-use crate::error::{Error, Exit, Result};
+use super::records::{Fault, Records};
+use super::table::{
+    AMOUNT, Columns, Form, Header, NUMBER, Row, UUID, check_amount_is_whole, malformed, text_of,
+};
+use crate::error::{Error, Result};
 use crate::once::Item;
 use crate::times::parse_time;
 
-const ACCOUNT_COLUMNS: Columns = Columns {
+const FORM: Form = Form {
+    kinds: &[TRANSFER_COLUMNS, ACCOUNT_COLUMNS],
+    done: "imported",
+};
+/// The columns of a file of accounts.
+pub const ACCOUNT_COLUMNS: Columns = Columns {
     needed: &["id", "bank", "currency"],
     optional: &["overdraft_limit"],
 };
@@ -30,9 +36,6 @@ const TRANSFER_COLUMNS: Columns = Columns {
         "named_by_date",
     ],
 };
-const MOST_FAULTS_SHOWN: usize = 50;
-/// How many records are searched for a header that is not the first, to say where it is.
-const MOST_TITLE_LINES: usize = 20;
 
 /// The parsed contents of a CSV file.
 pub enum Sheet {
@@ -54,19 +57,9 @@ impl Sheet {
     /// Reads a file. Its header says whether it holds accounts or transfers. `name` is used to
     /// derive IDs for transfers that have none.
     pub fn read(bytes: &[u8], name: Option<&str>) -> Result<Self> {
-        let text = mendlog_text::decode(bytes).map_err(|cause| {
-            malformed(format!("the file cannot be read as text: {cause}"))
-                .help("in a spreadsheet, save it as \"CSV UTF-8\"")
-        })?;
-        let mut records = Records::new(&text);
-        let header = Header::read(&mut records)?;
-        if !text.trim_end_matches(' ').ends_with(['\r', '\n']) {
-            return Err(malformed(
-                "nothing was imported, because the last line has no line ending, so the file may have been cut short",
-            )
-            .help("if the file is whole, add a line ending to it, which changes no line's ID"));
-        }
-        if header.is_for_accounts() {
+        let text = text_of(bytes)?;
+        let (header, records) = FORM.open(&text)?;
+        if header.columns == ACCOUNT_COLUMNS {
             return Lines::read(records, &header, account).map(Self::Accounts);
         }
         if name.is_none() && header.index_of("id").is_none() {
@@ -80,7 +73,7 @@ impl Sheet {
         let mut derived = Vec::new();
         let lines = Lines::read(records, &header, |row| {
             if has_commas {
-                check_amount_is_whole(row)?;
+                check_amount_is_whole(row, |it| transfer(it, Some(&mut Ids::new(""))).is_ok())?;
             }
             let (transfer, id) = transfer(row, ids.as_mut())?;
             derived.push(id);
@@ -92,116 +85,6 @@ impl Sheet {
                 .help("take out a row of totals; if it really is a payment, move it up"));
         }
         Ok(Self::Transfers(lines, derived))
-    }
-}
-
-fn malformed(message: impl std::fmt::Display) -> Error {
-    Error::new(message).exit(Exit::Usage)
-}
-
-struct Columns {
-    needed: &'static [&'static str],
-    optional: &'static [&'static str],
-}
-
-impl Columns {
-    fn knows(&self, name: &str) -> bool {
-        self.needed.contains(&name) || self.optional.contains(&name)
-    }
-}
-
-/// The names of a file's columns, in lower case and with `_` between words. A column with no name
-/// must be empty.
-struct Header(Vec<String>);
-
-impl Header {
-    fn new(fields: &[Field]) -> Self {
-        let name = |field: &Field| field.text.trim().to_lowercase().replace([' ', '-'], "_");
-        Self(fields.iter().map(name).collect())
-    }
-
-    /// Reads and checks the first record.
-    fn read(records: &mut Records) -> Result<Self> {
-        let first = records
-            .next()
-            .ok_or_else(|| malformed("the file is empty"))?;
-        let header = Self::new(
-            &first
-                .fields
-                .map_err(|fault| report(&[(first.line, fault)]))?,
-        );
-        let Some(fault) = header.fault() else {
-            return Ok(header);
-        };
-        let is_header = |fields: &[Field]| Self::new(fields).fault().is_none();
-        let mut following = records.take(MOST_TITLE_LINES);
-        if let Some(found) = following.find(|it| it.fields.as_deref().is_ok_and(is_header)) {
-            let cause = format!(
-                "the columns are named on line {}, and not at the top",
-                found.line
-            );
-            return Err(malformed(cause).help("move that line to the top, and take out any title"));
-        }
-        let needed = header.columns().needed.join(",");
-        let optional = header.columns().optional.join(",");
-        Err(
-            malformed(format!("line {}: {fault}", first.line)).help(format!(
-                "the first line must name {needed}, and may name {optional}"
-            )),
-        )
-    }
-
-    fn index_of(&self, name: &str) -> Option<usize> {
-        self.0.iter().position(|it| it == name)
-    }
-
-    fn is_for_accounts(&self) -> bool {
-        let known = |columns: Columns| self.0.iter().filter(|it| columns.knows(it)).count();
-        known(ACCOUNT_COLUMNS) > known(TRANSFER_COLUMNS)
-    }
-
-    fn columns(&self) -> Columns {
-        match self.is_for_accounts() {
-            true => ACCOUNT_COLUMNS,
-            false => TRANSFER_COLUMNS,
-        }
-    }
-
-    /// An unknown column is a fault, because ignoring a misspelled `linked` would move money wrongly.
-    fn fault(&self) -> Option<Fault> {
-        let columns = self.columns();
-        let named = || self.0.iter().filter(|it| !it.is_empty());
-        let count = |name: &str| named().filter(|&it| it == name).count();
-        if let Some(column) = named().find(|it| !columns.knows(it)) {
-            return Some(format!("the column {column:?} is unknown"));
-        }
-        if let Some(column) = named().find(|it| count(it) > 1) {
-            return Some(format!("the column {column:?} is there twice"));
-        }
-        let missing = columns.needed.iter().find(|it| count(it) == 0)?;
-        Some(format!("there is no column {missing:?}"))
-    }
-
-    fn row<'a>(&'a self, fields: &'a [Field]) -> Result<Row<'a>, Fault> {
-        if fields.len() != self.0.len() {
-            let hint = match fields.len() > self.0.len() {
-                true => "; an amount has only digits, and text with a separator in it needs quotes",
-                false => "",
-            };
-            return Err(format!(
-                "it has {} fields, not {}{hint}",
-                fields.len(),
-                self.0.len()
-            ));
-        }
-        let mut columns = self.0.iter().zip(fields);
-        match columns.find(|(name, field)| name.is_empty() && !field.text.is_empty()) {
-            Some((_, field)) => Err(format!("{:?} is in a column that has no name", field.text)),
-            None => Ok(Row {
-                header: self,
-                fields,
-            }),
-        }
     }
 }
 
@@ -274,104 +157,11 @@ impl Lines<Transfer> {
 
 /// The error that names the faulty lines.
 pub fn report(faults: &[(u64, Fault)]) -> Error {
-    let mut text = "nothing was imported, because of these lines:".to_owned();
-    for (number, fault) in faults.iter().take(MOST_FAULTS_SHOWN) {
-        text += &format!("\n  line {number}: {fault}");
-    }
-    if faults.len() > MOST_FAULTS_SHOWN {
-        text += &format!("\n  and {} more", faults.len() - MOST_FAULTS_SHOWN);
-    }
-    malformed(text)
+    FORM.report(faults)
 }
 
-#[derive(Clone, Copy)]
-struct Row<'a> {
-    header: &'a Header,
-    fields: &'a [Field],
-}
-
-impl Row<'_> {
-    /// Parses a field. `None` if the column is absent or the field is empty.
-    fn optional<T: FromStr>(&self, column: &str, should_be: &str) -> Result<Option<T>, Fault> {
-        let text = self
-            .header
-            .index_of(column)
-            .map(|it| &*self.fields[it].text);
-        let parse = |text: &str| {
-            text.parse().map_err(|_| {
-                if should_be != UUID && is_digits(text) {
-                    format!("{column} {text} is too large")
-                } else if text.contains("E+") {
-                    format!("{column} {text:?} has lost digits in a spreadsheet; format the column as text, and enter it again")
-                } else {
-                    format!("{column} {text:?} is not {should_be}")
-                }
-            })
-        };
-        text.filter(|it| !it.is_empty()).map(parse).transpose()
-    }
-
-    fn needed<T: FromStr>(&self, column: &str, should_be: &str) -> Result<T, Fault> {
-        self.optional(column, should_be)?
-            .ok_or_else(|| format!("it has no {column}"))
-    }
-
-    fn flag(&self, column: &str) -> Result<bool, Fault> {
-        match self.word(column)?.as_str() {
-            "" | "false" => Ok(false),
-            "true" => Ok(true),
-            other => Err(format!("{column} {other:?} is not true or false")),
-        }
-    }
-
-    fn word(&self, column: &str) -> Result<String, Fault> {
-        Ok(self
-            .optional::<String>(column, "text")?
-            .unwrap_or_default()
-            .to_lowercase())
-    }
-}
-
-const NUMBER: &str = "a whole number";
-const AMOUNT: &str = "a whole number of minor units";
-const UUID: &str = "a UUID";
-
-fn is_digits(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
-}
-
-/// Fails if the comma after the amount may belong to it, as in `25,000` or `25,50`. That is so if
-/// the line would also be well formed with those two fields as one, and its last field left out.
-fn check_amount_is_whole(row: Row) -> Result<(), Fault> {
-    let index = row
-        .header
-        .index_of("amount")
-        .expect("the header is checked");
-    let [amount, next, ..] = &row.fields[index..] else {
-        return Ok(());
-    };
-    if !may_be_one_number(&amount.text, &next.text) || amount.is_quoted || next.is_quoted {
-        return Ok(());
-    }
-    let mut fields = row.fields.to_vec();
-    fields.remove(index + 1);
-    fields.push(Field::default());
-    let other_reading = Row {
-        fields: &fields,
-        ..row
-    };
-    if transfer(other_reading, Some(&mut Ids::new(""))).is_err() {
-        return Ok(());
-    }
-    Err(format!(
-        "{0},{1} may be one number; write the amount in minor units with no comma, or put the {2} in quotes, as \"{1}\"",
-        amount.text,
-        next.text,
-        row.header.0[index + 1]
-    ))
-}
-
-fn account(row: Row) -> Result<Account, Fault> {
+/// Reads a row of a file of accounts.
+pub fn account(row: Row) -> Result<Account, Fault> {
     let account = Account {
         id: row.needed("id", NUMBER)?,
         bank: row.needed("bank", NUMBER)?,
@@ -382,10 +172,10 @@ fn account(row: Row) -> Result<Account, Fault> {
     Ok(account)
 }
 
-fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<DerivedId>), Fault> {
-    let timeout = row.optional("timeout_seconds", NUMBER)?;
+/// Reads what a row of transfers asks for, without its ID or its date. `timeout` is a hold's.
+pub fn undated_transfer(row: Row, timeout: Option<u32>) -> Result<Transfer, Fault> {
     let hold = row.optional("hold_id", UUID)?;
-    let word = row.word("kind")?;
+    let word = row.text("kind").to_lowercase();
     let kind = match (word.as_str(), timeout, hold) {
         ("" | "pay" | "fund", None, None) => TransferKind::Immediate,
         ("hold", Some(timeout_seconds), None) => TransferKind::Hold { timeout_seconds },
@@ -395,7 +185,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
             "kind must be pay, fund, hold with a timeout_seconds, or post or void with a hold_id",
         )?,
     };
-    let mut transfer = Transfer {
+    Ok(Transfer {
         up_to: None,
         despite_freeze: false,
         firm: false,
@@ -406,13 +196,18 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         credit: row.needed("to", NUMBER)?,
         amount: row.needed("amount", AMOUNT)?,
         linked: row.flag("linked")?,
-        reference: row.optional("reference", "text")?.unwrap_or_default(),
+        reference: row.text("reference").to_owned(),
         reason: String::new(),
         attachment: Vec::new(),
         created_at: None,
         named_by_date: false,
         id_checked: false,
-    };
+        loaded: false,
+    })
+}
+
+fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<DerivedId>), Fault> {
+    let mut transfer = undated_transfer(row, row.optional("timeout_seconds", NUMBER)?)?;
     let mut derived = None;
     transfer.id = match (row.optional("id", UUID)?, ids) {
         (Some(id), _) => id,

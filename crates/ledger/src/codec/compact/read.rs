@@ -109,6 +109,7 @@ pub(crate) fn decode_apart<'a>(
         named_by_date,
         id_checked: false,
         terms: crate::Terms::NONE,
+        loaded: false,
     };
     let text = fields.rest()?;
     let is_text =

@@ -1,7 +1,7 @@
 //! Loads a ledger from account tables and a snapshot.
 //!
 //! The loader checks every invariant that `rules.rs` relies on. For example, an account may exceed
-//! its overdraft limit only if the operator has amended the account, and each account's held amount
+//! its overdraft limit only if the operator has amended it or loaded transfers, and each account's held amount
 //! must be the sum of its holds. So it is safe to apply entries to any ledger that loads
 //! successfully.
 
@@ -322,7 +322,7 @@ impl Reader {
         let records = &self.ledger.accounts.records;
         let mut overdrawn = self.tally.overdrawn.iter();
         require(
-            overdrawn.all(|&slot| records[slot].is_amended),
+            self.ledger.loading.count() > 0 || overdrawn.all(|&slot| records[slot].is_amended),
             BEYOND_LIMIT,
         )?;
         SchemeReader::check_positions(&self.ledger)?;

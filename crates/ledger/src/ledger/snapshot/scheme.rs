@@ -1,7 +1,7 @@
 //! The part of a snapshot that follows the holds: the open settlement cycle, the key that
 //! authenticates returnable payments, banks' shares of the ID window, their statuses and settlement
-//! positions, their debts, the denials, the members, the proposals, amended accounts, and the totals of returned
-//! payments.
+//! positions, their debts, the denials, the members, the proposals, the loading phase, amended accounts,
+//! and the totals of returned payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
 //! The loader recomputes both from the holds and the accounts.
@@ -57,6 +57,8 @@ const HAS_RETURNS_CLOSED: u8 = 16;
 const HAS_MORE_FLAGS: u8 = 32;
 /// The flag, in that second byte, which says that banks' debts follow.
 const HAS_DEBTS: u8 = 1;
+/// The flag, in that second byte, which says that the loading phase follows.
+const HAS_LOADING: u8 = 2;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
@@ -93,6 +95,7 @@ impl SchemeScan {
         };
         let has_key = ledger.returns.key.map_or(0, |_| HAS_KEY);
         let has_id_use = ledger.id_use != IdUse::default();
+        let has_loading = ledger.loading != Arc::default();
         let has_members = if ledger.members == Arc::default() {
             0
         } else {
@@ -103,7 +106,7 @@ impl SchemeScan {
         let flags = flags | has_approvals | closed_before.map_or(0, |_| HAS_RETURNS_CLOSED);
         let flags = flags | if shares > 0 { HAS_SHARES } else { 0 };
         let debts = banks.debts.iter().count();
-        let more_flags = if debts > 0 { HAS_DEBTS } else { 0 };
+        let more_flags = (u8::from(debts > 0) * HAS_DEBTS) | (u8::from(has_loading) * HAS_LOADING);
         match more_flags {
             0 => header.push(flags),
             _ => header.extend([flags | HAS_MORE_FLAGS, more_flags]),
@@ -169,6 +172,9 @@ impl SchemeScan {
         for proposal in approvals.proposals.values() {
             proposal.encode(&mut header);
         }
+        if has_loading {
+            ledger.loading.encode(&mut header);
+        }
         Self {
             header,
             amendments,
@@ -215,6 +221,8 @@ struct Left {
     proposals: u32,
     /// It is `None` until the members' own header has been read.
     members: Option<u8>,
+    /// It is `None` until the loading phase's own header has been read.
+    stretches: Option<u32>,
     amendments: u32,
     returns: u32,
 }
@@ -253,6 +261,7 @@ impl SchemeReader {
                     denials: 0,
                     proposals: 0,
                     members: Some(0),
+                    stretches: Some(0),
                     amendments: 0,
                     returns: 0
                 })
@@ -323,6 +332,20 @@ impl SchemeReader {
                 self.read_proposal(ledger, bytes)
             }
             Some(Left {
+                stretches: left @ None,
+                ..
+            }) => {
+                *left = Arc::make_mut(&mut ledger.loading).take_header(bytes);
+                left.map(drop)
+            }
+            Some(Left {
+                stretches: Some(left @ 1..),
+                ..
+            }) => {
+                *left -= 1;
+                Arc::make_mut(&mut ledger.loading).take_stretch(bytes)
+            }
+            Some(Left {
                 amendments: left @ 1..,
                 ..
             }) => {
@@ -355,7 +378,8 @@ impl SchemeReader {
         let [flags] = take_array(bytes)?;
         let [more_flags] = match flags & HAS_MORE_FLAGS {
             0 => [0],
-            _ => take_array(bytes).filter(|&[more]| more != 0 && more & !HAS_DEBTS == 0)?,
+            _ => take_array(bytes)
+                .filter(|&[more]| more != 0 && more & !(HAS_DEBTS | HAS_LOADING) == 0)?,
         };
         let debts = match more_flags & HAS_DEBTS {
             0 => 0,
@@ -383,6 +407,7 @@ impl SchemeReader {
             proposals,
             denials,
             members: (flags & HAS_MEMBERS == 0).then_some(0),
+            stretches: (more_flags & HAS_LOADING == 0).then_some(0),
             standings: take_u32(bytes)?,
             positions: take_u32(bytes)?,
             amendments: take_u32(bytes)?,

@@ -11,6 +11,7 @@
 //! | [`Stamper`] | Each batch's timestamp, and what must wait while the clocks disagree |
 //! | [`Controls`] | Which control entries are due, and whether the level may be raised |
 //! | [`Expiry`] | Which holds have expired |
+//! | [`LoadOrder`] | What is logged while the ledger is being loaded |
 //! | [`Answerer`] | Which calls get a request's result or refusal |
 
 mod answers;
@@ -18,6 +19,7 @@ mod batcher;
 mod controls;
 mod expiry;
 mod intake;
+mod loading;
 mod stamper;
 
 use std::sync::Arc;
@@ -37,6 +39,7 @@ pub(crate) use controls::unlogged_recovery;
 use controls::{Controls, OwnEntry};
 use expiry::Expiry;
 use intake::Intake;
+use loading::{LoadOrder, Turn};
 use stamper::Stamper;
 
 use super::batch_timer::DiskActivity;
@@ -62,7 +65,8 @@ pub(crate) struct Sequencer {
     answerer: Answerer,
     /// The newest revision of the denials that is known. Every waiting request was checked against it.
     denials_revision: u64,
-    /// The log length, in blocks, at the end of the last batch that may change the denials.
+    /// The log length, in blocks, at the end of the last batch that may change the denials, or the
+    /// loading phase.
     denials_end: u64,
 }
 
@@ -322,7 +326,7 @@ impl Sequencer {
         self.stamper.update(cx, primary);
         self.intake
             .poll_screening(cx, self.view, primary.state_machine);
-        if primary.controls_only.is_none() {
+        if primary.controls_only.is_none() && !primary.state_machine.loading().is_closed() {
             self.expiry.seek(cx, self.view, primary);
         } else {
             self.expiry.discard(cx.now);
@@ -416,6 +420,7 @@ impl Sequencer {
         if let Some(rejection) = primary.controls_only {
             taken = self.only_controls(cx, taken, rejection);
         }
+        taken = self.in_load_order(cx, primary, taken);
         self.keep_one_denial(cx, &mut taken);
         if primary.time.latest.is_none() {
             let doubted = self.stamper.doubted(primary, self.batcher.unapplied());
@@ -435,7 +440,7 @@ impl Sequencer {
             return None;
         }
         let batch = self.build_batch(cx, primary, requests, self.expiry.found());
-        if requests.iter().any(Request::sets_access) {
+        if (requests.iter()).any(|it| it.sets_access() || it.changes_loading()) {
             self.denials_end = batch.head().blocks;
         }
         self.expiry.on_sealed(cx.now, batch.head());
@@ -482,6 +487,29 @@ impl Sequencer {
             self.answerer
                 .dismiss(cx, [(origins.remove(nth), request)], None);
         }
+    }
+
+    /// Removes the requests that the loading phase holds back or refuses.
+    fn in_load_order(&mut self, cx: &mut Context, primary: &PrimaryState, taken: Taken) -> Taken {
+        let loading = primary.state_machine.loading();
+        if !loading.is_closed() && !taken.1.iter().any(Request::is_loaded) {
+            return taken;
+        }
+        let mut order = LoadOrder::new(loading, self.batcher.unapplied());
+        let mut kept = Taken::default();
+        for (origin, request) in taken.0.into_iter().zip(taken.1) {
+            let rejection = match order.judge(&request) {
+                Turn::Now => {
+                    kept.extend([(origin, request)]);
+                    continue;
+                }
+                Turn::Later => None,
+                Turn::Never(rejection) => Some(rejection),
+            };
+            self.batcher.release(&request);
+            self.answerer.dismiss(cx, [(origin, request)], rejection);
+        }
+        kept
     }
 
     /// Refuses every request except the operator's control entries. A control entry may be what

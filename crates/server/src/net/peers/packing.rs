@@ -99,6 +99,7 @@ mod tests {
             named_by_date: false,
             id_checked: false,
             terms: mendlog_ledger::Terms::NONE,
+            loaded: false,
         });
         let id = RequestId {
             caller: Caller::Operator,

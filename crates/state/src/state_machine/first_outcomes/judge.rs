@@ -39,6 +39,7 @@ impl Asked<'_> {
             created_at: self.transfer.created_at,
             named_by_date: self.transfer.named_by_date,
             id_checked: self.transfer.id_checked,
+            loaded: self.transfer.loaded,
             ..it.as_sent()
         });
         redated == Some(self.transfer)
@@ -236,6 +237,7 @@ mod tests {
             named_by_date: false,
             id_checked: false,
             terms: mendlog_ledger::Terms::NONE,
+            loaded: false,
             reference: Reference::EMPTY,
         };
         let uses = history

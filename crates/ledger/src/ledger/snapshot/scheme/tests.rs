@@ -13,7 +13,7 @@ const BANK: BankId = BankId(1);
 const POUNDS: Currency = Currency(*b"GBP");
 
 /// Each function gives a ledger one optional part.
-const PARTS: [fn(&mut Ledger); 15] = [
+const PARTS: [fn(&mut Ledger); 16] = [
     |it| it.returns.key = Some(MacKey([7; 32])),
     |it| it.returns.closed_before = Timestamp(5),
     |it| it.window_shares.add(BANK, 0, 3),
@@ -51,6 +51,14 @@ const PARTS: [fn(&mut Ledger); 15] = [
         Arc::make_mut(&mut it.members).set_address(ReplicaId(6), address);
     },
     |it| it.set_bank_status(BANK, BankStatus::Suspended).unwrap(),
+    |it| {
+        let loading = Arc::make_mut(&mut it.loading);
+        loading.phase = crate::LoadingPhase::Loading;
+        loading.next = Some((crate::ClientId(4), 2));
+        for position in [3, 4, 7] {
+            loading.add(Position(position), Timestamp(position));
+        }
+    },
     |it| it.banks.position_mut(BANK, POUNDS).cap = Some(6),
     |it| {
         let mut amendment = it.accounts.amendment(0);

@@ -1,0 +1,258 @@
+//! `mendlog load`: fills a new ledger with an older system's accounts and history, which keeps its
+//! times. `docs/design/loading.md` has the design.
+
+mod files;
+mod resume;
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use ahash::HashSet;
+use futures::stream::{self, StreamExt};
+use mendlog_client::api::LoadingStatus;
+use mendlog_client::{Client, Error as ClientError, MAX_ITEMS, Outcome, Receipt};
+use serde::Serialize;
+
+pub use self::files::with_help_for_postgresql;
+use self::files::{Files, Line, Times};
+use super::account::why_not_opened;
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::once::Item;
+use crate::output::{self, Format};
+
+/// How many transfers go in one call. They fit in a request whatever their references.
+const TRANSFERS_PER_CALL: usize = 5_000;
+/// How many calls are made at once. The client keeps no more than this many transfers in flight.
+const CALLS_AT_ONCE: usize = 8;
+
+/// Fill a new ledger with another system's accounts and history; only the operator may
+///
+/// Transfers keep their times, and holds their deadlines. They count in no cycle or limit, and reach no
+/// bank's feed. The ledger must never have had an account before its first load, and then takes no payment
+/// until `mendlog open`.
+#[derive(clap::Args)]
+#[command(after_help = "\
+The first line of each CSV file names its columns, in any order:
+  accounts    id, bank, currency; and if you like overdraft_limit
+  transfers   from, to, amount, created_at; and if you like id, reference,
+              kind (pay, fund, hold, post or void), expires_at or timeout_seconds, hold_id
+
+All files are checked first, and their transfers are loaded together, in the order of their times. The load
+stops at a line that the ledger refuses. Correct it, or after any interruption, run the same command again:
+no line is loaded twice. A later run can add transfers that are no earlier than the last.
+
+Examples:
+  mendlog load accounts.csv transfers.csv holds.csv
+  mendlog load accounts.csv opening-balances.csv --created-at 2026-01-01")]
+pub struct Args {
+    /// The files, or - for standard input
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    times: Times,
+    /// Only check the files' form
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    accounts: usize,
+    accounts_earlier: usize,
+    transfers: usize,
+    transfers_earlier: usize,
+}
+
+/// Runs `mendlog load`.
+pub async fn run(args: Args) -> Result {
+    let began = Instant::now();
+    let files = Files::read(&args.files, &args.times)?;
+    let mut summary = Summary {
+        accounts: files.accounts.len(),
+        transfers: files.transfers.len(),
+        ..Summary::default()
+    };
+    let counts = format!(
+        "{} accounts and {} transfers",
+        summary.accounts, summary.transfers
+    );
+    if args.dry_run {
+        let text = || format!("{counts}, all well formed");
+        return args.format.print_one(&summary, text);
+    }
+    let client = args.cluster.client()?;
+    check_accounts_exist(&client, &files).await?;
+    let (position, loader) = match client.begin_loading().await {
+        Err(ClientError::Refused(receipt)) => return Err(why_not_begun(&args, receipt).await),
+        begun => begun?,
+    };
+    let loaded = async {
+        let first = files.transfers.first().map(|it| it.time);
+        let status = loading_status(&args, position).await;
+        if status.is_none_or(|it| first <= Some(it.latest_time)) {
+            summary.transfers_earlier = resume::loaded_earlier(&client, &files).await?;
+        }
+        summary.accounts_earlier = open_accounts(&client, &files).await?;
+        load_transfers(&loader, &files, summary.transfers_earlier).await
+    };
+    loaded.await.map_err(|error| match error.code() {
+        Exit::Usage | Exit::Refused => error,
+        _ => error.help("run the same command again to finish: no line is loaded twice"),
+    })?;
+    args.format.print_one_written(&summary, || {
+        let earlier = match (summary.accounts_earlier, summary.transfers_earlier) {
+            (0, 0) => String::new(),
+            (accounts, transfers) => format!(" An earlier run had loaded {accounts} and {transfers} of them."),
+        };
+        format!(
+            "Loaded {counts} in {:.1} s.{earlier}\nCheck the balances with `mendlog reconcile`, and then run `mendlog open`.",
+            began.elapsed().as_secs_f64()
+        )
+    })
+}
+
+/// The loading phase, as a replica that has applied `position` has it.
+async fn loading_status(args: &Args, position: u64) -> Option<LoadingStatus> {
+    let replicas = args.cluster.replicas().ok()?;
+    let asked = replicas.iter().map(|it| it.status());
+    let mut answers = stream::FuturesUnordered::from_iter(asked);
+    while let Some(answer) = answers.next().await {
+        if let Some(status) = answer.ok().filter(|it| it.applied_position >= position) {
+            return status.loading.into_option();
+        }
+    }
+    None
+}
+
+async fn why_not_begun(args: &Args, receipt: Receipt) -> Error {
+    let status = loading_status(args, receipt.position).await;
+    let error = if receipt.outcome == Outcome::NeedsApproval {
+        Error::new("an operator cannot load while the two-person rule is in force")
+            .help("run `mendlog approval lift`, and require the rule again after the load")
+    } else if status.is_some_and(|it| it.interrupted) {
+        Error::new("the ledger has been restored or recovered, so nothing more can be loaded")
+            .help("begin again with a new cluster, or run `mendlog open` if `mendlog reconcile` finds no difference")
+    } else {
+        Error::new("this ledger is open, or you are not its operator, so nothing was loaded")
+            .help("only a ledger that has never had an account, or a restore, can begin to load; set up a new cluster")
+            .help("`mendlog import` makes new payments on an open ledger")
+    };
+    error.exit(Exit::Refused)
+}
+
+/// Names every line with an account that neither the files nor the ledger has. The ledger would stop at
+/// the first.
+async fn check_accounts_exist(client: &Client, files: &Files) -> Result {
+    let listed = HashSet::from_iter(files.accounts.iter().map(|it| it.0.id));
+    let named = files.transfers.iter().flat_map(|it| [it.debit, it.credit]);
+    let mut missing = HashSet::from_iter(named.filter(|it| !listed.contains(it)));
+    for ids in Vec::from_iter(missing.iter().copied()).chunks(MAX_ITEMS) {
+        for state in client.accounts(ids).await? {
+            missing.remove(&state.account.id);
+        }
+    }
+    let fault = |line: &Line| {
+        let mut accounts = [line.debit, line.credit].into_iter();
+        let account = accounts.find(|it| missing.contains(it))?;
+        Some((line.place, format!("there is no account {account}")))
+    };
+    files.refuse(files.transfers.iter().filter_map(fault).collect())
+}
+
+/// Opens the accounts that are not open yet, and returns how many were.
+async fn open_accounts(client: &Client, files: &Files) -> Result<usize> {
+    let mut progress = Progress::new("accounts", 0, files.accounts.len());
+    let calls = files.accounts.chunks(MAX_ITEMS).map(async |lines| {
+        let accounts = Vec::from_iter(lines.iter().map(|it| it.0.clone()));
+        (lines, Item::write(client, &accounts).await)
+    });
+    let mut answers = stream::iter(calls).buffered(CALLS_AT_ONCE);
+    let mut earlier = 0;
+    while let Some((lines, results)) = answers.next().await {
+        for ((_, place), result) in lines.iter().zip(results?) {
+            if result.outcome != Outcome::Accepted {
+                let why = why_not_opened(result.outcome);
+                return Err(refused(format!("line {}: {why}", files.name(*place))));
+            }
+            earlier += usize::from(result.earlier);
+        }
+        progress.add(lines.len());
+    }
+    Ok(earlier)
+}
+
+/// Loads all but the first `done` transfers.
+async fn load_transfers(loader: &Client, files: &Files, done: usize) -> Result {
+    let mut progress = Progress::new("transfers", done, files.transfers.len());
+    let calls = files.transfers[done..].chunks(TRANSFERS_PER_CALL);
+    let calls = calls.map(async |lines| {
+        let transfers = lines.iter().map(Line::transfer).collect();
+        (lines, loader.submit(transfers).await)
+    });
+    let mut answers = stream::iter(calls).buffered(CALLS_AT_ONCE);
+    while let Some((lines, receipts)) = answers.next().await {
+        for (line, receipt) in lines.iter().zip(receipts?.iter()) {
+            if receipt.outcome != Outcome::Accepted || receipt.earlier {
+                let name = files.name(line.place);
+                return Err(refused(format!("line {name}: {}", why_refused(receipt))));
+            }
+        }
+        progress.add(lines.len());
+    }
+    Ok(())
+}
+
+fn why_refused(receipt: Receipt) -> String {
+    match receipt.outcome {
+        _ if receipt.earlier => format!("the transfer at position {} has its ID", receipt.position),
+        Outcome::TooOld => "its time is in the future, by the cluster's clock".to_owned(),
+        Outcome::NotPermitted => "another load has begun, or the ledger has been opened".to_owned(),
+        Outcome::HoldNotOpen => {
+            "no hold with its hold_id and its accounts was open at its time".to_owned()
+        }
+        other => other.to_string(),
+    }
+}
+
+fn refused(why: String) -> Error {
+    Error::new(format!("the load stopped at {why}"))
+        .help("correct that line or take it out, and run the same command again: no line is loaded twice")
+        .exit(Exit::Refused)
+}
+
+/// Shows a bar on a terminal. Elsewhere, as in a job's log, it prints a line at each tenth of a long load.
+struct Progress {
+    bar: indicatif::ProgressBar,
+    what: &'static str,
+    done: usize,
+    total: usize,
+}
+
+impl Progress {
+    /// A load of fewer lines than this prints none.
+    const LONG: usize = 100_000;
+
+    fn new(what: &'static str, done: usize, total: usize) -> Self {
+        Self {
+            bar: output::progress(what, total as u64).with_position(done as u64),
+            what,
+            done,
+            total,
+        }
+    }
+
+    fn add(&mut self, lines: usize) {
+        let tenths_before = 10 * self.done / self.total;
+        self.done += lines;
+        self.bar.set_position(self.done as u64);
+        let is_due = self.total >= Self::LONG && 10 * self.done / self.total > tenths_before;
+        if is_due && self.bar.is_hidden() {
+            eprintln!("loaded {} of {} {}", self.done, self.total, self.what);
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! `mendlog load` and `mendlog reconcile`: moving another system's ledger in.
+
+use std::fmt::Write;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+use mendlog_client::{AccountId, Client, Outcome, Transfer, TransferKind, Uuid};
+use serde_json::Value;
+
+use crate::cluster::{Cluster, eventually};
+use crate::roles::run_as;
+
+const ACCOUNTS: u64 = 100;
+/// Enough for the command to print its progress.
+const TRANSFERS: u64 = 100_000;
+const LOAD: &str = "load accounts.csv transfers.csv holds.csv";
+/// 2024-01-01, in seconds since 1970.
+const START: u64 = 1_704_067_200;
+
+fn write(cluster: &Cluster, name: &str, text: impl AsRef<[u8]>) {
+    fs::write(cluster.root().join(name), text).unwrap();
+}
+
+fn id(nth: u64) -> Uuid {
+    uuid::Builder::from_random_bytes(u128::from(nth + 1).to_be_bytes()).into_uuid()
+}
+
+/// The old system's `nth` payment. There is one each minute. Odd accounts are bank 2's, and even ones bank 1's.
+fn payment(nth: u64) -> Transfer {
+    let [from, to] = [nth, nth + 1 + nth / ACCOUNTS % 7].map(|it| AccountId(1 + it % ACCOUNTS));
+    Transfer::new(from, to, 1 + nth % 997).with_id(id(nth))
+}
+
+/// Writes the files as PostgreSQL would, an hour east of UTC and in no useful order.
+fn export_old_system(cluster: &Cluster) {
+    let mut accounts = String::from("id,bank,currency\n");
+    (1..=ACCOUNTS).for_each(|it| writeln!(accounts, "{it},{},GBP", 1 + it % 2).unwrap());
+    let mut balances = [0; ACCOUNTS as usize + 1];
+    let mut transfers = String::from("\u{feff}id,from,to,amount,created_at\r\n");
+    for nth in (0..TRANSFERS).rev() {
+        let it = payment(nth);
+        let local = chrono::DateTime::from_timestamp((START + 60 * nth + 3600) as i64, 0);
+        let local = local.unwrap().naive_utc();
+        let (from, to) = (it.debit, it.credit);
+        write!(
+            transfers,
+            "{},{from},{to},{},{local}+01\r\n",
+            it.id, it.amount
+        )
+        .unwrap();
+        balances[from.0 as usize] -= it.amount as i64;
+        balances[to.0 as usize] += it.amount as i64;
+    }
+    let holds = format!(
+        "id,from,to,amount,kind,created_at,expires_at\n\
+         {},2,1,500,hold,2024-01-15 00:00:00+00,2124-01-15 00:00:00+00\n\
+         {},2,1,70,hold,2024-01-16 00:00:00+00,2024-06-01 00:00:00+00\n",
+        id(TRANSFERS),
+        id(TRANSFERS + 1)
+    );
+    let mut expected = String::from("account,balance,held\n");
+    for (account, balance) in balances.iter().enumerate().skip(1) {
+        let held = if account == 2 { "570" } else { "" };
+        writeln!(expected, "{account},{balance},{held}").unwrap();
+    }
+    write(cluster, "accounts.csv", accounts);
+    write(cluster, "transfers.csv", transfers);
+    write(cluster, "holds.csv", holds);
+    write(cluster, "balances.csv", expected);
+}
+
+fn operate(cluster: &Cluster, line: &str) -> String {
+    run_as(cluster, "operator", line).assert_ok()
+}
+
+fn json(cluster: &Cluster, holder: &str, line: &str) -> Value {
+    serde_json::from_str(&run_as(cluster, holder, &format!("{line} --json")).assert_ok()).unwrap()
+}
+
+/// Starts the load, and returns once it has reported some progress.
+fn start_loading(cluster: &Cluster) -> Child {
+    let tls = "--tls-ca certs/ca.pem --tls-cert certs/operator.pem --tls-key certs/operator.key";
+    let mut command = cluster.command();
+    command.args(LOAD.split(' ')).args(tls.split(' '));
+    let command = command.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut load = command.spawn().unwrap();
+    let mut line = String::new();
+    let mut progress = BufReader::new(load.stderr.as_mut().unwrap());
+    progress.read_line(&mut line).unwrap();
+    assert!(line.ends_with("of 100002 transfers\n"), "{line}");
+    load
+}
+
+async fn whole_feed(client: &Client) -> Vec<mendlog_client::Entry> {
+    let mut feed = client.read_log(0);
+    let mut entries = Vec::new();
+    while let Some(page) = feed.next().await.unwrap() {
+        entries.extend(page);
+    }
+    entries
+}
+
+#[tokio::test]
+async fn a_migration_survives_kills_keeps_its_dates_and_pays_nothing_again() {
+    let mut cluster = Cluster::certified(3);
+    cluster.start(cluster.all()).settle().await;
+    export_old_system(&cluster);
+    let mut first = start_loading(&cluster);
+    first.kill().unwrap();
+    cluster.kill(cluster.all());
+    first.wait().unwrap();
+    cluster.start(cluster.all()).settle().await;
+    let resumed = json(&cluster, "operator", LOAD);
+    assert!(resumed["transfers_earlier"].as_u64() >= Some(TRANSFERS / 10));
+    assert_eq!(
+        json(&cluster, "operator", LOAD)["transfers_earlier"],
+        TRANSFERS + 2
+    );
+    assert_eq!(
+        operate(&cluster, "reconcile balances.csv"),
+        "All 100 accounts agree.\n"
+    );
+
+    let pay = "pay --from 2 --to 1 --amount 1 --deadline 2s";
+    assert_eq!(run_as(&cluster, "bank-1", pay).code, Some(5));
+    assert!(operate(&cluster, "open").contains("Nothing more can be loaded"));
+    run_as(&cluster, "operator", LOAD).assert_fails(3, "this ledger is open");
+
+    // The hold that was overdue expires now. The other is posted by its payee, in the first cycle.
+    let bank = |number: u32| cluster.client_as(&format!("certs/bank-{number}"));
+    eventually(
+        async || match bank(1).account(AccountId(2)).await.unwrap() {
+            Some(account) if account.held == 500 => Ok(()),
+            other => Err(format!("{other:?}")),
+        },
+    )
+    .await;
+    let hold_id = id(TRANSFERS);
+    let post = Transfer {
+        kind: TransferKind::Post { hold_id },
+        ..Transfer::new(AccountId(2), AccountId(1), 400)
+    };
+    bank(2).pay(post).await.unwrap();
+    let again = bank(2).submit(vec![payment(0)]).await.unwrap();
+    let again = again.iter().next().unwrap();
+    assert!(again.earlier && again.outcome == Outcome::Accepted);
+
+    let log = whole_feed(&cluster.client()).await;
+    let loaded = Vec::from_iter(log.iter().filter(|it| it.loaded_at.is_some()));
+    assert_eq!(loaded.len() as u64, TRANSFERS + 2);
+    assert!(loaded.is_sorted_by_key(|it| it.time));
+    let refusals = log.iter().filter_map(|it| it.outcome);
+    let refusals = Vec::from_iter(refusals.filter(|&it| it != Outcome::Accepted));
+    assert_eq!(refusals, [Outcome::NotPermitted, Outcome::DuplicateId]);
+    let feed = whole_feed(&bank(2)).await;
+    let payments = Vec::from_iter(feed.iter().filter_map(|it| Some(it.payment()?.amount)));
+    assert_eq!(payments, [400]);
+
+    let day = json(
+        &cluster,
+        "bank-2",
+        "statement 1 --since 2024-01-02 --until 2024-01-03T00:00:00Z --limit 999",
+    );
+    let touches = |it: &u64| [payment(*it).debit, payment(*it).credit].contains(&AccountId(1));
+    let change = |it: Transfer| it.amount as i64 * if it.debit.0 == 1 { -1 } else { 1 };
+    let entries = day["entries"].as_array().unwrap();
+    let times = Vec::from_iter(entries.iter().rev().map(|it| it["time"].to_string()));
+    let due = (1440..=2880)
+        .filter(touches)
+        .map(|it| (START + 60 * it) * 1_000_000_000);
+    assert_eq!(times, Vec::from_iter(due.map(|it| it.to_string())));
+    let closing: i64 = (0..=2880).filter(touches).map(payment).map(change).sum();
+    assert_eq!(day["closing_balance"], closing);
+
+    let keys = eventually(
+        async || match run_as(&cluster, "operator", "receipt keys") {
+            ran if ran.code == Some(0) => Ok(ran.stdout),
+            ran => Err(ran.stderr),
+        },
+    );
+    write(&cluster, "keys", keys.await);
+    let get = format!("receipt get {} --keys keys --output receipt", id(0));
+    run_as(&cluster, "bank-2", &get).assert_ok();
+    let shown = cluster
+        .run("receipt verify receipt --keys keys")
+        .assert_ok();
+    assert!(
+        shown.contains("2024-01-01T00:00:00") && shown.contains("loaded"),
+        "{shown}"
+    );
+
+    // Both exports check their entries against the cycle's totals.
+    operate(&cluster, "cycle close 1");
+    let cycle = run_as(&cluster, "bank-2", "cycle export 1").assert_ok();
+    assert_eq!(cycle.lines().count(), 2, "{cycle}");
+    operate(&cluster, "export --to books --format csv");
+    let rows = fs::read_to_string(cluster.root().join("books/cycle-1/entries.csv")).unwrap();
+    let row = rows
+        .lines()
+        .find(|it| it.contains(&id(0).to_string()))
+        .unwrap();
+    assert!(
+        row.contains(",\"2024-01-01T00:00:00") && !row.ends_with(",0,\"false\""),
+        "{row}"
+    );
+}
+
+#[tokio::test]
+async fn a_bad_line_is_named_and_the_load_goes_on_once_it_is_corrected() {
+    let cluster = Cluster::of(1).await;
+    write(
+        &cluster,
+        "accounts.csv",
+        "id,bank,currency\n1,1,GBP\n2,2,GBP\n3,2,EUR\n",
+    );
+    let load = |lines: &[&str]| {
+        let text = format!("id,from,to,amount,created_at\n{}\n", lines.join("\n"));
+        write(&cluster, "t.csv", text.replace("ID", &id(1).to_string()));
+        cluster.run("load accounts.csv t.csv")
+    };
+    let [first, last] = [",1,2,5,2024-01-01T00:00:00Z", ",2,1,1,2024-01-03T00:00:00Z"];
+    let second = "ID,1,2,70,2024-01-02T00:00:00Z";
+    load(&[first, "ID,1,9,70,2024-01-02T00:00:00Z", last])
+        .assert_fails(2, "line 3 of t.csv: there is no account 9");
+    load(&[first, "ID,1,3,70,2024-01-02T00:00:00Z", last])
+        .assert_fails(3, "line 3 of t.csv: the accounts' currencies differ");
+    assert!(
+        load(&[first, second, last])
+            .assert_ok()
+            .contains("had loaded 3 and 1")
+    );
+
+    // What has been loaded cannot be changed, left out or preceded.
+    load(&[first, &second.replace(",70,", ",71,"), last])
+        .assert_fails(2, "line 3 of t.csv differs");
+    load(&[&first.replace(",5,", ",6,"), second, last]).assert_fails(2, "line 2 of t.csv");
+    load(&[first, last]).assert_fails(2, "line 3 of t.csv");
+    load(&[",1,2,9,2023-01-01T00:00:00Z"]).assert_fails(2, "has already loaded");
+    load(&["ID,1,2,70,2024-01-04T00:00:00Z"])
+        .assert_fails(3, "line 2 of t.csv: the transfer at position");
+    load(&["ID,1,2,8,2024-01-04T00:00:00Z"])
+        .assert_fails(3, "line 2 of t.csv: the ID is already used");
+    // A later file may begin at the very time at which the last one ended.
+    for _ in 0..2 {
+        load(&[",2,1,4,2024-01-03T00:00:00Z"]).assert_ok();
+    }
+
+    write(&cluster, "b.csv", "account,balance\n1,-70\n2,70\n");
+    cluster.run("reconcile b.csv").assert_ok();
+    write(
+        &cluster,
+        "b.csv",
+        "account,balance,currency\n2,71,GBP\n3,0,USD\n4,0,GBP\n",
+    );
+    let ran = cluster
+        .run("reconcile b.csv --json")
+        .assert_fails(1, "4 of 4 accounts differ");
+    assert_eq!(
+        ran.stdout,
+        r#"{"account":1,"line":null,"field":"balance","file":null,"ledger":"-70"}
+{"account":2,"line":2,"field":"balance","file":"71","ledger":"70"}
+{"account":3,"line":3,"field":"currency","file":"USD","ledger":"EUR"}
+{"account":4,"line":4,"field":"balance","file":"0","ledger":null}
+"#
+    );
+}

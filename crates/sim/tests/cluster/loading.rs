@@ -1,0 +1,214 @@
+//! Tests of the loading phase: what it lets in, in what order, and that it never comes back.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{
+    AccountId, Caller, ClientId, Control, Operation, Outcome, Request, RequestId, Transfer,
+    TransferId,
+};
+use mendlog_offline::restore::{Settings, Target};
+use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_sim::{
+    Clock, Cluster, Coverage, Mark, Setup, Trace, account, hold, seconds, simulate_loading,
+    transfer,
+};
+use mendlog_state::{FirstUse, Found, Query};
+
+use crate::fixtures::*;
+use crate::id_window::{forget, with_window};
+use crate::pruning::archived;
+
+const DAY: u32 = 24 * 3600;
+
+/// A cluster that is loading, with accounts 1 to 4 open, and the ID of its loader's first request.
+fn loading(setup: Setup) -> (Cluster, RequestId) {
+    let mut cluster = Cluster::formatted(setup);
+    cluster.start(cluster.all());
+    let first = cluster.begin_loading();
+    cluster.commit_all((1..=4).map(|it| Operation::Account(account(it))));
+    (cluster, first)
+}
+
+fn days_ago(days: u32) -> Timestamp {
+    let start = Clock::TRUE.wall(seconds(0));
+    Timestamp(start.0 - u64::from(days * DAY) * 1_000_000_000)
+}
+
+fn line(id: u128, days: u32, transfer: Transfer) -> Transfer {
+    Transfer {
+        id: TransferId(id),
+        created_at: Some(days_ago(days)),
+        loaded: true,
+        ..transfer
+    }
+}
+
+fn request(first: RequestId, number: u64, lines: &[Transfer]) -> Request {
+    let lines = Vec::from_iter(lines.iter().copied().map(Operation::Transfer));
+    Request::new(RequestId { number, ..first }, &lines).unwrap()
+}
+
+fn begins(cluster: &mut Cluster) -> Outcome {
+    let client = ClientId(77);
+    let receipt = cluster.commit_all([Operation::Control(Control::BeginLoading { client })]);
+    receipt.outcomes[0]
+}
+
+#[test]
+fn clusters_that_load_among_faults_and_every_other_feature_keep_every_guarantee() {
+    let mut coverage = Coverage::default();
+    for seed in (Setup::FIRST_FULL_SEED..).take(4) {
+        coverage.add(&simulate_loading(seed, 3, Trace::Off));
+    }
+    for mark in [Mark::TransferLoaded, Mark::RefusedNotLoading] {
+        assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
+    }
+}
+
+#[test]
+fn requests_that_arrive_out_of_order_are_loaded_in_order_and_none_is_refused() {
+    let (mut cluster, first) = loading(Setup::of(3));
+    let mut calls = Vec::new();
+    for number in [3, 2, 1] {
+        let lines = [line(number.into(), 10 - number, transfer(1, 2, 5))];
+        calls.push(cluster.call(B, Call::Write(request(first, number.into(), &lines))));
+        cluster.run_for(mendlog_sim::millis(50));
+    }
+    for call in calls {
+        let response = cluster.response(call);
+        assert!(
+            matches!(&response, Ok(Reply::Written(it)) if *it.outcomes == [Outcome::Accepted]),
+            "{response:?}"
+        );
+    }
+    assert_eq!(cluster.balance(2), 15);
+}
+
+#[test]
+fn a_bad_line_stops_those_behind_it_and_can_be_corrected_under_its_id() {
+    let (mut cluster, first) = loading(Setup::of(3));
+    let mut lines = [1, 2, 3].map(|id| line(id, 9, transfer(1, 2, 5)));
+    lines[1].credit = AccountId(9);
+    let outcomes = cluster.write(&request(first, 1, &lines)).outcomes;
+    let stopped = [Outcome::AccountNotFound, Outcome::ChainFailed];
+    assert_eq!(
+        (outcomes[0], &outcomes[1..]),
+        (Outcome::Accepted, &stopped[..])
+    );
+    let behind = request(first, 2, &[line(4, 8, transfer(1, 2, 5))]);
+    assert_eq!(
+        cluster.ask(A, Call::Write(behind)),
+        Err(Rejection::NotLoading)
+    );
+
+    lines[1].credit = AccountId(2);
+    let again = cluster.begin_loading();
+    let outcomes = cluster.write(&request(again, 1, &lines[1..])).outcomes;
+    assert_eq!(*outcomes, [Outcome::Accepted; 2]);
+    assert_eq!(cluster.balance(2), 15);
+}
+
+#[test]
+fn nobody_pays_and_no_hold_expires_until_the_ledger_is_opened() {
+    let (mut cluster, first) = loading(Setup::of(3));
+    let holds = [
+        line(1, 100, hold(1, 2, 5, 40 * DAY)),
+        line(2, 100, hold(1, 2, 7, 140 * DAY)),
+    ];
+    let held = cluster.write(&request(first, 1, &holds)).first;
+    let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
+    let closed = Rejection::Unavailable(Unavailability::Loading);
+    assert_eq!(
+        cluster.run_for(seconds(2)).ask(B, payment.clone()),
+        Err(closed)
+    );
+    assert_eq!(cluster.world.truth.commit_position(), held + 1);
+
+    cluster.end_loading().run_for(seconds(2));
+    assert!(cluster.ask(B, payment).is_ok());
+    let Found::Holds(holds) = cluster.read(Query::Holds(vec![held, held + 1])) else {
+        panic!()
+    };
+    assert!(holds[0].closed_by.is_some() && holds[1].closed_by.is_none());
+    assert_eq!(
+        holds[1].hold.deadline,
+        days_ago(0) + seconds(40 * u64::from(DAY))
+    );
+    assert_eq!(begins(&mut cluster), Outcome::NotPermitted);
+}
+
+#[test]
+fn a_bank_that_sends_a_loaded_payment_again_is_told_that_it_was_paid_at_any_age() {
+    let (mut cluster, first) = loading(with_window());
+    let dated = |time: Timestamp| u128::from(time.0 / 1_000_000) << 80 | 7 << 76 | 2 << 62;
+    let ids = [1, dated(days_ago(9)), dated(days_ago(0))];
+    let lines = ids.map(|id| line(id, 0, transfer(1, 2, 5)));
+    let loaded = cluster.write(&request(first, 1, &lines)).first;
+    cluster.end_loading();
+    for round in 1..=2 {
+        let bank = RequestId {
+            caller: Caller::Bank(account(1).bank),
+            client: ClientId(5),
+            number: round,
+        };
+        let again = lines.map(|it| Transfer {
+            loaded: false,
+            created_at: None,
+            ..it
+        });
+        let call = cluster.call(A, Call::Write(request(bank, round, &again)));
+        cluster.response(call).unwrap();
+        let paid = [0, 1, 2].map(|it| (it, FirstUse::Same(loaded + it as u64, Outcome::Accepted)));
+        assert_eq!(cluster.world.history.repeats(call), paid);
+        forget(&mut cluster);
+    }
+    assert_eq!(cluster.balance(2), 15);
+}
+
+#[test]
+fn a_ledger_with_an_account_cannot_begin_to_load() {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    assert_eq!(begins(&mut cluster), Outcome::NotPermitted);
+}
+
+#[test]
+fn no_restore_lets_an_opened_ledger_load_again() {
+    for is_to_before_loading in [false, true] {
+        let mut cluster = Cluster::formatted(archived(3, seconds(100_000)));
+        cluster.start(cluster.all());
+        let start = cluster.commit_all([Operation::Control(Control::CloseCycle { cycle: 0 })]);
+        let first = cluster.begin_loading();
+        cluster.commit_all((1..=2).map(|it| Operation::Account(account(it))));
+        let loaded = cluster.write(&request(first, 1, &[line(1, 9, transfer(1, 2, 5))]));
+        cluster.write(&request(first, 2, &[line(2, 99, transfer(1, 2, 5))]));
+        cluster.end_loading().commit(transfer(1, 2, 1));
+
+        let point: Position = if is_to_before_loading {
+            start.first
+        } else {
+            loaded.first
+        };
+        let settings = Settings {
+            target: Target::Position(point),
+            ..Settings::default()
+        };
+        cluster.assert_archived().destroy_all_disks();
+        let plan = cluster.restore(&settings, &[]);
+        assert_eq!(plan.kept_refusals(), 0);
+        cluster.start(cluster.all());
+        assert_eq!(begins(&mut cluster), Outcome::NotPermitted);
+        cluster.open(&plan);
+        assert_eq!(begins(&mut cluster), Outcome::NotPermitted);
+        let next = request(first, 2, &[line(3, 8, transfer(1, 2, 5))]);
+        assert_eq!(
+            cluster.ask(A, Call::Write(next)),
+            Err(Rejection::NotLoading)
+        );
+        if !is_to_before_loading {
+            let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
+            let closed = Rejection::Unavailable(Unavailability::Loading);
+            assert_eq!(cluster.ask(A, payment), Err(closed));
+            cluster.end_loading().commit(transfer(1, 2, 1));
+            assert_eq!(cluster.balance(2), 6);
+        }
+    }
+}
