@@ -1,7 +1,7 @@
 //! BLAKE3 of many transfer IDs at once, for their index keys.
 //!
 //! Every replica hashes every ID that a bank sends. The library hashes short inputs one at a time,
-//! so with AVX-512 this module does sixteen together, one in each 32-bit lane.
+//! so with AVX2 or AVX-512 this module does several together, one in each 32-bit lane.
 
 use mendlog_base::Hash;
 use mendlog_ledger::TransferId;
@@ -13,10 +13,13 @@ pub(crate) const LANES: usize = 16;
 /// the items beyond them mean nothing.
 pub(crate) fn hash_ids(ids: &[TransferId]) -> [u128; LANES] {
     #[cfg(target_arch = "x86_64")]
-    if ids.len() > 2
-        && let Some(simd) = pulp::x86::V4::try_new()
-    {
-        return lanes::hash_ids(simd, ids);
+    if ids.len() > 2 {
+        if let Some(simd) = pulp::x86::V4::try_new() {
+            return lanes::hash_ids(simd, ids);
+        }
+        if let Some(simd) = pulp::x86::V3::try_new() {
+            return lanes::hash_ids(simd, ids);
+        }
     }
     let hash =
         |id: &TransferId| u128::from_be_bytes(Hash::from(blake3::hash(&id.0.to_be_bytes())).0);
@@ -26,10 +29,7 @@ pub(crate) fn hash_ids(ids: &[TransferId]) -> [u128; LANES] {
 /// The compression function of the BLAKE3 specification, section 2.2, for one block of 16 bytes.
 #[cfg(target_arch = "x86_64")]
 mod lanes {
-    use std::arch::x86_64::__m512i;
-
-    use pulp::cast;
-    use pulp::x86::V4;
+    use pulp::{Simd, WithSimd, cast};
 
     use super::{LANES, TransferId};
 
@@ -60,41 +60,55 @@ mod lanes {
         FLAGS,
     ];
 
-    type Words = [__m512i; 16];
+    type Words<S> = [<S as Simd>::u32s; 16];
 
-    pub fn hash_ids(simd: V4, ids: &[TransferId]) -> [u128; LANES] {
-        simd.vectorize(
-            #[inline(always)]
-            || {
-                let mut message = [[0u32; LANES]; 4];
-                for (lane, id) in ids.iter().enumerate() {
-                    let words: [u32; 4] = cast(id.0.to_be_bytes());
-                    for (row, word) in message.iter_mut().zip(words) {
-                        row[lane] = word;
-                    }
+    pub fn hash_ids(simd: impl Simd, ids: &[TransferId]) -> [u128; LANES] {
+        simd.vectorize(Ids(ids))
+    }
+
+    struct Ids<'a>(&'a [TransferId]);
+
+    /// Four words for each lane, as one row for each word.
+    #[derive(Default)]
+    #[repr(align(64))]
+    struct Rows([[u32; LANES]; 4]);
+
+    impl WithSimd for Ids<'_> {
+        type Output = [u128; LANES];
+
+        #[inline(always)]
+        fn with_simd<S: Simd>(self, simd: S) -> Self::Output {
+            let mut rows = Rows::default();
+            for (lane, id) in self.0.iter().enumerate() {
+                let words: [u32; 4] = cast(id.0.to_be_bytes());
+                for (row, word) in rows.0.iter_mut().zip(words) {
+                    row[lane] = word;
                 }
-                let mut m: Words = [cast([0u32; LANES]); 16];
+            }
+            for vector in 0..self.0.len().div_ceil(S::U32_LANES) {
+                let mut m: Words<S> = [simd.splat_u32s(0); 16];
                 let mut v = m;
-                for (words, row) in m.iter_mut().zip(&message) {
-                    *words = cast(*row);
+                for (words, row) in m.iter_mut().zip(&rows.0) {
+                    *words = S::as_simd_u32s(row).0[vector];
                 }
                 for (words, word) in v.iter_mut().zip(INITIAL_STATE) {
-                    *words = cast([word; LANES]);
+                    *words = simd.splat_u32s(word);
                 }
                 for _ in 0..7 {
                     round(simd, &mut v, &mut m);
                 }
-                let v: [[u32; LANES]; 16] = cast(v);
-                std::array::from_fn(|lane| {
-                    let words = [0, 1, 2, 3].map(|word| v[word][lane] ^ v[word + 8][lane]);
-                    u128::from_be_bytes(cast(words))
-                })
-            },
-        )
+                for (word, row) in rows.0.iter_mut().enumerate() {
+                    S::as_mut_simd_u32s(row).0[vector] = simd.xor_u32s(v[word], v[word + 8]);
+                }
+            }
+            std::array::from_fn(|lane| {
+                u128::from_be_bytes(cast([0, 1, 2, 3].map(|word| rows.0[word][lane])))
+            })
+        }
     }
 
     #[inline(always)]
-    fn round(simd: V4, v: &mut Words, m: &mut Words) {
+    fn round<S: Simd>(simd: S, v: &mut Words<S>, m: &mut Words<S>) {
         g(simd, v, [0, 4, 8, 12], m[0], m[1]);
         g(simd, v, [1, 5, 9, 13], m[2], m[3]);
         g(simd, v, [2, 6, 10, 14], m[4], m[5]);
@@ -110,16 +124,23 @@ mod lanes {
     }
 
     #[inline(always)]
-    fn g(simd: V4, v: &mut Words, [a, b, c, d]: [usize; 4], x: __m512i, y: __m512i) {
-        let f = simd.avx512f;
-        v[a] = f._mm512_add_epi32(f._mm512_add_epi32(v[a], x), v[b]);
-        v[d] = f._mm512_ror_epi32::<16>(f._mm512_xor_si512(v[d], v[a]));
-        v[c] = f._mm512_add_epi32(v[c], v[d]);
-        v[b] = f._mm512_ror_epi32::<12>(f._mm512_xor_si512(v[b], v[c]));
-        v[a] = f._mm512_add_epi32(f._mm512_add_epi32(v[a], y), v[b]);
-        v[d] = f._mm512_ror_epi32::<8>(f._mm512_xor_si512(v[d], v[a]));
-        v[c] = f._mm512_add_epi32(v[c], v[d]);
-        v[b] = f._mm512_ror_epi32::<7>(f._mm512_xor_si512(v[b], v[c]));
+    fn g<S: Simd>(simd: S, v: &mut Words<S>, [a, b, c, d]: [usize; 4], x: S::u32s, y: S::u32s) {
+        v[a] = simd.add_u32s(simd.add_u32s(v[a], x), v[b]);
+        v[d] = rotate_right::<S, 16>(simd, simd.xor_u32s(v[d], v[a]));
+        v[c] = simd.add_u32s(v[c], v[d]);
+        v[b] = rotate_right::<S, 12>(simd, simd.xor_u32s(v[b], v[c]));
+        v[a] = simd.add_u32s(simd.add_u32s(v[a], y), v[b]);
+        v[d] = rotate_right::<S, 8>(simd, simd.xor_u32s(v[d], v[a]));
+        v[c] = simd.add_u32s(v[c], v[d]);
+        v[b] = rotate_right::<S, 7>(simd, simd.xor_u32s(v[b], v[c]));
+    }
+
+    /// The compiler turns this into a rotation or a shuffle, where the processor has one.
+    #[inline(always)]
+    fn rotate_right<S: Simd, const BITS: u32>(simd: S, words: S::u32s) -> S::u32s {
+        let low = simd.wrapping_dyn_shr_u32s(words, simd.splat_u32s(BITS));
+        let high = simd.wrapping_dyn_shl_u32s(words, simd.splat_u32s(32 - BITS));
+        simd.or_u32s(low, high)
     }
 }
 
@@ -129,6 +150,14 @@ mod tests {
 
     #[test]
     fn ids_hash_together_as_the_library_hashes_each() {
+        assert_hashes_as_the_library(hash_ids);
+        #[cfg(target_arch = "x86_64")]
+        if let Some(simd) = pulp::x86::V3::try_new() {
+            assert_hashes_as_the_library(|ids| lanes::hash_ids(simd, ids));
+        }
+    }
+
+    fn assert_hashes_as_the_library(hash_ids: impl Fn(&[TransferId]) -> [u128; LANES]) {
         let mut rng = fastrand::Rng::with_seed(1);
         for count in (0..=LANES).cycle().take(200) {
             let ids: Vec<_> = (0..count).map(|_| TransferId(rng.u128(..))).collect();
