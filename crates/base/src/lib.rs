@@ -6,6 +6,7 @@
 mod few;
 pub mod hash_table;
 mod head;
+pub mod lanes;
 mod level;
 mod machine;
 pub mod memory;

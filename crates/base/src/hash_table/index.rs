@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 
 pub use self::builder::IndexBuilder;
 use super::{Pages, Slab, Slot, Tag};
+use crate::lanes;
 use crate::memory::{Burst, Line, prefetch};
 
 const BUCKET_BITS: u32 = 9;
@@ -260,20 +261,7 @@ impl Bucket {
     /// A bit for each lane that holds `tag`.
     #[inline(always)]
     fn lanes_with(&self, tag: Tag) -> u32 {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: Every x86-64 processor has SSE2, and any bits are a valid vector.
-        let equal = unsafe {
-            use std::arch::x86_64::*;
-            let halves: [__m128i; 2] = std::mem::transmute(self.tags);
-            let [low, high] = halves.map(|it| _mm_cmpeq_epi32(it, _mm_set1_epi32(tag as i32)));
-            let words = _mm_packs_epi32(low, high);
-            _mm_movemask_epi8(_mm_packs_epi16(words, words)) as u32
-        };
-        #[cfg(not(target_arch = "x86_64"))]
-        let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {
-            bits | u32::from(self.tags[lane] == tag) << lane
-        });
-        equal & ((1 << self.len) - 1)
+        lanes::equal(self.tags, tag) & ((1 << self.len) - 1)
     }
 }
 

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_base::Position;
 use mendlog_base::memory::{Burst, prefer_huge_pages, prefetch_all, prefetch_beyond};
+use mendlog_base::{Position, lanes};
 use parking_lot::Mutex;
 
 use super::key::{AnyBankKey, Key, Pair, mix};
@@ -19,6 +19,9 @@ use super::stamp::Stamp;
 const CHUNK_PAIRS: usize = 4096;
 /// How many claims have their entries prefetched at once.
 const PREFETCH_CLAIMS: usize = 48;
+
+/// A probe begins at a multiple of this many entries, and compares that many at once.
+const GROUP: usize = 8;
 
 /// The size of [`Memtable::kept_keys_filter`].
 const FILTER_BITS: usize = 1 << 19;
@@ -35,8 +38,8 @@ pub struct Memtable {
     /// The pairs, in insertion order, each with its key's stamp.
     chunks: Vec<Vec<(Pair, Stamp)>>,
     len: usize,
-    /// A power of two of entries, searched by linear probing. An unused entry is 0. Any other has a
-    /// pair's index plus 1 in its low bits, and bits of the key's hash in the rest.
+    /// A power of two of entries, searched by linear probing, a [`GROUP`] at a time. An unused entry is 0.
+    /// Any other has a pair's index plus 1 in its low bits, and bits of the key's hash in the rest.
     table: Vec<u32>,
     /// All the banks that use one transfer ID have keys with the same hash, so `table` has only
     /// the first of them. This has the others, by the first one's index and their own low words.
@@ -133,13 +136,13 @@ impl Memtable {
     pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
         Burst::of(|burst| {
             for key in keys {
-                burst.add(&self.table[self.hash(key) as usize & (self.table.len() - 1)]);
+                burst.add(&self.table[self.first_place(self.hash(key))]);
             }
         });
     }
 
     /// Returns the position of the first entry that used `key`.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: Key) -> Option<Position> {
         let Probe::Found { first, .. } = self.probe(key) else {
             return None;
@@ -303,22 +306,30 @@ impl Memtable {
         let is_same_id = |other: Key| {
             other.high == key.high && other.kind() == key.kind() && self.hash(other) == hash
         };
-        let mut place = hash as usize;
+        let mut start = self.first_place(hash);
         loop {
-            place &= mask as usize;
-            let entry = self.table[place];
-            if entry == 0 {
+            let group: [u32; GROUP] = *self.table[start..].first_chunk().expect("groups are whole");
+            let unused = lanes::equal(group, 0);
+            let mut alike = lanes::equal(group.map(|it| it & !mask), hash_bits) & !unused;
+            while alike != 0 {
+                let place = start + alike.trailing_zeros() as usize;
+                let first = (self.table[place] & mask) as usize - 1;
+                if is_same_id(self.pair(first).key()) {
+                    return Probe::Found { first, place };
+                }
+                alike &= alike - 1;
+            }
+            if unused != 0 {
+                let place = start + unused.trailing_zeros() as usize;
                 return Probe::Vacant { place, hash_bits };
             }
-            let index = (entry & mask) as usize - 1;
-            if entry & !mask == hash_bits && is_same_id(self.pair(index).key()) {
-                return Probe::Found {
-                    first: index,
-                    place,
-                };
-            }
-            place += 1;
+            start = (start + GROUP) & mask as usize;
         }
+    }
+
+    #[inline(always)]
+    fn first_place(&self, hash: u64) -> usize {
+        hash as usize & (self.table.len() - GROUP)
     }
 
     #[cold]
