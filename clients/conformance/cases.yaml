@@ -751,6 +751,23 @@ cases:
           - {return: $fraud.0.position, amount: 80, up_to: true, despite_freeze: true}
         expect: [account_frozen, accepted, {outcome: accepted, moved: 75}]
 
+  - name: a search finds a bank's own transfers by reference, account and amount
+    steps:
+      - as: bank-1
+        submit:
+          - {debit: 1, credit: 2, amount: 10, reference: Invoice 88}
+          - {debit: 1, credit: 3, amount: 20, reference: Invoice 880}
+          - {debit: 4, credit: 2, amount: 30, reference: Invoice 88}
+        expect: [accepted, accepted, insufficient_funds]
+        save: sent
+      - {search_log: {reference: Invoice 88}, expect: {entries: [{transfer: {amount: 10}}, {transfer: {amount: 30}}]}}
+      - {search_log: {account: 2, accepted_only: true}, expect: {entries: [{transfer: {amount: 10}}]}}
+      - {search_log: {min_amount: 11, max_amount: 29}, expect: {entries: [{transfer: {amount: 20}}]}}
+      - {as: bank-3, search_log: {reference_contains: invoice}, expect: {entries: [{transfer: {amount: 20}}]}}
+      - {search_log: {limit: 1}, expect: {through_position: $sent.0.position, last_position: $sent.2.position}}
+      - {search_log: {after_position: $sent.1.position}, expect: {entries: [{outcome: insufficient_funds}]}}
+      - {search_log: {min_amount: 2, max_amount: 1}, expect: {error: invalid}}
+
   - name: funding is the operator's, and stays out of positions and caps
     steps:
       - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP, cap: 10}]

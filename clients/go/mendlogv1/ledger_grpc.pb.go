@@ -40,6 +40,7 @@ const (
 	LedgerService_GetReturnable_FullMethodName   = "/mendlog.v1.LedgerService/GetReturnable"
 	LedgerService_ReadLog_FullMethodName         = "/mendlog.v1.LedgerService/ReadLog"
 	LedgerService_GetLogPage_FullMethodName      = "/mendlog.v1.LedgerService/GetLogPage"
+	LedgerService_SearchLog_FullMethodName       = "/mendlog.v1.LedgerService/SearchLog"
 	LedgerService_GetIncarnation_FullMethodName  = "/mendlog.v1.LedgerService/GetIncarnation"
 	LedgerService_GetReceipt_FullMethodName      = "/mendlog.v1.LedgerService/GetReceipt"
 	LedgerService_GetConsistency_FullMethodName  = "/mendlog.v1.LedgerService/GetConsistency"
@@ -108,6 +109,8 @@ type LedgerServiceClient interface {
 	// One message of ReadLog: the first that has entries, or else the last. With `follow`, it waits about two seconds for
 	// one. Go on from its `through_position`. A plain JSON call of ReadLog is this call.
 	GetLogPage(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
+	// From release 0.6. Finds transfers in the caller's feed by account, reference and amount, a page at a time.
+	SearchLog(ctx context.Context, in *SearchLogRequest, opts ...grpc.CallOption) (*SearchLogResponse, error)
 	// How much of an earlier incarnation the restores since have kept.
 	GetIncarnation(ctx context.Context, in *GetIncarnationRequest, opts ...grpc.CallOption) (*GetIncarnationResponse, error)
 	// Signed receipts, which anyone can verify with the replicas' public keys. See docs/receipts.md.
@@ -345,6 +348,16 @@ func (c *ledgerServiceClient) GetLogPage(ctx context.Context, in *ReadLogRequest
 	return out, nil
 }
 
+func (c *ledgerServiceClient) SearchLog(ctx context.Context, in *SearchLogRequest, opts ...grpc.CallOption) (*SearchLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SearchLogResponse)
+	err := c.cc.Invoke(ctx, LedgerService_SearchLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerServiceClient) GetIncarnation(ctx context.Context, in *GetIncarnationRequest, opts ...grpc.CallOption) (*GetIncarnationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetIncarnationResponse)
@@ -438,6 +451,8 @@ type LedgerServiceServer interface {
 	// One message of ReadLog: the first that has entries, or else the last. With `follow`, it waits about two seconds for
 	// one. Go on from its `through_position`. A plain JSON call of ReadLog is this call.
 	GetLogPage(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
+	// From release 0.6. Finds transfers in the caller's feed by account, reference and amount, a page at a time.
+	SearchLog(context.Context, *SearchLogRequest) (*SearchLogResponse, error)
 	// How much of an earlier incarnation the restores since have kept.
 	GetIncarnation(context.Context, *GetIncarnationRequest) (*GetIncarnationResponse, error)
 	// Signed receipts, which anyone can verify with the replicas' public keys. See docs/receipts.md.
@@ -515,6 +530,9 @@ func (UnimplementedLedgerServiceServer) ReadLog(*ReadLogRequest, grpc.ServerStre
 }
 func (UnimplementedLedgerServiceServer) GetLogPage(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetLogPage not implemented")
+}
+func (UnimplementedLedgerServiceServer) SearchLog(context.Context, *SearchLogRequest) (*SearchLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SearchLog not implemented")
 }
 func (UnimplementedLedgerServiceServer) GetIncarnation(context.Context, *GetIncarnationRequest) (*GetIncarnationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetIncarnation not implemented")
@@ -906,6 +924,24 @@ func _LedgerService_GetLogPage_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LedgerService_SearchLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SearchLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServiceServer).SearchLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LedgerService_SearchLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServiceServer).SearchLog(ctx, req.(*SearchLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LedgerService_GetIncarnation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetIncarnationRequest)
 	if err := dec(in); err != nil {
@@ -1042,6 +1078,10 @@ var LedgerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetLogPage",
 			Handler:    _LedgerService_GetLogPage_Handler,
+		},
+		{
+			MethodName: "SearchLog",
+			Handler:    _LedgerService_SearchLog_Handler,
 		},
 		{
 			MethodName: "GetIncarnation",

@@ -27,6 +27,7 @@ mod proposing;
 mod reference;
 mod settings;
 mod signals;
+mod spare_backups;
 mod spreadsheet;
 mod state_directory;
 mod times;

@@ -183,6 +183,23 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
             })
         }
         "last_kept_position" => json!(client.last_kept_position(number(with)).await?),
+        "search_log" => {
+            let search = mendlog_client::LogSearch {
+                account: with["account"].as_u64().map(AccountId),
+                reference: with["reference"].as_str().unwrap_or_default().into(),
+                reference_contains: with["reference_contains"]
+                    .as_str()
+                    .unwrap_or_default()
+                    .into(),
+                min_amount: with["min_amount"].as_u64().unwrap_or(0),
+                max_amount: with["max_amount"].as_u64(),
+                accepted_only: with["accepted_only"] == true,
+                after_position: with["after_position"].as_u64().unwrap_or(0),
+                limit: with["limit"].as_u64().unwrap_or(0) as u32,
+                ..Default::default()
+            };
+            json!(client.search_log(&search).await?)
+        }
         "position_at" => json!(client.position_at(time(with).unwrap()).await?),
         "limits" => {
             let mut banks = json!(client.limits(bank).await?);

@@ -49,6 +49,7 @@ mod feed;
 mod first_id;
 mod hedge;
 mod link;
+mod log_search;
 mod options;
 mod outbox;
 mod pipeline;
@@ -68,6 +69,7 @@ pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, NotOpen, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::{Feed, Period};
+pub use log_search::{LogSearch, SearchPage};
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;
 pub use mendlog_api::{MAX_ATTACHMENT, MAX_ITEMS};

@@ -33,6 +33,7 @@ mod id_hashes;
 pub mod index;
 mod kept_ids;
 mod leaf;
+mod log_search;
 mod manifest;
 mod memo;
 mod moved;
@@ -60,6 +61,7 @@ pub use entry::Entry;
 pub use epoch::Epoch;
 pub use first_use::{FirstOutcomes, FirstUse, Repeat, Stage};
 pub use leaf::LeafEncoder;
+pub use log_search::{LogSearch, TransferFilter};
 pub use manifest::Manifest;
 pub use moved::Moved;
 pub use payload::{

@@ -20,6 +20,9 @@ const PROOF_ITEMS: usize = 64;
 /// About how many reads it takes to find a time in the log, or a place in an account's statement.
 const SEEK_ITEMS: usize = 64;
 
+/// A page of a search of the log takes about as long as a page of a feed that has this many entries.
+const SEARCH_ITEMS: usize = 10_000;
+
 /// A read request. Its sizes must already have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
@@ -121,6 +124,8 @@ pub enum Query {
         /// The most entries to return.
         limit: usize,
     },
+    /// One page of the transfers in the caller's feed that pass a filter.
+    SearchLog(Box<crate::LogSearch>),
     /// One bank's limits and usage. With `None`, a bank gets its own limits. The operator gets the
     /// defaults, and the limits of every bank that has a setting of its own or an open hold.
     Limits(Option<BankId>),
@@ -227,6 +232,7 @@ impl Query {
             | Self::Returns { limit, .. }
             | Self::AccountList { limit, .. }
             | Self::Log { limit, .. } => *limit,
+            Self::SearchLog(_) => SEARCH_ITEMS,
             Self::PositionAt(_) | Self::FeedStart { .. } => SEEK_ITEMS,
             Self::Receipt { .. } | Self::Consistency { .. } => PROOF_ITEMS,
             Self::Limits(_) | Self::Restores | Self::Approvals => 1,
@@ -301,6 +307,15 @@ pub enum Found {
         entries: Vec<Entry>,
         /// How far the log was read. The next page starts after this position.
         through: Position,
+    },
+    /// The answer to [`Query::SearchLog`].
+    Searched {
+        /// The entries that were found, in log order.
+        entries: Vec<Entry>,
+        /// How far the log was searched.
+        through: Position,
+        /// The log's incarnation.
+        incarnation: u64,
     },
     /// The answer to [`Query::Limits`]. It is empty if a bank asked about another bank.
     Limits(Vec<BankLimits>),

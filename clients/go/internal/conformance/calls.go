@@ -168,6 +168,8 @@ func read(client *mendlog.Client, call string, with any) any {
 		return listToJSON(must(ledger.ListOpenHolds(ctx, fill(request, given))).Holds)
 	case "statement":
 		return toJSON(must(ledger.GetStatement(ctx, fill(&api.GetStatementRequest{}, given, "before", "before_position"))))
+	case "search_log":
+		return toJSON(must(ledger.SearchLog(ctx, fill(&api.SearchLogRequest{}, given))))
 	case "position_at":
 		return must(ledger.GetLogPosition(ctx, &api.GetLogPositionRequest{Time: number(with)})).PositionAtTime
 	case "limits":

@@ -257,6 +257,41 @@ class Client:
         """
         return why_not_open(self._route, closing, position, monotonic() + self._route.deadline)
 
+    def search_log(
+        self,
+        *,
+        account: int = 0,
+        reference: str = "",
+        reference_contains: str = "",
+        min_amount: int = 0,
+        max_amount: int | None = None,
+        accepted_only: bool = False,
+        since: Time | None = None,
+        until: Time | None = None,
+        after_position: int = 0,
+        last_position: int | None = None,
+        limit: int = 100,
+    ) -> api.SearchLogResponse:
+        """A page of up to 1,000 transfers in your feed that pass every test that is given. It may be empty.
+
+        While its `through_position` is below its `last_position`, pass those two as `after_position` and
+        `last_position` for the next page.
+        """
+        request = api.SearchLogRequest(
+            account=account,
+            reference=reference,
+            reference_contains=reference_contains,
+            min_amount=min_amount,
+            max_amount=max_amount,
+            accepted_only=accepted_only,
+            since=None if since is None else _moment(since),
+            until=None if until is None else _moment(until),
+            after_position=after_position,
+            last_position=last_position,
+            limit=limit,
+        )
+        return Attempts(self._route, 10_000).call("SearchLog", request, api.SearchLogResponse)
+
     def position_at(self, time: Time) -> int:
         """The position of the last entry that was logged at or before a time, or 0 if none was."""
         request = api.GetLogPositionRequest(time=_moment(time))

@@ -17,6 +17,7 @@ mod dev;
 mod early_ids;
 mod end_wait;
 mod export;
+mod find;
 mod format;
 mod hand_over;
 mod hold;
@@ -70,6 +71,7 @@ pub enum Command {
     Holds(holds::Args),
     Statement(statement::Args),
     Log(log::Args),
+    Find(find::Args),
     PositionAt(position_at::Args),
     Import(import::Args),
     Load(load::Args),
@@ -123,6 +125,7 @@ impl Command {
             Self::Holds(args) => block_on(holds::run(args)),
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),
+            Self::Find(args) => block_on(find::run(args)),
             Self::PositionAt(args) => block_on(position_at::run(args)),
             Self::Import(args) => block_on(import::run(args)),
             Self::Load(args) => block_on(load::run(args)),

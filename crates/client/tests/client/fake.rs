@@ -352,6 +352,7 @@ impl LedgerService for Replica {
         list_accounts(ListAccountsRequest) -> ListAccountsResponse;
         get_log_position(GetLogPositionRequest) -> GetLogPositionResponse;
         get_log_page(ReadLogRequest) -> ReadLogResponse;
+        search_log(SearchLogRequest) -> SearchLogResponse;
         get_incarnation(GetIncarnationRequest) -> GetIncarnationResponse;
         get_receipt(GetReceiptRequest) -> GetReceiptResponse;
         get_consistency(GetConsistencyRequest) -> GetConsistencyResponse;

@@ -17,7 +17,7 @@ use mendlog_base::Timestamp;
 
 use self::fields::{Fields, Output};
 pub use self::link::{Packer, Unpacker};
-pub(crate) use self::read::decode_apart;
+pub use self::read::decode_apart;
 pub use self::read::{decode, is_head, is_of_unknown_kind};
 pub use self::write::Compactor;
 

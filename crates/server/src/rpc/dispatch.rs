@@ -370,6 +370,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
             (CallKind::Read, size_of::<Answer>())
         }
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
+        Call::Read(_, Query::SearchLog(search)) => (CallKind::Read, entries(search.limit)),
         Call::Read(_, Query::Returns { limit, .. }) => (CallKind::Read, entries(1 + limit)),
         Call::Read(_, Query::Approvals) => (CallKind::Read, MAX_PROPOSALS * size_of::<Proposal>()),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),

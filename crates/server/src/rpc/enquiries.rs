@@ -64,7 +64,7 @@ fn listed_bank(caller: Caller, asked: Option<u32>) -> Result<Option<BankId>> {
     }
 }
 
-fn page_size(limit: u32) -> Result<usize> {
+pub(super) fn page_size(limit: u32) -> Result<usize> {
     match limit as usize {
         0 => Ok(DEFAULT_LIST_ITEMS),
         limit @ ..=MAX_LIST_ITEMS => Ok(limit),

@@ -674,6 +674,16 @@ impl api::LedgerService for Ledger {
         Response::ok(feed.into_page().await?)
     }
 
+    async fn search_log(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::SearchLogRequest>,
+    ) -> ServiceResult<api::SearchLogResponse> {
+        decode::check_known(request.view())?;
+        let read = |query| self.read(&context, query);
+        Response::ok(super::log_search::page(request.view(), read).await?)
+    }
+
     async fn get_incarnation(
         &self,
         context: RequestContext,

@@ -29,6 +29,7 @@ mod health;
 mod http;
 mod http2;
 mod ledger;
+mod log_search;
 mod members;
 mod metered;
 mod offload_thread;

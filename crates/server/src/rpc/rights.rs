@@ -35,6 +35,7 @@ const ROUTES: &[(&str, Right)] = &[
     ("/mendlog.v1.LedgerService/GetReturnable", Right::Read),
     ("/mendlog.v1.LedgerService/ReadLog", Right::Read),
     ("/mendlog.v1.LedgerService/GetLogPage", Right::Read),
+    ("/mendlog.v1.LedgerService/SearchLog", Right::Read),
     ("/mendlog.v1.LedgerService/GetIncarnation", Right::Read),
     ("/mendlog.v1.LedgerService/GetReceipt", Right::Read),
     ("/mendlog.v1.LedgerService/GetConsistency", Right::Read),

@@ -124,6 +124,27 @@ pub(crate) fn is_right(
         (&Query::FeedStart { time, after }, Found::Position(found)) => {
             after.max(position_at(log, time)) == *found
         }
+        (
+            Query::SearchLog(search),
+            Found::Searched {
+                entries, through, ..
+            },
+        ) => {
+            let end = search.last.min(Position(log.len() as u64));
+            if search.after >= end {
+                return entries.is_empty() && *through == search.after;
+            }
+            if !(search.after + 1..=end).contains(through) || entries.len() > search.limit {
+                return false;
+            }
+            let mut due = feed(
+                model,
+                &log[search.after.0 as usize..through.0 as usize],
+                caller,
+            );
+            due.retain(|entry| is_sought(&search.filter, entry));
+            due == *entries
+        }
         (&Query::Log { after, limit }, Found::Log { entries, through }) => {
             let end = Position(log.len() as u64);
             if after >= end {
@@ -583,6 +604,25 @@ pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entr
 
 pub(super) fn is_loaded(entry: &Entry) -> bool {
     matches!(entry.result, Some((Operation::Transfer(it), _)) if it.loaded)
+}
+
+/// Whether an entry passes a search's filter, as `ledger.proto` describes it.
+fn is_sought(filter: &mendlog_state::TransferFilter, entry: &Entry) -> bool {
+    let Some((Operation::Transfer(transfer), outcome)) = entry.result else {
+        return false;
+    };
+    let amount = match transfer.terms.up_to {
+        Some(most) if outcome == Outcome::Proposed => most.get(),
+        _ => transfer.amount,
+    };
+    let part = filter.reference_part.to_ascii_lowercase();
+    filter
+        .account
+        .is_none_or(|it| [transfer.debit, transfer.credit].contains(&it))
+        && ["", entry.reference()].contains(&&*filter.reference)
+        && entry.reference().to_ascii_lowercase().contains(&part)
+        && filter.amounts.contains(&amount)
+        && (outcome == Outcome::Accepted || !filter.accepted_only)
 }
 
 fn is_accepted_transfer(entry: &Entry) -> bool {

@@ -4,7 +4,7 @@
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Request, TransferId, TransferKind};
 use mendlog_replica::Reply;
-use mendlog_state::{Found, Query, Receipt, ReceiptOf};
+use mendlog_state::{Found, LogSearch, Query, Receipt, ReceiptOf, TransferFilter};
 
 use crate::Rng;
 
@@ -18,6 +18,8 @@ pub(super) struct Enquiries {
     /// The timestamps of entries that earlier reads returned, one chosen at random from each
     /// answer.
     times: Vec<Timestamp>,
+    /// The reference of an entry that has been read.
+    reference: String,
     /// The deadlines and positions of holds that earlier `OpenHolds` queries returned. A later
     /// query may use one as the point after which its page starts.
     listed: Vec<(Timestamp, Position)>,
@@ -32,6 +34,7 @@ impl Enquiries {
             banks,
             holds: Vec::new(),
             times: Vec::new(),
+            reference: String::new(),
             listed: Vec::new(),
             transfers: Vec::new(),
         }
@@ -64,6 +67,9 @@ impl Enquiries {
             | Found::Transfers(entries, _) => {
                 self.times
                     .extend(self.rng.pick(entries.iter()).map(|entry| entry.time));
+                if let Some(entry) = entries.iter().rfind(|it| !it.reference().is_empty()) {
+                    self.reference = entry.reference().to_owned();
+                }
             }
             Found::OpenHolds(holds) => {
                 let hold = self.rng.pick(holds.iter());
@@ -74,12 +80,12 @@ impl Enquiries {
         }
     }
 
-    /// With probability 1/2, returns a random query, and otherwise `None`. The query may use
+    /// About half the time, returns a random query, and otherwise `None`. The query may use
     /// `account` and `somewhere`, which are a random account and a random log position.
     pub(super) fn read(&mut self, account: AccountId, somewhere: Position) -> Option<Query> {
         let limit = self.rng.scale(1..=20) as usize;
         let bank = BankId(self.rng.within(1..=self.banks) as u32);
-        Some(match self.rng.below(18) {
+        Some(match self.rng.below(20) {
             0 | 1 => {
                 let holds = (0..limit).filter_map(|_| self.rng.pick(self.holds.iter().copied()));
                 Query::Holds(holds.chain([somewhere]).collect())
@@ -117,8 +123,35 @@ impl Enquiries {
                 old_size: somewhere.0,
                 through: None,
             },
+            9 | 10 => self.search(account, somewhere, limit),
             _ => return None,
         })
+    }
+
+    /// Draws a search of the log, with about one of the filter's tests.
+    fn search(&mut self, account: AccountId, somewhere: Position, limit: usize) -> Query {
+        let least = self.rng.of(&[0, 0, 0, 2, 40]);
+        let part: String = self.reference.chars().skip(1).take(4).collect();
+        let mut sometimes = |text: String| {
+            if self.rng.one_in(4) {
+                text
+            } else {
+                String::new()
+            }
+        };
+        let filter = TransferFilter {
+            reference: sometimes(self.reference.clone()),
+            reference_part: sometimes(part.to_ascii_uppercase()),
+            account: self.rng.one_in(3).then_some(account),
+            amounts: least..=self.rng.of(&[u64::MAX, u64::MAX, least + 700]),
+            accepted_only: self.rng.one_in(3),
+        };
+        Query::SearchLog(Box::new(LogSearch {
+            filter,
+            after: self.rng.of(&[Position(0), somewhere]),
+            last: self.rng.of(&[Position(u64::MAX), somewhere + 200]),
+            limit,
+        }))
     }
 
     /// Draws a time to query: the time of a known entry, a nanosecond before or after that time, or

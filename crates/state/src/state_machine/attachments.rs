@@ -23,6 +23,7 @@ impl Found {
             Self::Transfers(entries, _)
             | Self::TransfersOrKept(entries, ..)
             | Self::Returns(_, entries)
+            | Self::Searched { entries, .. }
             | Self::Statement(_, entries, _) => attached(entries).collect(),
             Self::Holds(holds) => {
                 attached(holds.iter_mut().flat_map(|it| &mut it.closed_by)).collect()

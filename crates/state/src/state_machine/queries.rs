@@ -123,6 +123,20 @@ impl StateMachine {
                 })?;
                 (position, Found::Log { entries, through })
             }
+            Query::SearchLog(ref search) => {
+                let (position, incarnation) = self.with_ledger(|it| it.restores().incarnation());
+                let Page { entries, through } = self.read(position, |reader| {
+                    crate::log_search::page(reader, caller, search)
+                })?;
+                (
+                    position,
+                    Found::Searched {
+                        entries,
+                        through,
+                        incarnation,
+                    },
+                )
+            }
             Query::Positions(bank) => self.positions(caller, bank),
             Query::Cycle { number, bank } => self.cycle(caller, number, bank)?,
             Query::Returnable(payment) => self.returnable(caller, payment)?,

@@ -170,6 +170,7 @@ impl Query {
             | Self::PositionAt(_)
             | Self::FeedStart { .. }
             | Self::Log { .. }
+            | Self::SearchLog(_)
             | Self::Limits(_)
             | Self::Positions(_)
             | Self::Cycle { .. }

@@ -348,7 +348,10 @@ Some((Operation::Transfer(it), Outcome::Accepted)) if it.kind != TransferKind::N
                 let earlier = self.log.iter().filter(|entry| entry.time <= time);
                 Found::Position(Position(earlier.count() as u64))
             }
-            Query::OpenHolds { .. } | Query::IncomingHolds { .. } | Query::AccountList { .. } => {
+            Query::OpenHolds { .. }
+            | Query::IncomingHolds { .. }
+            | Query::AccountList { .. }
+            | Query::SearchLog(_) => {
                 unreachable!("the simulator has the model of lists")
             }
             Query::Limits(_) => unreachable!("the simulator has the model of limits"),

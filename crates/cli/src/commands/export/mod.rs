@@ -1,11 +1,14 @@
 //! `mendlog export`: writes the log, and the balances at the end of a cycle, as flat tables.
 //!
-//! It is an ordinary client that only reads. `cycle` and `follow` are its two modes. `source` reads
-//! the cluster, `entries` and `totals` make rows, and `table` writes them.
+//! It is an ordinary client that only reads. `cycle`, `moment` and `follow` are its modes. `source` reads
+//! the cluster, `balances`, `entries` and `totals` make rows, and `table` writes them.
 
+mod balances;
 mod cycle;
 mod entries;
 mod follow;
+mod moment;
+mod partial;
 mod source;
 mod table;
 mod totals;
@@ -19,7 +22,7 @@ use crate::output::{self, Format};
 use source::Source;
 use table::FileFormat;
 
-/// Write a closed cycle's entries, closing balances and totals as Parquet or CSV
+/// Write a closed cycle's entries, closing balances and totals, or all balances at a time, as Parquet or CSV
 ///
 /// The files are all as of the entry that closed the cycle, however busy the ledger is. They appear
 /// together, in DIR/cycle-N, and only if the entries add up to the cycle's totals and every currency's
@@ -29,6 +32,7 @@ use table::FileFormat;
 Examples:
   mendlog export --to books                  # the last cycle that was closed
   mendlog export --to books --cycle 12 --format csv
+  mendlog export --to books --at 2027-01-31T17:00:00Z
   mendlog export --to stream --follow        # run it again, and it goes on where it stopped")]
 pub struct Args {
     /// The directory to write in. If it does not exist, it is made for you alone
@@ -38,6 +42,9 @@ pub struct Args {
     /// new directory begins [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     cycle: Option<u64>,
+    /// Instead of a cycle, write every balance as of this time, in UTC, or `now`, to DIR/balances-POSITION
+    #[arg(long, value_name = "TIME", value_parser = moment::parse_moment, conflicts_with_all = ["cycle", "follow"])]
+    at: Option<moment::Moment>,
     /// The kind of file
     #[arg(long, value_name = "FORMAT", default_value = "parquet")]
     format: FileFormat,
@@ -66,9 +73,10 @@ pub fn run(args: Args) -> Result {
         let source = Source::connect(&args.cluster).await?;
         let made = output::create_directory(&args.to, 0o700);
         made.context(format!("cannot make {}", args.to.display()))?;
-        match args.follow {
-            true => follow::run(&args, &source).await,
-            false => cycle::run(&args, &source).await,
+        match args.at {
+            Some(moment) => moment::run(&args, &source, moment).await,
+            None if args.follow => follow::run(&args, &source).await,
+            None => cycle::run(&args, &source).await,
         }
     });
     // Do not wait for a look-up of a name that hangs.

@@ -5,14 +5,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use mendlog_client::{AccountId, AccountState, Client, Entry, MAX_LIST_ITEMS, Period, api};
+use mendlog_client::{AccountId, AccountState, Client, Entry, MAX_LIST_ITEMS, Period};
 use tokio::sync::Semaphore;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
+use crate::spare_backups::spare_backups;
 
 /// How many parts of the log are worked on at once.
 pub const WORKERS: usize = 8;
@@ -20,8 +20,6 @@ pub const WORKERS: usize = 8;
 const READERS: usize = 6;
 /// The entries in one part, which becomes one row group.
 pub const PART_ENTRIES: usize = 32_768;
-/// How long a replica has to say that it is a backup.
-const STATUS_WAIT: Duration = Duration::from_millis(500);
 
 /// The cluster that is exported.
 pub struct Source {
@@ -32,25 +30,7 @@ pub struct Source {
 impl Source {
     /// Finds the backups. Fails if the caller is shown only one bank's part of the ledger.
     pub async fn connect(cluster: &Cluster) -> Result<Self> {
-        let replicas = cluster.replicas()?;
-        let ask = |it| tokio::time::timeout(STATUS_WAIT, mendlog_client::Replica::status(it));
-        let statuses = join_all(replicas.iter().map(ask)).await;
-        let mut clients = Vec::new();
-        for (nth, status) in statuses.iter().enumerate() {
-            let Ok(Ok(status)) = status else { continue };
-            // A majority is left alone, so that no commit has to wait for a replica that is being read.
-            let spare = (status.replicas as usize).saturating_sub(1) / 2;
-            if status.role == api::Role::ROLE_BACKUP && clients.len() < spare {
-                let mut addresses = cluster.addresses.clone();
-                addresses.rotate_left(nth);
-                let mut options = cluster.options()?;
-                options.in_order = true;
-                clients.push(Client::new(&addresses, options)?);
-            }
-        }
-        if clients.is_empty() {
-            clients.push(cluster.client()?);
-        }
+        let clients = spare_backups(cluster).await?;
         // A bank is never shown the default limits.
         let limits = clients[0].limits(None).await?;
         if limits.iter().all(|it| it.bank.is_some()) {

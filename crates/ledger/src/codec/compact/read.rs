@@ -37,10 +37,7 @@ pub fn decode(bytes: &[u8], around: Surroundings) -> Option<Operation> {
 
 /// Like [`decode`], but leaves the reference out of the transfer, and returns its UTF-8 beside it.
 #[inline(always)]
-pub(crate) fn decode_apart<'a>(
-    bytes: &'a [u8],
-    around: Surroundings,
-) -> Option<(Transfer, &'a [u8])> {
+pub fn decode_apart<'a>(bytes: &'a [u8], around: Surroundings) -> Option<(Transfer, &'a [u8])> {
     let fields = &mut Fields::new(bytes)?;
     let [head] = fields.array()?;
     let [more] = if head & MORE_FLAGS == 0 {

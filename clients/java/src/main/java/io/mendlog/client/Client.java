@@ -355,6 +355,20 @@ public final class Client implements AutoCloseable {
     return unwrapped(found.thenApply(holds -> Wire.map(holds, Wire::decode)));
   }
 
+  /** Reads one page of the transfers that match a query. A bank finds only those in its feed. */
+  public CompletableFuture<SearchPage> searchLog(SearchPage.Query query) {
+    return read(
+        LedgerServiceGrpc.getSearchLogMethod(),
+        query.request,
+        Config.MAX_ITEMS,
+        answer ->
+            new SearchPage(
+                Wire.map(answer.getEntriesList(), Wire::decode),
+                answer.getThroughPosition(),
+                answer.getLastPosition(),
+                answer.getIncarnation()));
+  }
+
   /** Finds the position of the last entry that was logged at or before a time, or 0 if none was. */
   public CompletableFuture<Long> positionAt(Instant time) {
     return read(

@@ -221,6 +221,7 @@ public final class ConformanceRunner {
         yield client.openHolds(with.flag("incoming") ? query.incoming() : query);
       }
       case "last_kept_position" -> client.lastKeptPosition(with.number());
+      case "search_log" -> client.searchLog(searchQuery(with));
       case "position_at" -> client.positionAt(with.time());
       case "transfers" -> client.transfers(search(with));
       case "statement" -> client.statement(statementQuery(with));
@@ -345,6 +346,18 @@ public final class ConformanceRunner {
     return with.find("hold_seconds")
         .map(seconds -> Transfer.hold(debit, credit, amount, Duration.ofSeconds(seconds.number())))
         .orElse(Transfer.of(debit, credit, amount));
+  }
+
+  private static SearchPage.Query searchQuery(Given with) {
+    SearchPage.Query query =
+        SearchPage.Query.all()
+            .account(with.number("account", 0))
+            .reference(with.find("reference").map(Given::text).orElse(""))
+            .referenceContains(with.find("reference_contains").map(Given::text).orElse(""))
+            .amounts(with.number("min_amount", 0), with.number("max_amount", Long.MAX_VALUE))
+            .limit((int) with.number("limit", 100))
+            .after(new SearchPage(List.of(), with.number("after_position", 0), Long.MAX_VALUE, 0));
+    return with.flag("accepted_only") ? query.acceptedOnly() : query;
   }
 
   private static OptionalInt bank(Given with) {

@@ -1,0 +1,85 @@
+//! Answers `SearchLog`: turns its range of time into positions, and reads one page.
+
+use connectrpc::ConnectError;
+use mendlog_api as api;
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::AccountId;
+use mendlog_state::{Answer, Found, LogSearch, Query, TransferFilter};
+
+use super::{encode, enquiries};
+
+type Result<T> = std::result::Result<T, ConnectError>;
+
+/// The most characters in a reference.
+const MAX_REFERENCE: usize = 35;
+
+/// The response to `request`. `read` runs a query for its caller.
+pub async fn page<F: Future<Output = Result<Answer>>>(
+    request: &api::SearchLogRequestView<'_>,
+    read: impl Fn(Query) -> F,
+) -> Result<api::SearchLogResponse> {
+    let mut search = decode(request)?;
+    // The end is fixed first. An entry that is logged between the two reads could be from before `since`.
+    if request.since.is_some() || request.until.is_some() {
+        let until = Timestamp(request.until.unwrap_or(u64::MAX));
+        search.last = search
+            .last
+            .min(position_in(read(Query::PositionAt(until)).await?)?);
+    }
+    if let Some(earlier) = request.since.and_then(|since| since.checked_sub(1)) {
+        let time = Timestamp(earlier);
+        let after = search.after;
+        search.after = position_in(read(Query::FeedStart { time, after }).await?)?;
+    }
+    let last = search.last;
+    let answer = read(Query::SearchLog(Box::new(search))).await?;
+    let Found::Searched {
+        entries,
+        through,
+        incarnation,
+    } = answer.found
+    else {
+        return Err(encode::mismatch());
+    };
+    Ok(api::SearchLogResponse {
+        entries: encode::entries(entries),
+        through_position: through.0,
+        last_position: last.min(answer.position).0,
+        incarnation,
+        ..Default::default()
+    })
+}
+
+fn position_in(answer: Answer) -> Result<Position> {
+    match answer.found {
+        Found::Position(position) => Ok(position),
+        _ => Err(encode::mismatch()),
+    }
+}
+
+/// The search that `request` asks for, apart from its range of time.
+fn decode(request: &api::SearchLogRequestView) -> Result<LogSearch> {
+    let amounts = request.min_amount..=request.max_amount.unwrap_or(u64::MAX);
+    let is_too_long = |text: &str| text.chars().count() > MAX_REFERENCE;
+    let flaw = if amounts.is_empty() {
+        "min_amount must not be above max_amount"
+    } else if request.since > request.until.or(request.since) {
+        "since must not be after until"
+    } else if is_too_long(request.reference) || is_too_long(request.reference_contains) {
+        "reference and reference_contains must be at most 35 characters"
+    } else {
+        return Ok(LogSearch {
+            filter: TransferFilter {
+                account: (request.account != 0).then_some(AccountId(request.account)),
+                reference: request.reference.to_owned(),
+                reference_part: request.reference_contains.to_owned(),
+                amounts,
+                accepted_only: request.accepted_only,
+            },
+            after: Position(request.after_position),
+            last: Position(request.last_position.unwrap_or(u64::MAX)),
+            limit: enquiries::page_size(request.limit)?,
+        });
+    };
+    Err(ConnectError::invalid_argument(flaw))
+}
