@@ -35,7 +35,7 @@ def outcome_name(outcome: api.Outcome) -> str:
 
 def to_json(value: Any) -> Json:
     if isinstance(value, mendlog.Receipt):
-        return value._asdict() | {"outcome": outcome_name(value.outcome)}
+        return value._asdict() | {"outcome": outcome_name(value.outcome), "moved": value.moved}
     if isinstance(value, mendlog.VerifiedReceipt | mendlog.Checkpoint):
         return {name: to_json(field) for name, field in value._asdict().items()}
     if isinstance(value, api.Control):

@@ -14,18 +14,41 @@ class Receipt(NamedTuple):
 
     `earlier` says that the same transfer had been sent before under its ID, and that the position and outcome
     are those of that first time. `OUTCOME_DUPLICATE_ID` means that a different transfer owns the ID.
-
-    `moved` is what an accepted transfer that is `up_to` an amount moved, and is 0 for any other item.
     """
 
     position: int
     outcome: api.Outcome
     earlier: bool = False
-    moved: int = 0
 
     @property
     def accepted(self) -> bool:
         return self.outcome == api.OUTCOME_ACCEPTED
+
+    @property
+    def moved(self) -> int:
+        """What an accepted transfer that is `up_to` an amount moved. It is 0 for any other item."""
+        return 0
+
+
+class SweepReceipt(Receipt):
+    """The receipt of an accepted sweep. It compares and unpacks as the same three fields as any other."""
+
+    _moved: int
+
+    @property
+    def moved(self) -> int:
+        return self._moved
+
+    def __repr__(self) -> str:
+        return f"{super().__repr__()[:-1]}, moved={self._moved})"
+
+
+def with_moved(receipt: Receipt, moved: int) -> Receipt:
+    if moved == 0:
+        return receipt
+    sweep = SweepReceipt(*receipt)
+    sweep._moved = moved
+    return sweep
 
 
 def explains_every_repeat(answer: api.WriteResponse) -> bool:
@@ -40,12 +63,13 @@ def receipts_of(answer: api.WriteResponse, *, first_outcomes: bool) -> list[Rece
     """The receipt of each item. With `first_outcomes`, the answer must explain every repeat."""
     receipts = [Receipt(position, outcome) for position, outcome in enumerate(answer.outcomes, answer.first_position)]
     for index, moved in enumerate(answer.moved):
-        receipts[index] = receipts[index]._replace(moved=moved)
+        receipts[index] = with_moved(receipts[index], moved)
     for repeat in answer.repeats if first_outcomes else ():
         if repeat.kind == api.REPEAT_KIND_CONFLICT:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_DUPLICATE_ID)
         elif repeat.kind == api.REPEAT_KIND_PROVISIONAL:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_TOO_MANY_UNDATED_IDS)
         elif repeat.first_position:
-            receipts[repeat.index] = Receipt(repeat.first_position, repeat.first_outcome, True, repeat.first_moved)
+            first = Receipt(repeat.first_position, repeat.first_outcome, earlier=True)
+            receipts[repeat.index] = with_moved(first, repeat.first_moved)
     return receipts
