@@ -178,6 +178,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [numbered-moves.md](numbered-moves.md) | Numbered moves |
 | [unsettled-cycles.md](unsettled-cycles.md) | Counting a closed cycle against the cap until it is settled |
 | [sweeps.md](sweeps.md) | Moving up to an amount, and passing a freeze |
+| [finding-payments.md](finding-payments.md) | Finding payments without an index, and the balances at a moment |
 | [forged-returns.md](forged-returns.md) | Where a return is checked against its payment |
 | [kept-refusals.md](kept-refusals.md) | Keeping refusals through a restore |
 | [restore-fence.md](restore-fence.md) | Fencing the retries that are older than a restore |

@@ -242,7 +242,7 @@ async fn grant(seen: Seen) -> Result {
                     "{:>8}  {}: {}",
                     it.position,
                     log::operation(it.operation.as_ref()),
-                    it.outcome
+                    log::verdict(it.operation.as_ref(), it.outcome)
                 )
             };
             all.iter().map(line).collect::<Vec<_>>().join("\n")

@@ -80,7 +80,11 @@ struct Applied {
 /// Runs `mendlog cycle unsettled`.
 pub async fn list(args: Unsettled) -> Result {
     let positions = args.cluster.client()?.positions(args.bank).await?;
-    args.format.print(&debts(&positions), table)
+    let debts = debts(&positions);
+    if debts.is_empty() {
+        eprintln!("nothing is unsettled");
+    }
+    args.format.print(&debts, table)
 }
 
 /// Runs `mendlog cycle settle`.
@@ -138,18 +142,19 @@ pub async fn settle(args: Settle) -> Result {
             }
         }
     }
+    if applied.is_empty() {
+        eprintln!("cycle {cycle} has no such debt, so there was nothing to record");
+        return Ok(());
+    }
+    let line = |it: &Applied| {
+        format!(
+            "recorded {} at position {}",
+            describe(&it.control),
+            it.position
+        )
+    };
     args.format.print_written(&applied, |all| {
-        let line = |it: &Applied| {
-            format!(
-                "recorded {} at position {}",
-                describe(&it.control),
-                it.position
-            )
-        };
-        match all {
-            [] => format!("nothing of that was unsettled in cycle {cycle}"),
-            _ => Vec::from_iter(all.iter().map(line)).join("\n"),
-        }
+        Vec::from_iter(all.iter().map(line)).join("\n")
     })
 }
 
@@ -195,9 +200,6 @@ fn debts(positions: &Positions) -> Vec<BankDebt> {
 }
 
 fn table(debts: &[BankDebt]) -> String {
-    if debts.is_empty() {
-        return "nothing is unsettled".to_owned();
-    }
     let rows = debts.iter().map(|BankDebt { bank, debt }| {
         [
             debt.cycle.to_string(),

@@ -145,13 +145,24 @@ pub fn line(entry: &Entry) -> String {
     let refusal = match entry.outcome {
         None | Some(Outcome::Accepted) => String::new(),
         Some(Outcome::Proposed) => "  PROPOSED".to_owned(),
-        Some(outcome) => format!("  REFUSED: {outcome}"),
+        Some(outcome) => format!("  REFUSED: {}", verdict(entry.operation.as_ref(), outcome)),
     };
     format!(
         "{:>8}  {}  {what}{refusal}",
         entry.position,
         output::time(entry.time)
     )
+}
+
+/// Says what became of an operation. The usual words for `NotPermitted` are about an account, which few
+/// controls have.
+pub fn verdict(operation: Option<&Operation>, outcome: Outcome) -> String {
+    match (operation, outcome) {
+        (Some(Operation::Control(_)), Outcome::NotPermitted) => {
+            "it does not fit the ledger's state, or has been done already".to_owned()
+        }
+        _ => outcome.to_string(),
+    }
 }
 
 /// Describes what an entry asked for.

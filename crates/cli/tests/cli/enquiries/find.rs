@@ -109,7 +109,8 @@ async fn the_balances_at_a_time_are_the_same_from_either_end_of_the_log() {
             entries_in(&summary)[0]["position"]
         );
         let table = std::fs::read_to_string(cluster.root().join(name)).unwrap();
-        Vec::from_iter(table.lines().skip(1).map(|it| it.replace('"', "")))
+        let rows = table.lines().map(|it| it.replace('"', ""));
+        Vec::from_iter(rows.filter(|it| it.starts_with('9')))
     };
 
     let then = ["91,1,GBP,-50", "92,2,GBP,50", "93,3,GBP,0"];
