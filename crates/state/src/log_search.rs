@@ -14,7 +14,7 @@ use mendlog_store::{Damage, LogBlock};
 
 use crate::Entry;
 use crate::feed_pages::Page;
-use crate::payload::{Payload, payloads};
+use crate::payload::{Payload, payloads, prefetched};
 use crate::reader::{Caching, LogReader};
 use crate::work::STEP_BLOCKS;
 
@@ -68,16 +68,22 @@ impl TransferFilter {
     /// Whether an entry may match, as far as its block can tell.
     #[inline(always)]
     fn may_match(&self, payload: &Payload) -> bool {
-        let long = payload.long_reference.as_bytes();
-        if let (Some((bytes, around)), []) = (payload.compact(), long) {
+        if let (Some((bytes, around)), "") = (payload.compact(), payload.long_reference) {
             // A reference comes last, so most entries need no decoding.
             return (self.reference.is_empty() || bytes.ends_with(self.reference.as_bytes()))
                 && compact::decode_apart(bytes, around)
                     .is_some_and(|(transfer, text)| self.passes(&transfer, text, true));
         }
+        // A copy, so that the usual entry need not be put in memory for this call.
+        self.may_match_any(*payload)
+    }
+
+    #[inline(never)]
+    fn may_match_any(&self, payload: Payload) -> bool {
         let Some(Operation::Transfer(transfer)) = payload.decode() else {
             return false;
         };
+        let long = payload.long_reference.as_bytes();
         let reference = if long.is_empty() {
             transfer.reference.as_bytes()
         } else {
@@ -143,14 +149,19 @@ fn search_piece(
         }
     };
     let mut own = own.as_ref().map(|it| it.iter().peekable());
-    for payload in blocks.iter().flat_map(payloads) {
-        let is_callers = match &mut own {
-            None => piece.contains(&payload.position),
-            Some(own) => own.next_if_eq(&&payload.position).is_some(),
-        };
-        if is_callers && filter.may_match(&payload) {
-            candidates.push(payload.position);
-        }
+    for block in prefetched(&blocks) {
+        payloads(block).for_each(
+            #[inline(always)]
+            |payload| {
+                let is_callers = match &mut own {
+                    None => piece.contains(&payload.position),
+                    Some(own) => own.next_if_eq(&&payload.position).is_some(),
+                };
+                if is_callers && filter.may_match(&payload) {
+                    candidates.push(payload.position);
+                }
+            },
+        );
     }
     Ok(Position(piece.end.0 - 1))
 }
