@@ -21,7 +21,20 @@ So a bank's search takes its positions from the bank index first, and tests only
 after another with 20 ms between them, could not pass 13 million a second even if searching took no time. So the command cuts the range into slices,
 and asks for six at once. A larger call would hold a scan job, and a slow disk, for longer.
 
-FIGURES
+**Quick profiles, on a shared machine.** Six replicas, the load and the command had 14 cores of a machine whose load average was about 50. The build had no LTO. These are
+from `benchmarks/find.sh`, for the operator, over 9 to 12 million entries, and include the command's start.
+
+| | Million entries a second |
+|---|---|
+| Data in memory: a whole reference, a part of one, an account, an amount | 25 to 27, 23 to 27, 27 to 29, and 18 to 35 |
+| Data on one disk that other work also used | 4 to 9 |
+
+The first loop ran over `flat_map`, which copied each parsed entry through memory: 16% of the time was in that adapter, and 7% in `memmove`. A loop for each block took the
+replicas' processor time from 143 to 127 ns an entry, in one run each. Decoding is now 46% of it, and hashing 9%.
+
+**The cost to payments is not settled.** At 10,000 payments a second, the p99 was 60 to 73 ms alone and 77 to 108 ms beside searches that ran back to back. At 50,000 it was 170 to 250 ms
+alone, and 158 to 549 ms beside them. Such waits with no search show that the cores were short, and there the searched backups took cores from the others, which they would not on machines
+of their own. It needs a run on a quiet machine. A bank's search was not timed.
 
 ## Balances at a moment
 

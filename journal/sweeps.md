@@ -39,7 +39,10 @@ A second read at the frontend was the other way, but it can fail, and the caller
 
 A transfer with terms keeps the long form, so the compact decoder is unchanged. It runs as a chain of one, so the loops that are
 compiled for each common kind have the terms as a constant 0. They gain one test of a byte that is already in the cache, and a
-prepared transfer is still 80 bytes.
+prepared transfer is still 80 bytes. The ledger's `Transfer` grew from 160 to 176 bytes. The change was not timed by itself.
+
+**A wrong guess.** The Python receipt, a named tuple, first got `moved` as a fourth field. Two of the client's own tests compare receipts with
+tuples of three, as users' programs may. It is now a property.
 
 ## The rules
 
