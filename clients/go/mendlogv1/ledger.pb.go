@@ -7206,6 +7206,213 @@ func (x *ReadLogResponse) GetIncarnation() uint64 {
 	return 0
 }
 
+// A transfer or a note is found if it passes every test that is set. There is no index, so a search reads all of its range,
+// and one call reads up to 262,144 entries. To go faster, search several ranges of positions at once.
+type SearchLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its debit or its credit account.
+	Account uint64 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Its whole reference.
+	Reference string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// A part of its reference, in which the case of ASCII letters does not matter.
+	ReferenceContains string `protobuf:"bytes,3,opt,name=reference_contains,json=referenceContains,proto3" json:"reference_contains,omitempty"`
+	// Its `amount`, with both ends included.
+	MinAmount uint64  `protobuf:"varint,4,opt,name=min_amount,json=minAmount,proto3" json:"min_amount,omitempty"`
+	MaxAmount *uint64 `protobuf:"varint,5,opt,name=max_amount,json=maxAmount,proto3,oneof" json:"max_amount,omitempty"`
+	// Leaves out those that were refused, or only proposed.
+	AcceptedOnly bool `protobuf:"varint,6,opt,name=accepted_only,json=acceptedOnly,proto3" json:"accepted_only,omitempty"`
+	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
+	Since *uint64 `protobuf:"varint,7,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Until *uint64 `protobuf:"varint,8,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	// Only entries after the first of these, and up to the second. For the next page, set them to the answer's
+	// `through_position` and `last_position`. You may then leave the times out.
+	AfterPosition uint64  `protobuf:"varint,9,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	LastPosition  *uint64 `protobuf:"varint,10,opt,name=last_position,json=lastPosition,proto3,oneof" json:"last_position,omitempty"`
+	// The most entries to return, at most 1,000. 0 means 100.
+	Limit         uint32 `protobuf:"varint,11,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchLogRequest) Reset() {
+	*x = SearchLogRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchLogRequest) ProtoMessage() {}
+
+func (x *SearchLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchLogRequest.ProtoReflect.Descriptor instead.
+func (*SearchLogRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *SearchLogRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *SearchLogRequest) GetReferenceContains() string {
+	if x != nil {
+		return x.ReferenceContains
+	}
+	return ""
+}
+
+func (x *SearchLogRequest) GetMinAmount() uint64 {
+	if x != nil {
+		return x.MinAmount
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetMaxAmount() uint64 {
+	if x != nil && x.MaxAmount != nil {
+		return *x.MaxAmount
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetAcceptedOnly() bool {
+	if x != nil {
+		return x.AcceptedOnly
+	}
+	return false
+}
+
+func (x *SearchLogRequest) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetUntil() uint64 {
+	if x != nil && x.Until != nil {
+		return *x.Until
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetAfterPosition() uint64 {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetLastPosition() uint64 {
+	if x != nil && x.LastPosition != nil {
+		return *x.LastPosition
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type SearchLogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the log. There may be none, although the search is not over. Attachments are as in GetTransfers.
+	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// How far the log has been searched. The search is over once this is not below `last_position`.
+	ThroughPosition uint64 `protobuf:"varint,2,opt,name=through_position,json=throughPosition,proto3" json:"through_position,omitempty"`
+	// The end of the range, or of the log if that is earlier.
+	LastPosition uint64 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// If this changes between pages, the ledger has been restored: begin the search again.
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchLogResponse) Reset() {
+	*x = SearchLogResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchLogResponse) ProtoMessage() {}
+
+func (x *SearchLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchLogResponse.ProtoReflect.Descriptor instead.
+func (*SearchLogResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *SearchLogResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *SearchLogResponse) GetThroughPosition() uint64 {
+	if x != nil {
+		return x.ThroughPosition
+	}
+	return 0
+}
+
+func (x *SearchLogResponse) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *SearchLogResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type GetIncarnationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The incarnation in which the caller last read or wrote. 0 is the log before any restore.
@@ -7216,7 +7423,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7228,7 +7435,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7241,7 +7448,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetIncarnationRequest) GetIncarnation() uint64 {
@@ -7270,7 +7477,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7282,7 +7489,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7295,7 +7502,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetIncarnationResponse) GetPosition() uint64 {
@@ -7349,7 +7556,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7361,7 +7568,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7374,7 +7581,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -7417,7 +7624,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7429,7 +7636,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7442,7 +7649,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -7470,7 +7677,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7482,7 +7689,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7495,7 +7702,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -7516,7 +7723,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7528,7 +7735,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7541,7 +7748,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -7559,7 +7766,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7571,7 +7778,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7584,7 +7791,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
 }
 
 type GetStatusResponse struct {
@@ -7689,7 +7896,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7701,7 +7908,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7714,7 +7921,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -8073,7 +8280,7 @@ type LoadingStatus struct {
 
 func (x *LoadingStatus) Reset() {
 	*x = LoadingStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8085,7 +8292,7 @@ func (x *LoadingStatus) String() string {
 func (*LoadingStatus) ProtoMessage() {}
 
 func (x *LoadingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8098,7 +8305,7 @@ func (x *LoadingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadingStatus.ProtoReflect.Descriptor instead.
 func (*LoadingStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *LoadingStatus) GetTransfers() uint64 {
@@ -8139,7 +8346,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8151,7 +8358,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8164,7 +8371,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -8221,7 +8428,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8233,7 +8440,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8246,7 +8453,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -8296,7 +8503,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8308,7 +8515,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8321,7 +8528,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -8355,7 +8562,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8367,7 +8574,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8380,7 +8587,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -8447,7 +8654,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8459,7 +8666,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8472,7 +8679,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
 }
 
 type GetStateHashResponse struct {
@@ -8489,7 +8696,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8501,7 +8708,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8514,7 +8721,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -8549,7 +8756,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8561,7 +8768,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8574,7 +8781,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Wait) GetKind() string {
@@ -8616,7 +8823,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8628,7 +8835,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8641,7 +8848,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -8668,7 +8875,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8680,7 +8887,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8693,7 +8900,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -8720,7 +8927,7 @@ type ChangeMembersRequest struct {
 
 func (x *ChangeMembersRequest) Reset() {
 	*x = ChangeMembersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8732,7 +8939,7 @@ func (x *ChangeMembersRequest) String() string {
 func (*ChangeMembersRequest) ProtoMessage() {}
 
 func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8745,7 +8952,7 @@ func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ChangeMembersRequest) GetAdd() uint32 {
@@ -8787,7 +8994,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8799,7 +9006,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8812,7 +9019,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Replacement) GetLeaver() uint32 {
@@ -8839,7 +9046,7 @@ type ChangeMembersResponse struct {
 
 func (x *ChangeMembersResponse) Reset() {
 	*x = ChangeMembersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8851,7 +9058,7 @@ func (x *ChangeMembersResponse) String() string {
 func (*ChangeMembersResponse) ProtoMessage() {}
 
 func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8864,7 +9071,7 @@ func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ChangeMembersResponse) GetSerial() uint32 {
@@ -8897,7 +9104,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8909,7 +9116,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8922,7 +9129,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *MemberStatus) GetMember() uint32 {
@@ -8991,7 +9198,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9003,7 +9210,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9016,7 +9223,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -9037,7 +9244,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9049,7 +9256,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9062,7 +9269,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{107}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -9080,7 +9287,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9092,7 +9299,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9105,7 +9312,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{108}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{110}
 }
 
 type ScrubResponse struct {
@@ -9120,7 +9327,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9132,7 +9339,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9145,7 +9352,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{109}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -9668,7 +9875,31 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12)\n" +
 	"\x10through_position\x18\x02 \x01(\x04R\x0fthroughPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"9\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb3\x03\n" +
+	"\x10SearchLogRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\tR\treference\x12-\n" +
+	"\x12reference_contains\x18\x03 \x01(\tR\x11referenceContains\x12\x1d\n" +
+	"\n" +
+	"min_amount\x18\x04 \x01(\x04R\tminAmount\x12\"\n" +
+	"\n" +
+	"max_amount\x18\x05 \x01(\x04H\x00R\tmaxAmount\x88\x01\x01\x12#\n" +
+	"\raccepted_only\x18\x06 \x01(\bR\facceptedOnly\x12\x19\n" +
+	"\x05since\x18\a \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x19\n" +
+	"\x05until\x18\b \x01(\x04H\x02R\x05until\x88\x01\x01\x12%\n" +
+	"\x0eafter_position\x18\t \x01(\x04R\rafterPosition\x12(\n" +
+	"\rlast_position\x18\n" +
+	" \x01(\x04H\x03R\flastPosition\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\v \x01(\rR\x05limitB\r\n" +
+	"\v_max_amountB\b\n" +
+	"\x06_sinceB\b\n" +
+	"\x06_untilB\x10\n" +
+	"\x0e_last_position\"\xb2\x01\n" +
+	"\x11SearchLogResponse\x12+\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12)\n" +
+	"\x10through_position\x18\x02 \x01(\x04R\x0fthroughPosition\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"9\n" +
 	"\x15GetIncarnationRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xc3\x01\n" +
 	"\x16GetIncarnationResponse\x12\x1a\n" +
@@ -9921,7 +10152,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fROLE_PRIMARY\x10\x01\x12\x0f\n" +
 	"\vROLE_BACKUP\x10\x02\x12\x16\n" +
 	"\x12ROLE_CHANGING_VIEW\x10\x03\x12\x13\n" +
-	"\x0fROLE_RECOVERING\x10\x042\x8d\x0f\n" +
+	"\x0fROLE_RECOVERING\x10\x042\xd7\x0f\n" +
 	"\rLedgerService\x12N\n" +
 	"\x0eCreateAccounts\x12!.mendlog.v1.CreateAccountsRequest\x1a\x19.mendlog.v1.WriteResponse\x12P\n" +
 	"\x0fCreateTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse\x12T\n" +
@@ -9944,7 +10175,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\rGetReturnable\x12 .mendlog.v1.GetReturnableRequest\x1a!.mendlog.v1.GetReturnableResponse\x12D\n" +
 	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x01\x12E\n" +
 	"\n" +
-	"GetLogPage\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse\x12W\n" +
+	"GetLogPage\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse\x12H\n" +
+	"\tSearchLog\x12\x1c.mendlog.v1.SearchLogRequest\x1a\x1d.mendlog.v1.SearchLogResponse\x12W\n" +
 	"\x0eGetIncarnation\x12!.mendlog.v1.GetIncarnationRequest\x1a\".mendlog.v1.GetIncarnationResponse\x12K\n" +
 	"\n" +
 	"GetReceipt\x12\x1d.mendlog.v1.GetReceiptRequest\x1a\x1e.mendlog.v1.GetReceiptResponse\x12W\n" +
@@ -9971,7 +10203,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -10065,32 +10297,34 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*GetReturnableResponse)(nil),  // 89: mendlog.v1.GetReturnableResponse
 	(*ReadLogRequest)(nil),         // 90: mendlog.v1.ReadLogRequest
 	(*ReadLogResponse)(nil),        // 91: mendlog.v1.ReadLogResponse
-	(*GetIncarnationRequest)(nil),  // 92: mendlog.v1.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil), // 93: mendlog.v1.GetIncarnationResponse
-	(*GetReceiptRequest)(nil),      // 94: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 95: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 96: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 97: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 98: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 99: mendlog.v1.GetStatusResponse
-	(*LoadingStatus)(nil),          // 100: mendlog.v1.LoadingStatus
-	(*ArchiveStatus)(nil),          // 101: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 102: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 103: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 104: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 105: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 106: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 107: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 108: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 109: mendlog.v1.EndWaitResponse
-	(*ChangeMembersRequest)(nil),   // 110: mendlog.v1.ChangeMembersRequest
-	(*Replacement)(nil),            // 111: mendlog.v1.Replacement
-	(*ChangeMembersResponse)(nil),  // 112: mendlog.v1.ChangeMembersResponse
-	(*MemberStatus)(nil),           // 113: mendlog.v1.MemberStatus
-	(*HandOverRequest)(nil),        // 114: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 115: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 116: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 117: mendlog.v1.ScrubResponse
+	(*SearchLogRequest)(nil),       // 92: mendlog.v1.SearchLogRequest
+	(*SearchLogResponse)(nil),      // 93: mendlog.v1.SearchLogResponse
+	(*GetIncarnationRequest)(nil),  // 94: mendlog.v1.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil), // 95: mendlog.v1.GetIncarnationResponse
+	(*GetReceiptRequest)(nil),      // 96: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 97: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 98: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 99: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 100: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 101: mendlog.v1.GetStatusResponse
+	(*LoadingStatus)(nil),          // 102: mendlog.v1.LoadingStatus
+	(*ArchiveStatus)(nil),          // 103: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 104: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 105: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 106: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 107: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 108: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 109: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 110: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 111: mendlog.v1.EndWaitResponse
+	(*ChangeMembersRequest)(nil),   // 112: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 113: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 114: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 115: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 116: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 117: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 118: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 119: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	8,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
@@ -10173,83 +10407,86 @@ var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	11,  // 77: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
 	59,  // 78: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
 	59,  // 79: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	59,  // 80: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	7,   // 81: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	103, // 82: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	104, // 83: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	101, // 84: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	107, // 85: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	113, // 86: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
-	100, // 87: mendlog.v1.GetStatusResponse.loading:type_name -> mendlog.v1.LoadingStatus
-	102, // 88: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	42,  // 89: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	7,   // 90: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	111, // 91: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
-	47,  // 92: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	48,  // 93: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	48,  // 94: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	49,  // 95: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	50,  // 96: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
-	51,  // 97: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
-	53,  // 98: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
-	60,  // 99: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	62,  // 100: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	57,  // 101: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
-	66,  // 102: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	68,  // 103: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	70,  // 104: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	72,  // 105: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	74,  // 106: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	76,  // 107: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	81,  // 108: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	86,  // 109: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	88,  // 110: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	90,  // 111: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	90,  // 112: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
-	92,  // 113: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
-	94,  // 114: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	96,  // 115: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	98,  // 116: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	105, // 117: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	116, // 118: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	108, // 119: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	114, // 120: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	110, // 121: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	55,  // 122: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	55,  // 123: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	55,  // 124: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	55,  // 125: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	55,  // 126: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
-	55,  // 127: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
-	54,  // 128: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
-	61,  // 129: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	63,  // 130: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	58,  // 131: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
-	67,  // 132: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	69,  // 133: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	71,  // 134: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	73,  // 135: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	75,  // 136: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	77,  // 137: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	82,  // 138: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	87,  // 139: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	89,  // 140: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	91,  // 141: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	91,  // 142: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
-	93,  // 143: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
-	95,  // 144: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	97,  // 145: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	99,  // 146: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	106, // 147: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	117, // 148: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	109, // 149: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	115, // 150: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	112, // 151: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	122, // [122:152] is the sub-list for method output_type
-	92,  // [92:122] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	59,  // 80: mendlog.v1.SearchLogResponse.entries:type_name -> mendlog.v1.Entry
+	59,  // 81: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	7,   // 82: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	105, // 83: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	106, // 84: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	103, // 85: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	109, // 86: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	115, // 87: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	102, // 88: mendlog.v1.GetStatusResponse.loading:type_name -> mendlog.v1.LoadingStatus
+	104, // 89: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	42,  // 90: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	7,   // 91: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	113, // 92: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	47,  // 93: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	48,  // 94: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	48,  // 95: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	49,  // 96: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	50,  // 97: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
+	51,  // 98: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
+	53,  // 99: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
+	60,  // 100: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	62,  // 101: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	57,  // 102: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
+	66,  // 103: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	68,  // 104: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	70,  // 105: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	72,  // 106: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	74,  // 107: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	76,  // 108: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	81,  // 109: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	86,  // 110: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	88,  // 111: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	90,  // 112: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	90,  // 113: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
+	92,  // 114: mendlog.v1.LedgerService.SearchLog:input_type -> mendlog.v1.SearchLogRequest
+	94,  // 115: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
+	96,  // 116: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	98,  // 117: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	100, // 118: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	107, // 119: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	118, // 120: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	110, // 121: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	116, // 122: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	112, // 123: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	55,  // 124: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	55,  // 125: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	55,  // 126: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	55,  // 127: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	55,  // 128: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	55,  // 129: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	54,  // 130: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	61,  // 131: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	63,  // 132: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	58,  // 133: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
+	67,  // 134: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	69,  // 135: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	71,  // 136: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	73,  // 137: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	75,  // 138: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	77,  // 139: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	82,  // 140: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	87,  // 141: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	89,  // 142: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	91,  // 143: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	91,  // 144: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
+	93,  // 145: mendlog.v1.LedgerService.SearchLog:output_type -> mendlog.v1.SearchLogResponse
+	95,  // 146: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
+	97,  // 147: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	99,  // 148: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	101, // 149: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	108, // 150: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	119, // 151: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	111, // 152: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	117, // 153: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	114, // 154: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	124, // [124:155] is the sub-list for method output_type
+	93,  // [93:124] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -10313,20 +10550,21 @@ func file_mendlog_v1_ledger_proto_init() {
 	file_mendlog_v1_ledger_proto_msgTypes[77].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[78].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[91].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[95].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[102].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[106].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[107].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[93].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[97].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[104].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[108].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[109].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   110,
+			NumMessages:   112,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
