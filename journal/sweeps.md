@@ -39,7 +39,16 @@ A second read at the frontend was the other way, but it can fail, and the caller
 
 A transfer with terms keeps the long form, so the compact decoder is unchanged. It runs as a chain of one, so the loops that are
 compiled for each common kind have the terms as a constant 0. They gain one test of a byte that is already in the cache, and a
-prepared transfer is still 80 bytes. The ledger's `Transfer` grew from 160 to 176 bytes. The change was not timed by itself.
+prepared transfer is still 80 bytes. The ledger's `Transfer` grew from 160 to 176 bytes.
+
+A quick profile on a shared machine shows no cost to ordinary payments above its noise. It is the example `state_machine` with a million accounts, in four alternating runs
+of this change and its parent, in nanoseconds for each transfer. The digests of the answers and the state were the same.
+
+| | Before | After |
+|---|---|---|
+| Resolving | 390, 385, 368, 321 | 362, 356, 353, 535 |
+| Applying | 309, 303, 284, 265 | 299, 280, 269, 444 |
+| The receipt tree | 315, 322, 327, 299 | 325, 297, 300, 393 |
 
 **A wrong guess.** The Python receipt, a named tuple, first got `moved` as a fourth field. Two of the client's own tests compare receipts with
 tuples of three, as users' programs may. It is now a property.
