@@ -190,6 +190,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [contradictions.md](contradictions.md) | Settling the documents' contradictions |
 | [shared-ids.md](shared-ids.md) | Finding an ID that a bank and the operator share |
 | [weakened-tests.md](weakened-tests.md) | Putting back the tests that were weakened |
+| [verdict.md](verdict.md) | The verdict, comparing a copy with a busy cluster, and noticing a load balancer |
 | [init.md](init.md) | One command for each machine, which founds a cluster only once |
 | [no-service-below-level-5.md](no-service-below-level-5.md) | Serving only from level 5, and migrating older ledgers with a plan |
 | [go-client.md](go-client.md) | A thin client in Go |

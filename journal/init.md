@@ -55,5 +55,5 @@ key for returns and receipts, so that key could have been guessed. No scripted t
 | The schemas of Kubernetes 1.33 and 1.37, and the pods' commands in namespaces | `make kubernetes` |
 | A real API server and controller manager (1.34), with no nodes | Once. They accepted all 20 objects under the `restricted` pod security standard, made six pods and twelve claims, and counted six pods in the disruption budget |
 | The Containerfile | `hadolint` finds nothing |
-| The script | With stand-ins for `systemctl` |
+| The script | With a stand-in for `systemctl`. Once also at the real paths in a mount namespace, after `deploy/postinst`, with the replica as the user `mendlog` |
 | A container engine, a kubelet, systemd | Not run |

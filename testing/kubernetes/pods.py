@@ -195,7 +195,8 @@ def run(pods: list[Pod]) -> None:
         print(f"ok: {step}")
 
     def founds_nothing(step: str) -> None:
-        eventually("no replica has a ledger", lambda: mendlog("status").stdout.count("holds a ledger") >= len(pods))
+        said = "refused: no replica holds a ledger"
+        eventually("no replica has a ledger", lambda: mendlog("status").stdout.count(said) == len(pods))
         assert not any((it.home / "data/superblock").exists() or it.passes("readinessProbe") for it in pods)
         print(f"ok: {step}")
 

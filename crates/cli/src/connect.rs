@@ -60,6 +60,19 @@ impl Cluster {
         self.tls_ca.is_some()
     }
 
+    /// The cluster at other addresses. `certs` is a directory that `mendlog certs` has written for
+    /// it, and without one the same certificates are used.
+    pub fn elsewhere(&self, addresses: &[String], certs: Option<&Path>) -> Self {
+        let file = |name, own: &Option<PathBuf>| certs.map(|it| it.join(name)).or(own.clone());
+        Self {
+            addresses: addresses.into(),
+            deadline: self.deadline,
+            tls_ca: file("ca.pem", &self.tls_ca),
+            tls_cert: file("operator.pem", &self.tls_cert),
+            tls_key: file("operator.key", &self.tls_key),
+        }
+    }
+
     /// The client options that the flags give.
     pub fn options(&self) -> Result<Options> {
         let tls = match (&self.tls_ca, &self.tls_cert, &self.tls_key) {

@@ -80,6 +80,11 @@ impl Error {
         self
     }
 
+    /// What happened, without the advice.
+    pub fn message(&self) -> &str {
+        &self.message
+    }
+
     /// The exit code.
     pub fn code(&self) -> Exit {
         self.exit

@@ -45,6 +45,7 @@ mod server;
 mod status;
 mod status_cache;
 mod threads;
+mod verdict;
 
 pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError, with_retries};
 pub use disk::{
@@ -59,3 +60,4 @@ pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
 pub use rpc::{COMPARING_STORES, STAYS_CLOSED};
 pub use scratch::ScratchDirectory;
 pub use server::{Options, Server, StartError};
+pub use verdict::{Service, Testimony, Verdict};

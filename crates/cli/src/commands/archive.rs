@@ -249,7 +249,8 @@ pub async fn run(args: Args) -> Result {
     }
 }
 
-fn scratch_directory(parent: Option<&Path>) -> Result<tempfile::TempDir> {
+/// Makes a directory for a replay, which is deleted when it is dropped.
+pub fn scratch_directory(parent: Option<&Path>) -> Result<tempfile::TempDir> {
     let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
     let scratch = tempfile::Builder::new()
         .prefix("mendlog-replay-")

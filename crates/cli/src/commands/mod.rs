@@ -7,8 +7,11 @@ mod archive;
 mod bank;
 mod bench;
 mod certs;
+mod check_upgrade;
+mod compare;
 mod completions;
 mod controls;
+mod coverage;
 mod cycle;
 mod cycle_export;
 mod cycle_settle;
@@ -92,6 +95,7 @@ pub enum Command {
     AcceptTime(end_wait::AcceptTime),
     Member(member::Args),
     HandOver(hand_over::Args),
+    CheckUpgrade(check_upgrade::Args),
     Level(level::Args),
     Scrub(scrub::Args),
     Verify(verify::Args),
@@ -99,6 +103,7 @@ pub enum Command {
     Seal(seal::Args),
     Recover(recover::Args),
     Archive(archive::Args),
+    Compare(compare::Args),
     Restore(restore::Args),
     Open(open::Args),
     Bench(bench::Args),
@@ -146,6 +151,7 @@ impl Command {
             Self::AcceptLog(args) => block_on(end_wait::accept_log(args)),
             Self::Member(args) => block_on(member::run(args)),
             Self::HandOver(args) => block_on(hand_over::run(args)),
+            Self::CheckUpgrade(args) => block_on(check_upgrade::run(args)),
             Self::Level(args) => block_on(level::run(args)),
             Self::Scrub(args) => block_on(scrub::run(args)),
             Self::Verify(args) => verify::run(args),
@@ -153,6 +159,7 @@ impl Command {
             Self::Seal(args) => seal::run(args),
             Self::Recover(args) => recover::run(args),
             Self::Archive(args) => block_on(archive::run(args)),
+            Self::Compare(args) => compare::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Open(args) => block_on(open::run(args)),
             Self::Bench(args) => block_on(bench::run(args)),

@@ -15,6 +15,7 @@ use mendlog_client::{
 };
 use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, PublicKey, Receipt};
 
+use super::coverage::Coverage;
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{self, Format};
@@ -156,6 +157,8 @@ struct GetKeys {
     /// Accept a cluster of one replica, whose key can sign receipts by itself
     #[arg(long)]
     cluster_of_one: bool,
+    #[command(flatten)]
+    coverage: Coverage,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -335,7 +338,11 @@ async fn keys(args: GetKeys) -> Result {
             .during("no keys were printed, because the list is incomplete")
             .help("with TLS, you can leave a replica that will stay down out of --addresses")
     })?;
-    let answers: Vec<_> = keys.into_iter().flatten().collect();
+    let addresses = replicas.iter().map(|it| it.address());
+    let with_keys = addresses
+        .zip(keys)
+        .filter_map(|(address, key)| Some((address, key?)));
+    let (addresses, answers): (Vec<_>, Vec<_>) = with_keys.unzip();
     if answers.is_empty() {
         return Err(
             Error::new("no keys were printed, because only standbys answered")
@@ -365,6 +372,11 @@ async fn keys(args: GetKeys) -> Result {
             "without TLS, give --addresses every replica, or one could answer in another's name",
         ));
     }
+    let statuses = addresses
+        .into_iter()
+        .zip(answers.iter().map(|it| &it.status));
+    let covered = args.coverage.check(&Vec::from_iter(statuses)).await;
+    covered.context("no keys were printed")?;
     let comments = ReplicaKey::position_comments(&answers);
     output::print(Vec::from_iter([list].into_iter().chain(comments)).join("\n"))
 }

@@ -9,6 +9,7 @@ use mendlog_client::{AccountId, Replica};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use super::coverage::Coverage;
 use super::status;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
@@ -21,13 +22,15 @@ const LAG_WAIT: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 #[command(after_help = "\
 It waits for as long as the reading takes, and exits 1 if any damage is left, if a replica has yet to
-fetch part of the ledger, if none is serving, or if the replicas do not all hold the same ledger. Only
-the operator may scrub.
+fetch part of the ledger, if none is serving, if the replicas do not all hold the same ledger, or if a load
+balancer may have hidden some of them. Only the operator may scrub.
 
 Examples:
   mendlog scrub
   mendlog scrub --addresses ledger-3:7400")]
 pub struct Args {
+    #[command(flatten)]
+    coverage: Coverage,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -130,6 +133,24 @@ pub async fn run(args: Args) -> Result {
                 .exit(Exit::NoAnswer),
         );
     }
+    // A connection that broke may have been made again to another replica.
+    let mut answers = Vec::new();
+    for (first, last) in before.iter().zip(&reports) {
+        let last = last.status.as_ref().expect("every replica has answered");
+        if first
+            .status
+            .as_ref()
+            .is_some_and(|it| it.member != last.member)
+        {
+            let address = &first.address;
+            return Err(Error::new(format!(
+                "{address} has led to two replicas, so neither may have been checked"
+            ))
+            .help("give --addresses each replica's own address, and not a load balancer's"));
+        }
+        answers.push((&*first.address, last));
+    }
+    args.coverage.check(&answers).await?;
     // Disks that were all rolled back agree with each other. Only a view shows where the log ends,
     // and only an answer shows that the view has passed the checks of a cold start.
     let client = args.cluster.client()?;

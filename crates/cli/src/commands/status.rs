@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use mendlog_client::Replica;
 use mendlog_client::api::{GetStatusResponse, MemberStatus, Role, StoreStatus};
+use mendlog_server::{Testimony, Verdict};
 use serde::Serialize;
 
 use crate::connect::Cluster;
@@ -29,7 +30,7 @@ const MAX_SILENCE: Duration = Duration::from_millis(500);
 
 const MISMATCH_SECTION: &str = "A disk with another ledger";
 
-/// Show each replica's role, progress and health
+/// Show whether the cluster serves, what a restore would lose, and each replica's health
 ///
 /// It exits with 0 if a primary is among those that answer, and with 5 if not.
 #[derive(clap::Args)]
@@ -62,26 +63,24 @@ pub struct Report {
     pub error: Option<String>,
 }
 
+/// One line of `--json`. Each has the same verdict, so that a script can read any of them.
+#[derive(Serialize)]
+struct Line<'a> {
+    #[serde(flatten)]
+    report: &'a Report,
+    verdict: &'a Verdict,
+}
+
 /// Runs `mendlog status`.
 pub async fn run(args: Args) -> Result {
-    let replicas = args.cluster.replicas()?;
-    let deadline = Instant::now() + args.wait.unwrap_or_default();
-    let mut reports = ask(&replicas).await;
-    let mut committed = commit_position(&reports);
-    // Under load some replica always trails the primary, so each answer is compared with what had
-    // been committed at the previous one. That takes at least two answers.
-    let mut is_first = args.wait.is_some();
-    while (is_first || Instant::now() < deadline)
-        && reason_not_to_stop(&reports, committed).is_some()
-    {
-        is_first = false;
-        committed = commit_position(&reports);
-        tokio::time::sleep(WAIT_PERIOD).await;
-        reports = ask(&replicas).await;
-    }
-    drop_surplus(&mut reports);
-    args.format.print(&reports, describe)?;
-    if let Some(reason) = args.wait.and(reason_not_to_stop(&reports, committed)) {
+    let (reports, reason_not_to_stop) = await_spare(&args.cluster.replicas()?, args.wait).await;
+    let verdict = &verdict(&reports);
+    let lines: Vec<_> = reports
+        .iter()
+        .map(|report| Line { report, verdict })
+        .collect();
+    args.format.print(&lines, |_| describe(verdict, &reports))?;
+    if let Some(reason) = args.wait.and(reason_not_to_stop) {
         let error = Error::new(format!("it is not safe to stop a replica: {reason}"));
         return Err(error
             .help("stop no replica until this succeeds; --addresses must give all of them")
@@ -114,6 +113,38 @@ pub async fn run(args: Args) -> Result {
         return Ok(());
     };
     Err(error.exit(Exit::NoAnswer))
+}
+
+/// Asks the replicas for their status, and with `wait`, goes on for that long until it is safe to stop
+/// one. Returns the last answers, and why it is not safe if it is not.
+pub async fn await_spare(
+    replicas: &[Replica],
+    wait: Option<Duration>,
+) -> (Vec<Report>, Option<String>) {
+    let deadline = Instant::now() + wait.unwrap_or_default();
+    let mut reports = ask(replicas).await;
+    let mut committed = commit_position(&reports);
+    // Under load some replica always trails the primary, so each answer is compared with what had
+    // been committed at the previous one. That takes at least two answers.
+    let mut is_first = wait.is_some();
+    while (is_first || Instant::now() < deadline)
+        && reason_not_to_stop(&reports, committed).is_some()
+    {
+        is_first = false;
+        committed = commit_position(&reports);
+        tokio::time::sleep(WAIT_PERIOD).await;
+        reports = ask(replicas).await;
+    }
+    drop_surplus(&mut reports);
+    let reason = reason_not_to_stop(&reports, committed);
+    (reports, reason)
+}
+
+/// The verdict on the cluster that has given these answers.
+pub fn verdict(reports: &[Report]) -> Verdict {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let seats = statuses.clone().map(|it| it.replicas).max().unwrap_or(0);
+    Verdict::of(seats, &Vec::from_iter(statuses.map(Testimony::from)))
 }
 
 /// The highest position that any replica knows to be committed.
@@ -215,7 +246,7 @@ fn drop_surplus(reports: &mut Vec<Report>) {
     }
 }
 
-fn describe(reports: &[Report]) -> String {
+fn describe(verdict: &Verdict, reports: &[Report]) -> String {
     let headings = [
         "ADDRESS",
         ">REPLICA",
@@ -234,7 +265,7 @@ fn describe(reports: &[Report]) -> String {
         None => report.error.iter().cloned().collect(),
     });
     let table = table(headings, reports.iter().map(row));
-    [table]
+    [verdict.summary.clone(), verdict.restore.clone(), table]
         .into_iter()
         .chain(remarks)
         .chain(members(reports))

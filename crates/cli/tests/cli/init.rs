@@ -22,7 +22,7 @@ banks = \"1-2\"
 ";
 
 /// An operator's directory, with a description in `c.toml`, and the replicas that run from `c/`.
-struct Site {
+pub struct Site {
     root: TempDir,
     running: BTreeMap<usize, Child>,
 }
@@ -40,7 +40,7 @@ impl Site {
     }
 
     /// A site whose replicas run on this machine, after `init`.
-    fn local(seats: usize) -> Self {
+    pub fn local(seats: usize) -> Self {
         let site = Self::new(format!(
             "cluster = 'c'\nrun-on = 'this-machine'\nhosts = {:?}\nport = {}\nbanks = [1, 2]\n\
              geometry = 'tiny'\nreserve = '32MiB'\nid-window = '48h'\n",
@@ -51,12 +51,22 @@ impl Site {
         site
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
     }
 
-    fn read(&self, name: &str) -> String {
+    pub fn read(&self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    /// Where replica 0 listens for clients, or with an offset of 200, for HTTP.
+    pub fn address(&self, offset: u16) -> String {
+        let description = self.read("c.toml");
+        let port = description
+            .lines()
+            .find_map(|it| it.strip_prefix("port = "));
+        let port: u16 = port.unwrap().parse().unwrap();
+        format!("{}:{}", host(), port + offset)
     }
 
     fn describe(&self, more: &str) {
@@ -68,14 +78,14 @@ impl Site {
     }
 
     /// Runs a command as the operator.
-    fn run(&self, line: &str) -> Ran {
+    pub fn run(&self, line: &str) -> Ran {
         let mut command = mendlog();
         command.env("MENDLOG_CONFIG", self.path("c/operator.toml"));
         command.env("MENDLOG_DEADLINE", "60s");
         Ran::of(command.current_dir(&self.root).args(line.split(' ')))
     }
 
-    fn start(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
+    pub fn start(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
         for replica in replicas {
             let log = File::create(self.path(&format!("{replica}.log"))).unwrap();
             let settings = self.path(&format!("c/replica-{replica}/replica.toml"));
@@ -87,7 +97,7 @@ impl Site {
         self
     }
 
-    fn kill(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
+    pub fn kill(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
         for mut child in replicas.into_iter().flat_map(|it| self.running.remove(&it)) {
             child.kill().unwrap();
             child.wait().unwrap();
@@ -116,7 +126,7 @@ impl Site {
     }
 
     /// Waits until every replica serves and has its founding file, and then pays 7 to account 2.
-    async fn open_and_pay(&self) {
+    pub async fn open_and_pay(&self) {
         self.run("status --wait 60s").assert_ok();
         for replica in self.running.keys() {
             let file = self.path(&format!("c/replica-{replica}/state/replica.founding"));
@@ -142,8 +152,14 @@ impl Site {
     async fn assert_founds_nothing(&self) {
         eventually(async || {
             let status = self.run("status");
-            let without = status.stdout.matches("no replica holds a ledger").count()
-                + status.stdout.matches("no replica in touch holds").count();
+            let troubles = status
+                .stdout
+                .lines()
+                .filter(|it| it.starts_with("replica "));
+            let says_so = |it: &&str| {
+                it.contains("no replica holds a ledger") || it.contains("no replica in touch holds")
+            };
+            let without = troubles.filter(says_so).count();
             match without >= self.running.len() {
                 true => Ok(()),
                 false => Err(format!("{status:?}")),

@@ -8,6 +8,7 @@ mod attachments;
 mod attacks;
 mod bench;
 mod certificates;
+mod checks;
 mod cluster;
 mod cold_start;
 mod console;

@@ -215,15 +215,52 @@ impl<'a> Replay<'a> {
     /// Replays the log after the last epoch. The archive has no outcomes for that part of the log
     /// yet, so nothing is compared here. The operator can compare the returned hash with a
     /// replica's state hash.
-    pub fn finish(mut self, host: &dyn Host) -> Result<Replayed, RestoreError> {
-        let source = &self.check.source;
+    pub fn finish(self, host: &dyn Host) -> Result<Replayed, RestoreError> {
         let (chain, _) = self.check.follow_tail(host)?;
+        self.finish_with(&chain, host)
+    }
+
+    /// The state after the batch that ends at `position`, or at the end of the archive if that is
+    /// sooner. The replay begins at the newest usable base checkpoint before it, as a restore would.
+    pub fn state_at(
+        check: &'a ArchiveCheck,
+        position: Position,
+        scratch: Arc<dyn Disk>,
+        seed: u64,
+        host: &dyn Host,
+    ) -> Result<Replayed, RestoreError> {
+        let epochs = check.epochs();
+        let ended = epochs.partition_point(|it| it.end.position <= position);
+        let bases: Vec<Checkpoint> = epochs[..ended].iter().map(|it| it.base).collect();
+        let base = newest_usable(&check.source, host, &bases)?;
+        let first = bases.iter().position(|&it| Some(it) == base);
+        let first = first.map_or(0, |nth| nth + 1);
+        let mut replay = Self::start(check, first, scratch, seed, host)?;
+        for epoch in &epochs[first..ended] {
+            replay.replay_epoch(epoch, host)?;
+        }
+        replay.replayer.stop_at = Some(position);
+        let (chain, _) = match epochs.get(ended) {
+            Some(it) => {
+                Chain::follow_through(&check.source, host, it.start, it.end, it.end.blocks)?
+            }
+            None => check.follow_tail(host)?,
+        };
+        replay.finish_with(&chain, host)
+    }
+
+    /// Replays `chain`, and hashes the state.
+    fn finish_with(mut self, chain: &Chain, host: &dyn Host) -> Result<Replayed, RestoreError> {
+        let source = &self.check.source;
         assert_eq!(
             chain.start(),
             self.replayer.applied,
             "every epoch is replayed first"
         );
         for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
+            if self.replayer.has_stopped() {
+                break;
+            }
             self.replayer
                 .apply(map_all(host, wave, |run: &Run| run.read(source))?.concat())?;
             self.remove_unneeded()?;

@@ -22,6 +22,8 @@ pub(super) struct Replayer<'a> {
     unapplied: Vec<Block>,
     /// The newest checkpoint that the replay has made.
     pub checkpoint: Option<Checkpoint>,
+    /// If set, no batch is applied once this position has been.
+    pub stop_at: Option<Position>,
 }
 
 impl<'a> Replayer<'a> {
@@ -60,6 +62,7 @@ impl<'a> Replayer<'a> {
             applied: base.map_or(Head::GENESIS, |it| it.head),
             unapplied: Vec::new(),
             checkpoint: None,
+            stop_at: None,
         })
     }
 
@@ -70,6 +73,9 @@ impl<'a> Replayer<'a> {
         self.unapplied.extend(blocks);
         let start = self.applied.blocks;
         for batch in Batch::split(self.unapplied.iter().cloned()) {
+            if self.has_stopped() {
+                break;
+            }
             if !batch.follows(self.applied) {
                 return Err(RestoreError::Diverged(batch.stamp().first));
             }
@@ -94,6 +100,11 @@ impl<'a> Replayer<'a> {
         self.unapplied
             .drain(..(self.applied.blocks - start) as usize);
         Ok(())
+    }
+
+    /// Whether [`Self::stop_at`] has been reached.
+    pub fn has_stopped(&self) -> bool {
+        self.stop_at.is_some_and(|it| self.applied.position >= it)
     }
 
     /// The next page of applied entries, with their outcomes.

@@ -5,12 +5,13 @@
 //! not part of the replication protocol, and no decision depends on them. They are therefore JSON,
 //! and unknown or missing fields are tolerated.
 
-use mendlog_replica::{Role, Status};
+use mendlog_replica::{BucketHealth, BucketStatus, Role, Status};
 use serde::{Deserialize, Serialize};
 
 use super::console_banks::BankTable;
 use crate::metrics::ConsoleEvent;
 use crate::status::{archive_trouble, lag, readiness};
+use crate::verdict::{StoreProgress, Testimony};
 
 /// One replica's status at one moment, as the console shows it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,6 +55,13 @@ pub struct ConsoleSample {
     pub archive_lag_seconds: Option<f64>,
     /// Why calls to a store of the archive fail, if they do.
     pub archive_trouble: Option<String>,
+    /// How far each store of the archive is. An earlier release does not say.
+    pub stores: Vec<StoreProgress>,
+    /// Whether the ledger is in its loading phase.
+    pub is_loading: bool,
+    /// The replica's founding. It is empty if there is none, or for an earlier release.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub founding: String,
     /// The latencies of the entries acknowledged in the last second, as pairs of microseconds and a
     /// count.
     pub latencies: Vec<(u64, u64)>,
@@ -91,6 +99,11 @@ impl ConsoleSample {
         disk_seconds_left: Option<f64>,
         latencies: Vec<(u64, u64)>,
     ) -> Self {
+        let store = |it: &BucketStatus| StoreProgress {
+            is_healthy: it.health == BucketHealth::Healthy,
+            uploaded: it.uploaded.0,
+            lag_milliseconds: it.lag.as_millis() as u64,
+        };
         Self {
             role: role_name(status.role).into(),
             ready: readiness(status).is_ok(),
@@ -115,8 +128,33 @@ impl ConsoleSample {
             disk_seconds_left,
             archive_lag_seconds: status.archive.as_ref().map(|it| it.lag.as_secs_f64()),
             archive_trouble: archive_trouble(status),
+            stores: status
+                .archive
+                .iter()
+                .flat_map(|it| &it.buckets)
+                .map(store)
+                .collect(),
+            is_loading: status.loading.is_closed(),
+            founding: status.founding.map(|it| it.to_string()).unwrap_or_default(),
             latencies,
             ..Self::default()
+        }
+    }
+
+    /// What this sample of `replica` tells the verdict.
+    pub fn testimony(&self, replica: u8) -> Testimony {
+        let is_primary = self.role == role_name(Role::Primary);
+        Testimony {
+            replica: replica.into(),
+            founding: self.founding.clone(),
+            view: self.view,
+            is_primary,
+            is_in_view: is_primary || self.role == role_name(Role::Backup),
+            is_catching_up: self.catch_up_progress.is_some(),
+            is_loading: self.is_loading,
+            trouble: self.trouble.clone(),
+            commit: self.commit,
+            stores: self.stores.clone(),
         }
     }
 }

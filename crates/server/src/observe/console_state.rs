@@ -13,6 +13,7 @@ use super::console_banks::{self, BankTable};
 use super::console_sample::ConsoleSample;
 use crate::config::CONSOLE_DETAIL_PERIOD;
 use crate::metrics::{ConsoleEvent, EventHistory, latency_histogram};
+use crate::verdict::Verdict;
 
 /// How many points of history the console keeps, at one per second. Longer history belongs in
 /// Prometheus.
@@ -21,6 +22,9 @@ const POINTS: usize = 600;
 /// A replica's console sample that is older than this is left out of the next point on the
 /// throughput and latency charts, because the previous point has already counted it.
 const FRESH: Duration = Duration::from_millis(1250);
+
+/// A replica whose last sample is older than this is silent. `console.js` has the same time.
+const SILENT: Duration = Duration::from_secs(3);
 
 /// The latest sample from each replica, and the history that is plotted from them.
 pub struct ConsoleState {
@@ -110,6 +114,16 @@ impl ConsoleState {
         console_banks::sum(recent.map(|(_, table)| table))
     }
 
+    /// The verdict on the cluster, from the members whose samples are recent.
+    fn verdict(&self, now: Instant) -> Verdict {
+        let testimony = |(replica, member): (ReplicaId, MemberId)| {
+            let (heard, sample) = self.latest[member.index()].as_ref()?;
+            (now - *heard <= SILENT).then(|| sample.testimony(replica.0))
+        };
+        let all: Vec<_> = self.roster.members().filter_map(testimony).collect();
+        Verdict::of(self.roster.seats().into(), &all)
+    }
+
     /// The body of `/console.json`. Anyone may read this page, so it has no figures about
     /// individual banks.
     pub fn to_json(&self, now: Instant, config: &Config, version: &str, tls: bool) -> String {
@@ -135,6 +149,7 @@ impl ConsoleState {
         json!({
             "cluster": config.cluster.name,
             "replica": self.roster.place_of(config.me).map(|it| it.0),
+            "verdict": self.verdict(now),
             "seats": self.roster.seats(),
             "holders": holders.clone().map(|it| it.map(member)).collect::<Vec<_>>(),
             "events": self.events.iter().rev().map(event).collect::<Vec<_>>(),

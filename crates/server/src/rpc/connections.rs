@@ -222,6 +222,7 @@ impl Connections {
             quota,
             limits: own.limits.clone(),
             certificate: None,
+            accepted_at: None,
             may_be_outdated: false,
         };
 

@@ -166,6 +166,8 @@ struct CallerContext {
     limits: Arc<BankLimits>,
     /// The certificate that the connection was made with. `None` without TLS.
     certificate: Option<CertificateSerial>,
+    /// This replica's end of the connection.
+    accepted_at: Option<SocketAddr>,
     /// Whether the present call has the headers of an [outdated command](outdated_import).
     may_be_outdated: bool,
 }
@@ -208,6 +210,7 @@ impl CallerContext {
             quota: MemoryPool::new(OPERATOR_POOL_BYTES).quota(metrics.callers.of(Holder::OPERATOR)),
             limits: Arc::default(),
             certificate: None,
+            accepted_at: None,
             may_be_outdated: false,
         }
     }
@@ -221,6 +224,7 @@ impl CallerContext {
             quota: MemoryQuota::alone(),
             limits: Arc::default(),
             certificate: None,
+            accepted_at: None,
             may_be_outdated: false,
         }
     }
@@ -363,6 +367,7 @@ impl Door {
             connections,
             ..
         } = &*self.shared;
+        let accepted_at = socket.local_addr().ok();
         let (transport, caller, grant) = match permit
             .run(socket, |socket| security.accept_client(socket))
             .await
@@ -372,10 +377,11 @@ impl Door {
             None => return,
         };
         let metrics = metrics.callers.of(caller);
-        let slot = match connections.register(caller, metrics.clone(), Instant::now()) {
+        let mut slot = match connections.register(caller, metrics.clone(), Instant::now()) {
             Ok(slot) => slot,
             Err(why) => return turn_away(transport, why).await,
         };
+        slot.caller_context.accepted_at = accepted_at;
         let loads = self.threads.iter().map(|it| it.connections.load(Relaxed));
         self.threads[self.placement.choose(loads)].serve(transport, grant, slot, metrics);
     }

@@ -7,6 +7,7 @@
 )]
 
 use std::cmp::Reverse;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
@@ -88,6 +89,10 @@ impl api::ReplicaService for Replica {
             return Response::ok(bare(response));
         }
         response.denied = denied;
+        if let Some(address) = caller_context.accepted_at.filter(|_| may_watch) {
+            response.accepted_at =
+                SocketAddr::new(address.ip().to_canonical(), address.port()).to_string();
+        }
         for member in response.members.iter_mut().filter(|_| !may_watch) {
             member.peer_address.clear();
         }

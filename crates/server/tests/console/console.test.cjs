@@ -32,7 +32,7 @@ const asBank = (bank) => ["--tls-cert", `${data}/certs/bank-${bank}.pem`, "--tls
 const seesAllWell = () =>
   page.waitForFunction(() => {
     const disk = document.querySelector("#disk strong").dataset.tone;
-    return document.querySelector("#verdict").textContent.startsWith(disk ? "A disk is" : "Healthy");
+    return document.querySelector("#verdict").textContent.startsWith(`Serving, with 2 replicas to spare · ${disk ? "A disk is" : "Healthy"}`);
   });
 
 // Opens a page in a browser that has imported a holder's certificate, made as docs/monitoring.md says.
@@ -178,7 +178,7 @@ test("an auditor looks payments up, and sees positions, caps and proposals, and 
   await sees(auditor.locator("#payment header"), "may have been paid before the ID window");
   await lookUp(post.transfer.id);
   await sees(auditor.locator("#payment tbody tr"), "alice, approved by bob");
-  await sees(auditor.locator("#positions tbody tr:first-child"), "7001EUR-9,007,199,254,740,99309,007,199,254,741,00310active");
+  await sees(auditor.locator("#positions tbody tr:first-child"), "7001EUR-9,007,199,254,740,993009,007,199,254,741,00310active");
   await auditor.locator("#proposals tbody tr").waitFor({ state: "detached" });
   await auditor.screenshot({ path: path.join(OUT, "ledger.png"), fullPage: true });
 
@@ -250,10 +250,11 @@ test("it is not healthy when a disk is about to fill, or has filled", async () =
 test("it says when a replica falls silent, when writes stop, and when all is well again", async () => {
   process.kill(replicas[5], "SIGSTOP");
   await sees(card(5), "Silent");
-  await sees(page.locator("#verdict"), "5 of 6 replicas in touch");
+  await sees(page.locator("#verdict"), "Serving, with 1 replica to spare · 5 of 6 replicas in touch");
+  await sees(page.locator("#restore"), "A restore from the archive would lose");
 
   [1, 2].forEach((at) => process.kill(replicas[at], "SIGSTOP"));
-  await sees(page.locator("#verdict"), "Writes are refused");
+  await sees(page.locator("#verdict"), "Not serving: ");
   await sees(page.locator("#troubles li"), "start or reconnect the others");
   await page.screenshot({ path: path.join(OUT, "trouble.png") });
 

@@ -19,6 +19,7 @@ use std::time::Duration;
 use crate::connect::Cluster;
 use crate::error::{Context, Result};
 use crate::output::{self, Format};
+pub use balances::Balance;
 use source::Source;
 use table::FileFormat;
 
@@ -62,14 +63,7 @@ pub struct Args {
 
 /// Runs `mendlog export`.
 pub fn run(args: Args) -> Result {
-    // Give way to any replica on this machine. The threads inherit this.
-    rustix::process::nice(10).ok();
-    // The workers read the log and encode it, while this thread writes the files.
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(source::WORKERS)
-        .enable_all()
-        .build()?;
-    let result = runtime.block_on(async {
+    block_on(async {
         let source = Source::connect(&args.cluster).await?;
         let made = output::create_directory(&args.to, 0o700);
         made.context(format!("cannot make {}", args.to.display()))?;
@@ -78,7 +72,26 @@ pub fn run(args: Args) -> Result {
             None if args.follow => follow::run(&args, &source).await,
             None => cycle::run(&args, &source).await,
         }
-    });
+    })
+}
+
+/// Every account that had been opened by `position`, in order, with its balance then. It must run in [`block_on`].
+pub async fn balances_at(cluster: &Cluster, position: u64) -> Result<Vec<Balance>> {
+    let source = Source::connect(cluster).await?;
+    let incarnation = source.client().incarnation().await?;
+    moment::balances(&source, incarnation, position).await
+}
+
+/// Runs a command that reads much of the ledger.
+pub fn block_on(command: impl Future<Output = Result>) -> Result {
+    // Give way to any replica on this machine. The threads inherit this.
+    rustix::process::nice(10).ok();
+    // The workers read the log and encode it, while this thread writes the files.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(source::WORKERS)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(command);
     // Do not wait for a look-up of a name that hangs.
     runtime.shutdown_background();
     result

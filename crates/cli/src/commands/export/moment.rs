@@ -53,18 +53,13 @@ pub async fn run(args: &Args, source: &Source, moment: Moment) -> Result {
     let target = args.to.join(format!("balances-{position}"));
     let partial = Partial::begin(&args.to, &target)?;
 
-    let books = Books::list(source, incarnation).await?;
-    let balances = books.close(position + 1..=position).await?;
+    let balances = balances(source, incarnation, position).await?;
     let path = partial.path().join(args.format.file_name("balances"));
     let mut table = Table::create(&path, args.format, BALANCES)?;
     balances
         .chunks(PART_ENTRIES)
         .try_for_each(|it| table.write(it))?;
     table.finish()?;
-    // The lists of accounts do not say which incarnation they are of.
-    if client.incarnation().await? != incarnation {
-        return Err(restored());
-    }
 
     let accounts = balances.len();
     let at = output::time(time.duration_since(UNIX_EPOCH)?.as_nanos() as u64);
@@ -77,4 +72,15 @@ pub async fn run(args: &Args, source: &Source, moment: Moment) -> Result {
             target.display()
         )
     })
+}
+
+/// Every account that had been opened by `position`, in order, with its balance then.
+pub async fn balances(source: &Source, incarnation: u64, position: u64) -> Result<Vec<Balance>> {
+    let books = Books::list(source, incarnation).await?;
+    let balances = books.close(position + 1..=position).await?;
+    // The lists of accounts do not say which incarnation they are of.
+    if source.client().incarnation().await? != incarnation {
+        return Err(restored());
+    }
+    Ok(balances)
 }

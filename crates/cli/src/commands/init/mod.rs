@@ -255,6 +255,10 @@ fn next_steps(plan: &Plan, issued: usize) -> String {
     ));
     lines.push("  mendlog status --wait 5m".into());
     if description.has_all_founders() {
+        lines.push(
+            "To move another system's ledger in, run `mendlog load` before you open any account."
+                .into(),
+        );
         lines.push(format!(
             "\nThese files can found a new cluster once, and only before {}.",
             plan.found_before

@@ -16,7 +16,8 @@ pub struct ReplicaKey {
     pub key: PublicKey,
     /// The member that gave it, as its certificate shows if there is TLS.
     member: u8,
-    status: GetStatusResponse,
+    /// The status that it came in.
+    pub status: GetStatusResponse,
 }
 
 impl ReplicaKey {

@@ -54,8 +54,6 @@ function diskTone(it) {
 
 // The most serious problem that the reporting replicas have now, or null.
 function worstProblem(live, seats, holders) {
-  if (live.some((it) => it.trouble.startsWith("writes are refused"))) return ["Writes are refused", "bad"];
-  if (!live.some((it) => it.role === "primary")) return ["No primary", "bad"];
   const voters = live.filter((it) => it.number < seats).length;
   if (voters < seats) return [`${voters} of ${seats} replicas in touch`, "note"];
   const isMissed = (holder, number) => holder && !holder.retired && !live.some((it) => it.number === number);
@@ -67,13 +65,18 @@ function worstProblem(live, seats, holders) {
   return null;
 }
 
-// Summarizes the cluster. A disk that is filling neither hides a present problem nor is hidden by one.
-function verdict(live, seats, holders) {
+const capitalized = (text) => text[0].toUpperCase() + text.slice(1);
+
+// The replica's verdict on the cluster, and what else needs attention. A disk that is filling neither hides a
+// present problem nor is hidden by one.
+function headline(verdict, live, seats, holders) {
   const disks = live.map(diskTone);
   const disk = disks.includes("bad") ? ["A disk is nearly full", "bad"] : disks.includes("note") ? ["A disk is filling", "note"] : null;
-  const problems = [worstProblem(live, seats, holders), disk].filter(Boolean);
-  if (!problems.length) return ["Healthy", "good"];
-  return [problems.map(([text]) => text).join(" · "), problems.some(([, tone]) => tone === "bad") ? "bad" : "note"];
+  const isServing = verdict.state === "serving";
+  const problems = [isServing ? worstProblem(live, seats, holders) : null, disk].filter(Boolean);
+  const isBad = !isServing || (!verdict.spare_replicas && seats > 2) || problems.some(([, tone]) => tone === "bad");
+  const notes = problems.length || !isServing ? problems.map(([text]) => text) : ["Healthy"];
+  return [[capitalized(verdict.summary), ...notes].join(" · "), isBad ? "bad" : problems.length ? "note" : "good"];
 }
 
 function drawTotals(live, last = { entries: 0 }) {
@@ -249,16 +252,17 @@ function drawBanks(banks, own) {
   put($("#banks header span"), `${shown.length} of ${counted(all.length, "caller")}; those being refused first, then the busiest`);
 }
 
-function draw({ cluster, replica, version, tls, replicas, seats, holders, history, events }, banks) {
+function draw({ cluster, replica, version, tls, replicas, seats, holders, verdict, history, events }, banks) {
   if (replica === null) return put($("#verdict"), "This member has not been added to the cluster, or has not heard from it", "note");
   // A replica has no sample of its own in its first second.
   if (!replicas[replica]) return;
   const own = replicas[replica].sample;
   const live = replicas.flatMap((it, number) => (it && it.silent_seconds <= SILENT_SECONDS ? [{ ...it.sample, number }] : []));
-  const [health, tone] = verdict(live, seats, holders);
+  const [health, tone] = headline(verdict, live, seats, holders);
   document.title = `${cluster}: ${health} · mendlog`;
   put($("#cluster"), cluster);
   put($("#verdict"), health, tone);
+  put($("#restore"), `${capitalized(verdict.restore)}.`);
   put($("#where"), `view ${Math.max(0, ...live.map((it) => it.view))} · as replica ${replica} sees it`);
   put($("#version"), `mendlog ${version} · level ${own.level} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage and banks are counted since each replica started`);
   drawTroubles(live);
@@ -290,6 +294,9 @@ for (;;) {
   if (rights?.may_audit) ledger ??= startLedger();
   document.body.classList.toggle("stale", !state);
   if (state) draw(state, banks);
-  else put($("#verdict"), "This replica does not answer; try another's console", "bad");
+  else {
+    put($("#verdict"), "This replica does not answer; try another's console", "bad");
+    put($("#restore"), "");
+  }
   await new Promise((resume) => setTimeout(resume, 1000));
 }

@@ -1,0 +1,87 @@
+//! `mendlog compare`: checks that the archive, or a drill that was restored from it, has the state of
+//! the running cluster.
+//!
+//! The cluster keeps taking payments, so each comparison first fixes a position. `archive` replays
+//! up to that of the cluster's state hash, and `drill` winds the balances back to that of the restore.
+
+mod archive;
+mod drill;
+
+use std::path::PathBuf;
+
+use mendlog_client::api::{GetStatusResponse, Role};
+use mendlog_replica::Founding;
+
+use super::status;
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::Format;
+pub use archive::ReplayFlags;
+
+/// Check that the archive, or a drill, has the same state as the running cluster
+///
+/// Without --drill, it asks a backup for its state hash, and replays the archive from its newest
+/// checkpoint up to the same position. That takes as much memory as a replica. With --drill, it compares
+/// every account's balance at the position to which that rehearsal was restored. It changes nothing, and
+/// payments may go on. It exits with 0 if they agree, with 1 if they do not, and with 5 if one does not answer.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog compare --archive s3://harrowgate-ledger
+  mendlog compare --drill 127.0.0.1:7410 --drill-certs drill-certs")]
+pub struct Args {
+    /// Compare the running rehearsal at these addresses, instead of the archive
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    drill: Vec<String>,
+    /// The directory with the rehearsal's ca.pem, operator.pem and operator.key [default: the
+    /// certificates for the cluster]
+    #[arg(long, value_name = "DIR", requires = "drill")]
+    drill_certs: Option<PathBuf>,
+    #[command(flatten)]
+    replay: ReplayFlags,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog compare`.
+pub fn run(args: Args) -> Result {
+    super::export::block_on(async {
+        if args.drill.is_empty() {
+            let agreed = args.replay.compare(&args.cluster).await?;
+            return args.format.print_one(&agreed, || agreed.to_string());
+        }
+        let drill = (args.cluster).elsewhere(&args.drill, args.drill_certs.as_deref());
+        drill::compare(&args.cluster, &drill, args.format).await
+    })
+}
+
+/// A replica that is in a view: its place among the addresses, its status and its founding. A backup
+/// is preferred, so that the work delays no payment.
+async fn witness(cluster: &Cluster) -> Result<(usize, GetStatusResponse, Founding)> {
+    let reports = status::ask(&cluster.replicas()?).await;
+    if let Some(mismatch) = status::mismatches(&reports).first() {
+        return Err(Error::new(mismatch).help("give the addresses of one cluster only"));
+    }
+    let silence = reports.iter().find_map(|it| it.error.clone());
+    let statuses = reports.into_iter().enumerate();
+    let best = statuses
+        .filter_map(|(nth, it)| Some((nth, it.status?)))
+        .filter(|(_, it)| it.role == Role::Primary || it.role == Role::Backup)
+        .filter_map(|(nth, it)| Some((nth, it.founding.parse().ok()?, it)))
+        .max_by_key(|(_, _, it)| {
+            (
+                it.trouble.is_empty(),
+                !it.catch_up.is_set(),
+                it.role == Role::Backup,
+            )
+        });
+    best.map(|(nth, founding, status)| (nth, status, founding))
+        .ok_or_else(|| {
+            let why = silence.unwrap_or("`mendlog status` says why".into());
+            Error::new(format!("no replica is serving: {why}"))
+                .hint(&why)
+                .exit(Exit::NoAnswer)
+        })
+}
