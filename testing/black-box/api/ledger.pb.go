@@ -7889,7 +7889,10 @@ type GetStatusResponse struct {
 	// The ID of the machine that this replica runs on. Empty if it has no founding file.
 	Machine string `protobuf:"bytes,104,opt,name=machine,proto3" json:"machine,omitempty"`
 	// Set from BeginLoading until EndLoading.
-	Loading       *LoadingStatus `protobuf:"bytes,200,opt,name=loading,proto3" json:"loading,omitempty"`
+	Loading *LoadingStatus `protobuf:"bytes,200,opt,name=loading,proto3" json:"loading,omitempty"`
+	// The IP address and port at which this replica accepted the caller's connection. If the caller dialled another,
+	// something such as a load balancer is between them. A bank is not told.
+	AcceptedAt    string `protobuf:"bytes,210,opt,name=accepted_at,json=acceptedAt,proto3" json:"accepted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8265,6 +8268,13 @@ func (x *GetStatusResponse) GetLoading() *LoadingStatus {
 		return x.Loading
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetAcceptedAt() string {
+	if x != nil {
+		return x.AcceptedAt
+	}
+	return ""
 }
 
 type LoadingStatus struct {
@@ -9923,7 +9933,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bold_size\x18\x01 \x01(\x04R\aoldSize\".\n" +
 	"\x16GetConsistencyResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xd7\x0e\n" +
+	"\x10GetStatusRequest\"\xf9\x0e\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -9977,7 +9987,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\vnext_member\x18g \x01(\rR\n" +
 	"nextMember\x12\x18\n" +
 	"\amachine\x18h \x01(\tR\amachine\x124\n" +
-	"\aloading\x18\xc8\x01 \x01(\v2\x19.mendlog.v1.LoadingStatusR\aloadingB\x14\n" +
+	"\aloading\x18\xc8\x01 \x01(\v2\x19.mendlog.v1.LoadingStatusR\aloading\x12 \n" +
+	"\vaccepted_at\x18\xd2\x01 \x01(\tR\n" +
+	"acceptedAtB\x14\n" +
 	"\x12_disk_seconds_left\"p\n" +
 	"\rLoadingStatus\x12\x1c\n" +
 	"\ttransfers\x18\x01 \x01(\x04R\ttransfers\x12\x1f\n" +
