@@ -113,6 +113,23 @@ def print_replicas(samples: list[Sample], primary: int) -> None:
     row(" whole call", quantiles('call_duration_seconds{kind="write"}'))
 
 
+def print_return(samples: list[Sample], replicas: list[int]) -> None:
+    """Prints how long `replicas`, which started just after the first sample, took to vote and to have everything."""
+
+    def time_until(condition: Callable[[dict[str, float]], object]) -> str:
+        for sample in samples[1:]:
+            if all(condition(sample.replicas[it].metrics) for it in replicas):
+                return f"within {sample.time - samples[0].time:.0f} s"
+        return "NOT while the load lasted"
+
+    # Releases before 0.6.0 show only their role, which also waits for the state machine to load.
+    voting = time_until(lambda it: it.get("voting") or it.get('role{role="backup"}'))
+    serving = time_until(lambda it: it.get("ready"))
+    whole = time_until(lambda it: it.get("ready") and it.get("catch_up_progress_ratio") == 1)
+    fetched = max(samples[-1].replicas[it].metrics.get("catch_up_bytes_total", 0) for it in replicas)
+    print(f"the site voted {voting}, served {serving}, and was whole {whole}; each fetched {fetched / 1e6:.0f} MB")
+
+
 def print_summary(samples: list[Sample], links: Counter[str], load: dict[str, Any]) -> None:
     first, last = samples[0], samples[-1]
     entries = entries_between(first, last)

@@ -29,6 +29,8 @@ BUILD = "cargo build --release --locked --package mendlog --bins --example surro
 ID_FLAGS = {"uetr": ["--uetrs"], "undated": ["--random-ids"], "ordered": []}
 # The load runs for this long before its costs are counted. Its waits count from the start.
 SETTLING_SECONDS = 2
+# A replica gives up a call after this long, so an interrupted load changes no balance later.
+CALL_TIMEOUT_SECONDS = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,8 +43,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--batch", default="1:50,8:30,50:17,400:3", help="sizes of requests, with their shares")
     add("--ids", choices=ID_FLAGS, default="uetr", help="the kind of transfer ID")
     add("--no-feeds", action="store_true", help="no bank follows its feed")
+    add("--feeds-away", type=int, metavar="SECONDS", help="the banks begin to follow their feeds this late")
     add("--near", action="store_true", help="send every call to the primary's site")
     add("--site-returns-at", type=int, metavar="SECOND", help="start the lost site again under the load")
+    add("--blank", action="store_true", help="the lost site returns with empty disks")
+    add("--history", type=int, default=0, metavar="ENTRIES", help="first write this many entries, at the highest rate")
     add("--primary-fails-at", type=int, metavar="SECOND", help="begin with all sites up, and then lose the primary's")
     add("--round-trip-ms", type=int, default=20, help="between sites")
     add("--put-ms", type=int, default=150, help="how long the store takes for a put")
@@ -65,19 +70,42 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def start_load(scheme: Scheme, arguments: argparse.Namespace, doors: list[int]) -> subprocess.Popen[bytes]:
-    """Starts `mendlog bench`, and returns once it is sending payments."""
-    load = scheme.spawn(
-        "load",
+def bench_command(scheme: Scheme, arguments: argparse.Namespace, doors: list[int]) -> list[object]:
+    """`mendlog bench` with the scheme's banks, accounts and kinds of payment."""
+    return [
         *(arguments.load_binary, "bench", "--json", *scheme.tls("operator"), f"--bank-certs={scheme.root}/certs"),
         "--addresses=" + ",".join(f"{scheme.host}:{CLIENT_PORT + replica}" for replica in doors),
-        *(f"--rate={arguments.rate}", f"--duration={arguments.seconds}s", f"--batch={arguments.batch}"),
-        *(f"--banks={arguments.banks}", f"--clients={arguments.banks}", "--client-skew=1.3"),
+        *(f"--banks={arguments.banks}", f"--clients={arguments.banks}", "--first-account=1"),
         *(f"--accounts={arguments.accounts}", "--account-skew=1", "--holds=0.75", *ID_FLAGS[arguments.ids]),
-        *([] if arguments.no_feeds else [f"--followers={arguments.banks}"]),
         *(f"--threads={arguments.threads}", "--deadline=60s"),
+    ]
+
+
+def write_history(scheme: Scheme, arguments: argparse.Namespace) -> None:
+    """Opens the accounts and pays at the highest rate, until the log has `--history` entries. Nothing is checked."""
+    doors = list(scheme.running)
+    load = scheme.spawn("history", *bench_command(scheme, arguments, doors), "--batch=200", "--duration=24h")
+    while scheme.metrics(doors[0]).get("commit_position", 0) < arguments.history:
+        scheme.expect_alive()
+        if load.poll() is not None:
+            raise ChildProcessError("the load that writes the history has ended")
+        time.sleep(0.2)
+    load.kill()
+    time.sleep(CALL_TIMEOUT_SECONDS)
+
+
+def start_load(scheme: Scheme, arguments: argparse.Namespace, doors: list[int]) -> subprocess.Popen[bytes]:
+    """Starts `mendlog bench`, and returns once it is sending payments."""
+    holds = scheme.metrics(doors[0]).get("open_holds", 0)
+    load = scheme.spawn(
+        "load",
+        *bench_command(scheme, arguments, doors),
+        *(f"--rate={arguments.rate}", f"--duration={arguments.seconds}s", f"--batch={arguments.batch}"),
+        "--client-skew=1.3",
+        *([] if arguments.no_feeds else [f"--followers={arguments.banks}"]),
+        *([f"--followers-away={arguments.feeds_away}s"] if arguments.feeds_away else []),
     )
-    scheme.until(lambda: load.poll() is not None or scheme.metrics(doors[0]).get("open_holds"))
+    scheme.until(lambda: load.poll() is not None or scheme.metrics(doors[0]).get("open_holds", holds) != holds)
     if load.poll() is not None:
         raise ChildProcessError("the load did not start")
     return load
@@ -90,6 +118,8 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     lost = (primary // 2 + 2) % 3
     if arguments.primary_fails_at is None:
         scheme.kill_site(lost)
+    if arguments.history:
+        write_history(scheme, arguments)
     load = start_load(scheme, arguments, [it for it in scheme.running if not arguments.near or it // 2 == primary // 2])
 
     began = time.monotonic()
@@ -108,8 +138,12 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
             scheme.kill_site(lost)
         if second == arguments.site_returns_at:
             for replica in (2 * lost, 2 * lost + 1):
+                if arguments.blank:
+                    scheme.wipe(replica)
                 scheme.start(replica)
     report.print_replicas(samples[SETTLING_SECONDS:], scheme.primary() or 0)
+    if arguments.site_returns_at is not None:
+        report.print_return(samples[arguments.site_returns_at :], [2 * lost, 2 * lost + 1])
 
     try:
         status = load.wait(arguments.patience)
@@ -121,6 +155,8 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     results = json.loads((scheme.root / "load.out").read_text())
     if arguments.timeline:
         report.print_timeline(samples, results)
+    if {arguments.site_returns_at, arguments.primary_fails_at, arguments.feeds_away} != {None}:
+        print("each second's p99, ms:", *(f"{it['wait_ms']['p99']:.0f}" for it in results["timeline"]))
     report.print_summary(samples[SETTLING_SECONDS:], links[1] - links[0], results)
     return status == 0
 

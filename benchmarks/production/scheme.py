@@ -3,6 +3,7 @@
 import http.client
 import os
 import re
+import shutil
 import subprocess
 import time
 from collections.abc import Callable
@@ -75,6 +76,11 @@ class Scheme:
             process.kill()
             process.wait()
 
+    def wipe(self, replica: int) -> None:
+        """Empties a stopped replica's data directory."""
+        shutil.rmtree(self.data(replica))
+        self.data(replica).mkdir()
+
     def primary(self) -> int | None:
         return next((it for it in self.running if self.metrics(it).get('role{role="primary"}')), None)
 
@@ -83,9 +89,11 @@ class Scheme:
         is_near = caller // 2 == peer // 2
         return f"{self.host}:{PEER_PORT + peer if is_near else LINK_PORT + 10 * caller + peer}"
 
+    def data(self, replica: int) -> Path:
+        return (self.volumes[replica].path if self.volumes else self.root / str(replica)) / "data"
+
     def identity(self, replica: int) -> list[str]:
-        home = self.volumes[replica].path if self.volumes else self.root / str(replica)
-        return [f"--data={home}/data", "--cluster=bench", f"--replica={replica}"]
+        return [f"--data={self.data(replica)}", "--cluster=bench", f"--replica={replica}"]
 
     def tls(self, holder: str) -> list[str]:
         certs = self.root / "certs"

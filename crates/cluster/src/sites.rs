@@ -1,5 +1,5 @@
 //! Which replicas share a site. Nobody configures that: it is inferred from round trips, and is used
-//! only to send a batch once over each line between sites.
+//! only to send a batch once over each line between sites, and to fetch from distant peers efficiently.
 
 use std::time::Duration;
 
@@ -12,15 +12,23 @@ use crate::context::Context;
 pub struct Sites {
     /// When each peer last had a round trip that is too short for another site.
     near_at: [Option<Instant>; ReplicaId::LIMIT as usize],
+    shortest_round_trips: [Option<Duration>; ReplicaId::LIMIT as usize],
     reported: [Option<ReplicaSet>; ReplicaId::LIMIT as usize],
 }
 
 impl Sites {
     /// Notes a round trip to a peer.
     pub fn on_round_trip(&mut self, cx: &Context, peer: ReplicaId, round_trip: Duration) {
+        let shortest = self.shortest_round_trips[peer.index()].get_or_insert(round_trip);
+        *shortest = round_trip.min(*shortest);
         if round_trip < cx.tuning.protocol_timing().far {
             self.near_at[peer.index()] = Some(cx.now);
         }
+    }
+
+    /// The shortest round trip to a peer so far, which includes no queue. It is zero until one is timed.
+    pub fn shortest_round_trip(&self, peer: ReplicaId) -> Duration {
+        self.shortest_round_trips[peer.index()].unwrap_or_default()
     }
 
     /// Notes what a peer's [`Self::neighbours`] are.

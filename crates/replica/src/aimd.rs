@@ -41,6 +41,7 @@ pub(crate) struct Aimd {
     /// The baseline: an estimate of what the commit latency would be, at the present client load,
     /// with no background work.
     baseline: Option<Duration>,
+    is_congested: bool,
 }
 
 impl Aimd {
@@ -51,6 +52,7 @@ impl Aimd {
             limit: config.floor,
             reports: VecDeque::new(),
             baseline: None,
+            is_congested: false,
         }
     }
 
@@ -70,19 +72,34 @@ impl Aimd {
             return self.limit;
         };
         let baseline = self.baseline.get_or_insert(median);
-        let is_congested = median > *baseline + headroom.max(baseline.mul_f64(tolerance));
+        self.is_congested = median > *baseline + headroom.max(baseline.mul_f64(tolerance));
         if median < *baseline {
             *baseline -= (*baseline - median) / 16;
         } else if used.min(self.limit) <= floor {
             *baseline += (median - *baseline).min(*baseline) / 32;
         }
-        self.limit = (if is_congested {
+        self.limit = (if self.is_congested {
             self.limit * decrease
         } else {
             self.limit * (1.0 + growth) + step
         })
         .clamp(floor, ceiling);
         self.limit
+    }
+
+    /// Changes the settings, and keeps what has been learned.
+    pub fn configure(&mut self, config: AimdConfig) {
+        self.config = config;
+    }
+
+    /// The present limit.
+    pub fn limit(&self) -> f64 {
+        self.limit
+    }
+
+    /// Whether the last reports showed high latency.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
     }
 
     /// Lowers the limit to `most`, if the floor allows.

@@ -1,9 +1,10 @@
 //! The budget for background I/O: how much disk bandwidth may be used by anything other than
 //! commits and point reads.
 //!
-//! Three [`Aimd`] controllers watch the latency of commits. One sets the speed of state transfer and
-//! scrubbing, which has no ceiling but the hardware's. Another sets a *share* between 0 and 1, which
-//! scales the number of scans that run at once, and a third the look-ups of entries.
+//! Four [`Aimd`] controllers watch the latency of commits. One sets the speed of state transfer and
+//! scrubbing, which has no ceiling but the hardware's, and one that of pulling and replaying the log on
+//! a replica that the cluster can do without. Another sets a *share* between 0 and 1, which
+//! scales the number of scans that run at once, and the last the look-ups of entries.
 //! None of these is ever stopped altogether.
 //!
 //! Flushes, compactions and checkpoints gain nothing by finishing early, so they are paced by the growth
@@ -21,12 +22,15 @@ use mendlog_store::BLOCK_SIZE;
 use crate::Event;
 use crate::aimd::{Aimd, AimdConfig};
 use crate::config::{
-    ARCHIVE_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS, MIN_ARCHIVE_RATE,
-    MIN_MAINTENANCE_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE, MIN_YIELDING_RATE, STRAIN_MEMORY,
-    STRAINED_SWEEP_RATE, STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
+    ARCHIVE_BYTES_PER_ENTRY, CATCH_UP_SPEED, FIRST_LOADING_JOBS, HEAVY_LOAD_RATE, MAX_LOADING_JOBS,
+    MAX_SCAN_JOBS, MIN_ARCHIVE_RATE, MIN_CATCH_UP_RATE, MIN_LOADING_JOBS, MIN_MAINTENANCE_RATE,
+    MIN_SWEEP_RATE, MIN_TRANSFER_RATE, MIN_YIELDING_RATE, STRAIN_MEMORY, STRAINED_SWEEP_RATE,
+    STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
-use crate::log::DiskLoad;
+use crate::log::{DiskLoad, Log};
+
+pub(crate) use mendlog_replication::rate_limit::RateLimit;
 
 /// The settings for look-ups of entries, in jobs. Each job has one read on the device at a time. They
 /// give way sooner than other work, so that a storm of status checks does not slow payments. The steps
@@ -65,6 +69,28 @@ const SWEEPS: AimdConfig = AimdConfig {
     headroom: Duration::from_millis(2),
 };
 
+/// The settings for catching up with the log, in bytes a second beyond [`CATCH_UP_SPEED`].
+const CATCH_UP: AimdConfig = AimdConfig {
+    floor: MIN_CATCH_UP_RATE,
+    step: MIN_CATCH_UP_RATE / 4.0,
+    ..SWEEPS
+};
+
+/// Beyond [`MIN_TRANSFER_RATE`], that limit grows only by this fraction and this step in each period.
+const CATCH_UP_GROWTH: f64 = 0.01;
+const CATCH_UP_STEP: f64 = 0.3e6;
+
+/// How many gossip periods after a start it may take to hear that the cluster is serving.
+const UNHEARD_PERIODS: u32 = 3;
+
+/// The settings for state transfer. The cluster is short of a replica meanwhile, so it may slow commits
+/// more than a scrub may.
+const TRANSFERS: AimdConfig = AimdConfig {
+    decrease: 0.88,
+    tolerance: 0.5,
+    ..SWEEPS
+};
+
 /// The bytes that the statement index reads and writes for each entry, with some to spare.
 const INDEXING_BYTES_PER_ENTRY: f64 = 1600.0;
 /// The least and the most bytes a second that it gets, before the share of scans is applied.
@@ -92,6 +118,11 @@ pub(crate) enum SweepMode {
 impl SweepMode {
     /// The rate for the next period. `swept` is the last period's, and `entries` is the log's.
     fn rate(self, aimd: &mut Aimd, latency: Duration, swept: f64, entries: f64) -> f64 {
+        aimd.configure(if self == Self::Transfer {
+            TRANSFERS
+        } else {
+            SWEEPS
+        });
         aimd.adjust(latency, swept);
         // A limit far above what is being used has not been shown to be harmless.
         match self {
@@ -103,62 +134,31 @@ impl SweepMode {
     }
 }
 
-/// Paces work to a rate in bytes a second. The default has no limit.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct RateLimit {
-    bytes_per_second: Option<f64>,
-    /// When the next step of the limited work may start.
-    next: Instant,
-    /// The bytes charged to this limit since the count was last reset. Only the limit for sweeps is
-    /// reset, once every gossip period.
-    spent: u64,
-    /// Whether the work also takes turns on the disk with other work that has time to spare.
-    yields: bool,
-}
-
-impl RateLimit {
-    /// Creates a limit of `bytes_per_second`, for work that yields.
-    pub fn of(bytes_per_second: f64) -> Self {
-        Self {
-            bytes_per_second: Some(bytes_per_second),
-            yields: true,
-            ..Self::default()
-        }
-    }
-
-    /// Whether a rate is set. If not, every step may start at once.
-    pub fn is_limited(&self) -> bool {
-        self.bytes_per_second.is_some()
-    }
-
-    /// Whether the work's jobs have time to spare.
-    pub fn yields(&self) -> bool {
-        self.yields
-    }
-
-    /// Returns whether a step of `bytes` may start now, and if so charges it to the limit.
-    /// Otherwise it schedules a poll for the time when the step may start.
-    pub fn spend(&mut self, cx: &mut Context, bytes: u64) -> bool {
-        let Some(rate) = self.bytes_per_second else {
-            return true;
-        };
-        let allowed = cx.due(self.next);
-        if allowed {
-            let cost = Duration::try_from_secs_f64(bytes as f64 / rate).unwrap_or(Duration::MAX);
-            // Time the next step from when this one was due, so that a slightly late poll does not
-            // lower the rate. But always wait at least half of `cost`, so that an idle period does
-            // not allow a burst.
-            self.next = (self.next + cost).max(cx.now + cost / 2);
-            self.spent += bytes;
-        }
-        allowed
-    }
+/// What the last gossip period has shown.
+pub(crate) struct Period {
+    /// The latency of its slowest commit, or zero if nothing was committed.
+    pub latency: Duration,
+    /// The end of what this replica has applied.
+    pub applied: Head,
+    /// The furthest commit point of a replica that is serving. This replica's own would leap when it
+    /// rejoined, which would be mistaken for traffic.
+    pub served: Head,
+    pub mode: SweepMode,
+    /// Whether this replica is catching up, and the cluster serves without it.
+    pub is_spare_and_behind: bool,
 }
 
 /// The rate limits for all background work.
 pub(crate) struct Budget {
     /// The rate limit for state transfer and scrubbing.
     pub sweeps: RateLimit,
+    /// The rate limit for pulling the log. It is set only while this replica is spare and behind.
+    pub pulls: RateLimit,
+    /// The same for applying the log.
+    pub replay: RateLimit,
+    catch_up_aimd: Aimd,
+    /// How many parts of a checkpoint may load at once.
+    pub loading_jobs: usize,
     /// When the strain ends, unless the log's writes are slow again by then.
     strained_until: Option<Instant>,
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
@@ -167,6 +167,10 @@ pub(crate) struct Budget {
     pub indexing_rate: Option<f64>,
     aimd: Aimd,
     sweep_aimd: Aimd,
+    /// How many gossip periods have ended.
+    periods: u64,
+    /// Until when the cluster may be serving without this replica knowing.
+    unheard_until: Instant,
     look_up_aimd: Aimd,
     look_up_jobs: f64,
     /// The most jobs of look-ups that have run at once in the current gossip period.
@@ -178,6 +182,7 @@ pub(crate) struct Budget {
     scans_used: usize,
     applied: Speed,
     committed: Speed,
+    served: Speed,
 }
 
 /// Moving averages of how much a log grows in a second.
@@ -206,15 +211,21 @@ impl Speed {
 }
 
 impl Budget {
-    /// A budget with no limits, until traffic is observed.
-    pub fn new() -> Self {
-        Self {
+    /// A budget with no limits until traffic is observed, except on the first moments of a catch-up.
+    pub fn new(cx: &Context) -> Self {
+        let mut budget = Self {
             sweeps: RateLimit::default(),
+            pulls: RateLimit::default(),
+            replay: RateLimit::default(),
+            catch_up_aimd: Aimd::new(CATCH_UP),
+            loading_jobs: MAX_LOADING_JOBS,
             strained_until: None,
             archive_rate: None,
             indexing_rate: None,
             aimd: Aimd::new(SHARE),
             sweep_aimd: Aimd::new(SWEEPS),
+            periods: 0,
+            unheard_until: cx.now + cx.tuning.gossip_period() * UNHEARD_PERIODS,
             share: None,
             scans_used: 0,
             look_up_aimd: Aimd::new(LOOK_UPS),
@@ -222,7 +233,10 @@ impl Budget {
             look_ups_used: 0,
             applied: Speed::default(),
             committed: Speed::default(),
-        }
+            served: Speed::default(),
+        };
+        budget.limit_catch_up(cx, None, false);
+        budget
     }
 
     /// Whether the log's writes have lately been slow, so that other work should yield the disk.
@@ -291,23 +305,16 @@ impl Budget {
         self.scans_used = self.scans_used.max(jobs);
     }
 
-    /// Sets the rates for the next gossip period. `latency` is that of the slowest commit in the
-    /// period just ended, or zero if nothing was committed. `write_time` is the usual time of an append.
-    pub fn observe(
-        &mut self,
-        cx: &mut Context,
-        latency: Duration,
-        write_time: Duration,
-        applied: Head,
-        commit: Head,
-        mode: SweepMode,
-    ) {
-        let entries = self.applied.observe(cx, applied);
-        let committed = self.committed.observe(cx, commit);
+    /// Sets the rates for the next gossip period.
+    pub fn observe(&mut self, cx: &mut Context, period: &Period, log: &Log) {
+        let Period { latency, mode, .. } = *period;
+        let write_time = log.usual_write_time();
+        let entries = self.applied.observe(cx, period.applied);
+        let committed = self.committed.observe(cx, log.heard_commit());
+        let served = self.served.observe(cx, period.served);
         let used =
             std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
-        let swept =
-            std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();
+        let swept = self.sweeps.take_spent() as f64 / cx.tuning.gossip_period().as_secs_f64();
         let limited = cx.tuning.throttles_background_work && !latency.is_zero();
         let look_ups = std::mem::take(&mut self.look_ups_used) as f64;
         self.look_up_jobs = if limited {
@@ -323,16 +330,64 @@ impl Budget {
             self.strained_until = Some(cx.now + STRAIN_MEMORY);
         }
         self.strained_until.take_if(|until| *until <= cx.now);
-        let sweeps = limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, committed));
+        let sweeps = limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, served));
         let yields = self.is_strained() && mode == SweepMode::NoneToSpare;
-        self.sweeps.yields = yields;
-        self.sweeps.bytes_per_second =
-            sweeps.map(|rate| if yields { STRAINED_SWEEP_RATE } else { rate });
+        let sweeps = sweeps.map(|rate| if yields { STRAINED_SWEEP_RATE } else { rate });
+        match mode {
+            SweepMode::Transfer => self.sweeps.set_to_keep(sweeps),
+            _ => self.sweeps.set(sweeps, yields),
+        }
+        self.pace_catch_up(cx, limited.then_some(latency), period);
         let (least, most) = INDEXING_RATES;
         let indexing = (INDEXING_BYTES_PER_ENTRY * committed).clamp(least, most);
         self.indexing_rate = self.share.map(|share| share * indexing);
         self.archive_rate =
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
+    }
+
+    /// Sets the speed of catching up: enough to outrun the log, and whatever more does not slow commits.
+    fn pace_catch_up(&mut self, cx: &Context, latency: Option<Duration>, period: &Period) {
+        let needed = CATCH_UP_SPEED * self.served.blocks * BLOCK_SIZE as f64;
+        let spent = self.pulls.take_spent().max(self.replay.take_spent());
+        let used = spent as f64 / cx.tuning.gossip_period().as_secs_f64() - needed;
+        let extra = latency.map(|latency| {
+            // The usual latency has been learned while this replica was already at work, so it may be
+            // too high. Beyond a modest speed, only a long catch-up is worth that risk.
+            let gradual = self.catch_up_aimd.limit() * (1.0 + CATCH_UP_GROWTH) + CATCH_UP_STEP;
+            let most = gradual.max(MIN_TRANSFER_RATE - needed);
+            self.catch_up_aimd.adjust(latency, used);
+            self.catch_up_aimd.cap(most.min(2.0 * used))
+        });
+        let extra = extra.filter(|_| period.is_spare_and_behind);
+        self.periods += 1;
+        let is_rebuilding = period.mode == SweepMode::Transfer;
+        self.limit_catch_up(cx, extra.map(|it| needed + it), is_rebuilding);
+    }
+
+    /// Sets the limits for catching up at `rate`, which is `None` unless this replica is known to be spare.
+    fn limit_catch_up(&mut self, cx: &Context, rate: Option<f64>, is_rebuilding: bool) {
+        let was_limited = self.replay.is_limited();
+        self.replay.set_to_keep(rate);
+        let may_be_spare = cx.now < self.unheard_until
+            && cx.tuning.throttles_background_work
+            && cx.members.voters().len() > 1;
+        let pulls = match rate {
+            // A replica that is being rebuilt cannot vote without the log after its checkpoint.
+            Some(rate) if is_rebuilding => Some(MIN_TRANSFER_RATE.max(rate)),
+            Some(rate) => Some(rate),
+            None => may_be_spare.then_some(MIN_TRANSFER_RATE),
+        };
+        self.pulls.set_to_keep(pulls);
+        // Loading has no rate, but disturbs commits in the same way.
+        self.loading_jobs = match rate {
+            None if may_be_spare => FIRST_LOADING_JOBS,
+            None => MAX_LOADING_JOBS,
+            Some(_) if !was_limited || self.catch_up_aimd.is_congested() => MIN_LOADING_JOBS,
+            Some(_) if self.periods.is_multiple_of(4) => {
+                MAX_LOADING_JOBS.min(self.loading_jobs + 1)
+            }
+            Some(_) => self.loading_jobs,
+        };
     }
 }
 

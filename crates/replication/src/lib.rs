@@ -5,6 +5,7 @@
 //! `mendlog_replica` for the terms that the comments use.
 
 pub mod log;
+pub mod rate_limit;
 pub mod repair;
 pub mod superblock_writer;
 

@@ -353,6 +353,11 @@ impl LogBlock {
         Frame::at(self.block.body(), 0).map_or_else(Piece::default, |frame| frame.piece)
     }
 
+    /// Whether this block continues an entry that began in the block before it.
+    pub fn begins_inside_entry(&self) -> bool {
+        self.first_piece().offset != 0
+    }
+
     /// Whether the block goes on with an attachment from some block other than its parent.
     pub(crate) fn continues_another_block(&self) -> bool {
         let piece = self.first_piece();

@@ -81,6 +81,10 @@ pub const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 /// filters load as quickly as the accounts do, and low enough to leave some background threads for
 /// repairs.
 pub const MAX_LOADING_JOBS: usize = 28;
+/// How many are loaded at once while the cluster serves without this replica, and its commits are slow.
+pub const MIN_LOADING_JOBS: usize = 3;
+/// How many are loaded at once just after a start, until it is known whether the cluster is serving.
+pub const FIRST_LOADING_JOBS: usize = 6;
 /// A batch of at least this many blocks is not appended to a log write that has a smaller batch, so
 /// that single payments do not wait for a later bulk request to be written.
 ///
@@ -326,6 +330,11 @@ pub const SMALL_RESPONSE_ANCESTORS: u16 = 24;
 /// How many urgent requests may be outstanding to one peer, and separately how many other requests.
 /// The limit is small so that a slow peer holds up few blocks.
 pub const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
+/// The limit on those other requests rises to this many for a peer that answers them promptly. It
+/// allows 400 MB a second from a peer that is 20 ms away.
+pub const MAX_DEEP_BLOCK_REQUESTS: usize = 10;
+/// An answer is prompt if it takes at most this long beyond a round trip.
+pub const PROMPT_BLOCKS_TIME: Duration = Duration::from_millis(40);
 /// If a log block's header is damaged in every copy, splicing the block needs the blocks before it.
 /// Each successive attempt fetches this many preceding blocks. The difference between two
 /// successive values is at most what one response can carry.
@@ -341,15 +350,17 @@ pub const RECENT_REPAIRS: usize = 256;
 /// How many blocks a replica searches for at once on behalf of peers that have lost them. Requests
 /// beyond the limit are ignored, and the peers repeat them in their next round.
 pub const MAX_SEARCHES_FOR_PEERS: usize = 16;
-/// How many steps of a state transfer run at once. It is enough to keep every peer busy.
+/// How many steps of a state transfer run at once, until peers answer promptly enough to be asked more.
 pub const MAX_STATE_TRANSFER_JOBS: usize = 6;
 /// A step of a state transfer that covers at most this many blocks is too small to keep a peer
 /// busy. While it waits for its blocks, it does not count toward [`MAX_STATE_TRANSFER_JOBS`].
 pub const MAX_SMALL_STEP_BLOCKS: u64 = 16;
-/// State transfer fetches small tables in groups of up to this many blocks, so that each table does
-/// not cost round trips of its own. The size is limited because a transfer that restarts must check
-/// its whole unfinished group again.
-pub const MAX_GROUPED_TABLE_BLOCKS: u64 = 256;
+/// State transfer fetches tables in groups, so that each table does not cost round trips of its own. A
+/// group has as many blocks as this many segments. The size is limited because a transfer that restarts
+/// must check its whole unfinished group again.
+pub const GROUPED_TABLE_SEGMENTS: u64 = 8;
+/// A group may have this many blocks, however small segments are.
+pub const MIN_GROUPED_TABLE_BLOCKS: u64 = 256;
 /// How many steps of a requested scrub run at once.
 pub const MAX_SCRUB_JOBS: usize = 4;
 /// The most blocks that may be queued for checking because they are near a damaged block. Any more
@@ -358,6 +369,8 @@ pub const MAX_NEARBY_SCRUB_BLOCKS: u64 = 1 << 14;
 /// The most blocks in a step of a scrub or state transfer while there is client traffic. Steps are
 /// kept small then, because client traffic queues behind each step on disks and links.
 pub const THROTTLED_STRIDE_BLOCKS: u64 = 63;
+/// A step may be larger if its rate moves it in this long, since the disks and links are then fast.
+pub const THROTTLED_STRIDE_TIME: Duration = Duration::from_millis(2);
 
 // Limits for batches and queries.
 
@@ -474,6 +487,11 @@ pub const MIN_TRANSFER_RATE: f64 = 64.0 * MB;
 /// State transfer also gets at least this many bytes for each entry committed, which is more than
 /// the entry adds to the ledger. So a replica can catch up at any load.
 pub const TRANSFER_BYTES_PER_ENTRY: f64 = 200.0;
+/// A replica that is behind pulls and applies the log at least this many times as fast as the log grows.
+/// So it catches up within twice its time away, with some to spare for loading its checkpoint.
+pub const CATCH_UP_SPEED: f64 = 1.7;
+/// It also gets at least this many more bytes a second, so that it catches up with a quiet log.
+pub const MIN_CATCH_UP_RATE: f64 = 8.0 * MB;
 /// How many scan jobs may run at once when background work is not being throttled.
 pub const MAX_SCAN_JOBS: usize = 8;
 /// The pace of a maintenance task whose size is unknown, in blocks for each block added to the log.

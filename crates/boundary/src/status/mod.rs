@@ -49,6 +49,8 @@ pub struct Status {
     pub view: View,
     /// The replica's role.
     pub role: Role,
+    /// Whether the replica counts in quorums. After a start it does so once it has caught up.
+    pub is_voting: bool,
     /// The last entry in the replica's log that is flushed and recorded in the superblock.
     pub durable: Position,
     /// The last entry that the replica holds and knows to be committed.

@@ -21,7 +21,7 @@ use super::{
     Applied, CheckpointSet, Manifests, ReloadAction, StateMachineFinished, Swept, segments_in,
 };
 use crate::budget::Budget;
-use crate::config::{MAX_LOADING_JOBS, SHORT_REPLAY_ENTRIES};
+use crate::config::SHORT_REPLAY_ENTRIES;
 use crate::context::Context;
 use crate::job::{Finished, Generation};
 use crate::log::Log;
@@ -263,6 +263,7 @@ impl Applier {
         cx: &mut Context,
         log: &mut Log,
         repairer: &Repairer,
+        budget: &mut Budget,
         need: Need,
     ) {
         let generation = self.generation;
@@ -292,7 +293,7 @@ impl Applier {
                 cx.wake = cx.now;
             }
             Stage::Opening(opening) => {
-                for (&number, part) in opening.parts.iter_mut().take(MAX_LOADING_JOBS) {
+                for (&number, part) in opening.parts.iter_mut().take(budget.loading_jobs) {
                     if part.is_ready(cx, repairer) {
                         let wrap = move |stepped| StateMachineFinished::Opening(number, stepped);
                         part.step(cx, "open state machine", generation, wrap);
@@ -300,7 +301,8 @@ impl Applier {
                 }
             }
             Stage::Open(open) => {
-                open.pipeline.poll(cx, log, repairer, need);
+                open.pipeline
+                    .poll(cx, log, repairer, need, &mut budget.replay);
                 if let Some(manifest) = open
                     .pending
                     .take_if(|it| it.checkpoint.head.blocks <= log.flushed().blocks)

@@ -7,6 +7,10 @@
 //!
 //! Under load, further apply jobs are queued behind the running one. Otherwise the applying thread
 //! would be idle whenever the replica's own thread was too busy to give it the next job.
+//!
+//! While the cluster serves without this replica, its catch-up is background work: resolving is paced
+//! by the [budget](crate::budget), and runs in the background lane. Applying keeps its own thread, since
+//! a serial step that waited for cores could not outrun the log.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,9 +18,10 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_state::{Published, RequestResult, Resolved, StateMachine, Writer};
-use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
+use mendlog_store::{Address, BLOCK_SIZE, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::{CheckpointSet, StateMachineFinished};
+use crate::budget::RateLimit;
 use crate::config::{
     APPLY_JOB_BLOCKS, APPLY_JOIN_BLOCKS, MAX_BLOCKS_PAST_STALL, MAX_INLINE_JOB_BLOCKS,
     MAX_RESOLVE_AHEAD_BLOCKS, MAX_RESOLVE_JOBS, MAX_UNFLUSHED_SEGMENTS, RESOLVE_JOB_BLOCKS,
@@ -51,6 +56,8 @@ pub(super) struct ApplyPipeline {
     is_disk_full: bool,
     /// The block at which applying met a backlog of unwritten tables, while that lasts.
     stalled_at: Option<u64>,
+    /// The lane in which batches are loaded and resolved.
+    lane: Lane,
 }
 
 /// How urgently the log's batches must be applied to the state machine.
@@ -145,6 +152,7 @@ impl ApplyPipeline {
             blocked: None,
             is_disk_full: false,
             stalled_at: None,
+            lane: Lane::Resolve,
         }
     }
 
@@ -187,7 +195,19 @@ impl ApplyPipeline {
 
     /// Starts the jobs to apply, load and resolve batches, as far as each step has work. Loading
     /// and resolving pause while a damaged block is being repaired.
-    pub fn poll(&mut self, cx: &mut Context, log: &Log, repairer: &Repairer, need: Need) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        repairer: &Repairer,
+        need: Need,
+        pace: &mut RateLimit,
+    ) {
+        self.lane = if pace.is_limited() {
+            Lane::Background
+        } else {
+            Lane::Resolve
+        };
         self.blocked
             .take_if(|block| !repairer.blocks_reads_of(cx, block));
         let earlier_jobs = self.applying.len();
@@ -204,7 +224,7 @@ impl ApplyPipeline {
         let is_further_on =
             |it: BlockRef| matches!(it.address, Address::Log(index) if index >= fed);
         if self.blocked.is_none_or(is_further_on) {
-            self.resolve(cx);
+            self.resolve(cx, pace);
         }
     }
 
@@ -334,20 +354,21 @@ impl ApplyPipeline {
         }
         self.loading = true;
         let generation = self.generation;
-        cx.run(Lane::Resolve, "load", move |store| {
+        cx.run(self.lane, "load", move |store| {
             let (batches, damage) = store.read_batches(&names);
             finished(generation, Step::Loaded(batches), damage)
         });
     }
 
     /// Starts jobs to look up the IDs of the waiting batches in the index.
-    fn resolve(&mut self, cx: &mut Context) {
+    fn resolve(&mut self, cx: &mut Context, pace: &mut RateLimit) {
+        let lane = self.lane;
         let mut waiting = self
             .slots
             .iter_mut()
             .filter(|slot| matches!(slot.state, State::Waiting))
             .peekable();
-        while self.resolving < MAX_RESOLVE_JOBS {
+        while self.resolving < MAX_RESOLVE_JOBS && waiting.peek().is_some() && pace.allows(cx) {
             let mut batches = Vec::new();
             let mut blocks = 0;
             while let Some(slot) = waiting.next_if(|slot| slot.fits(blocks, RESOLVE_JOB_BLOCKS)) {
@@ -355,11 +376,14 @@ impl ApplyPipeline {
                 blocks += slot.batch.blocks().len();
                 batches.push(slot.batch.clone());
             }
-            if batches.is_empty() {
-                return;
-            }
+            pace.charge(cx, (blocks * BLOCK_SIZE) as u64);
             self.resolving += 1;
-            let mut job = resolve_job(self.state_machine.clone(), self.generation, batches.clone());
+            let mut job = resolve_job(
+                lane,
+                self.state_machine.clone(),
+                self.generation,
+                batches.clone(),
+            );
             if blocks <= MAX_INLINE_JOB_BLOCKS {
                 let state_machine = self.state_machine.clone();
                 let generation = self.generation;
@@ -498,8 +522,13 @@ impl ApplyPipeline {
     }
 }
 
-fn resolve_job(state_machine: StateMachine, generation: Generation, batches: Vec<Batch>) -> Job {
-    Job::new(Lane::Resolve, "resolve", move || {
+fn resolve_job(
+    lane: Lane,
+    state_machine: StateMachine,
+    generation: Generation,
+    batches: Vec<Batch>,
+) -> Job {
+    Job::new(lane, "resolve", move || {
         let mut damage = None;
         let mut results = Vec::new();
         for batch in batches {

@@ -10,6 +10,9 @@
 //! The transfer is implemented as a [`Sweep`], which finds the blocks missing from the disk and has
 //! the repairer fetch them. So every block is verified by hash, any peer can supply it, and the
 //! transfer resumes after a crash.
+//!
+//! A block can be asked for only once the block that has its hash has arrived. So a second sweep runs
+//! ahead, and fetches the tables' Merkle trees. It only saves round trips: the first checks every block.
 
 use mendlog_base::Instant;
 use mendlog_datadir::superblock::Gap;
@@ -18,15 +21,20 @@ use mendlog_store::{PruneFloor, Table, TableKind};
 
 use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
 use crate::budget::RateLimit;
-use crate::config::{MAX_GROUPED_TABLE_BLOCKS, MAX_STATE_TRANSFER_JOBS};
+use crate::config::{GROUPED_TABLE_SEGMENTS, MAX_STATE_TRANSFER_JOBS, MIN_GROUPED_TABLE_BLOCKS};
 use crate::context::Context;
 use crate::repair::{Repairer, StepId};
 use crate::{Event, StateTransferProgress};
+
+/// How many full-sized steps of the sweep over trees run at once.
+const TREE_JOBS: usize = 1;
 
 /// The progress of a state transfer.
 #[derive(Default)]
 pub(super) struct StateTransfer {
     sweep: Option<Sweep>,
+    /// The sweep that runs ahead, over the trees of the checkpoint's tables or of the history's.
+    trees: Sweep,
     /// The checkpoint's tables that have yet to be fetched, with the next one last.
     tables: Vec<Table>,
     /// The tables that have been fetched completely. A newer checkpoint shares many tables with an
@@ -48,6 +56,7 @@ impl StateTransfer {
             *self = Self::default();
         }
         self.sweep = None;
+        self.trees = Sweep::default();
         self.tables = Vec::new();
         self.unswept = 0;
     }
@@ -98,13 +107,16 @@ impl StateTransfer {
         let began = *self.began.get_or_insert(cx.now);
         if self.sweep.is_none() {
             match checkpoints.manifest() {
-                Some(manifest) => self.plan(gap, manifest, checkpoints.floor),
+                Some(manifest) => self.plan(cx, gap, manifest, checkpoints.floor),
                 // Before the first checkpoint, a gap is only of skipped log blocks.
                 None => self.sweep = Some(Sweep::over([])),
             }
         }
         let Some(sweep) = &mut self.sweep else { return };
-        sweep.poll(cx, repairer, checkpoints, MAX_STATE_TRANSFER_JOBS, pacer);
+        self.trees.poll(cx, repairer, checkpoints, TREE_JOBS, pacer);
+        // A step also takes time to check the disk and to write, so a request needs more than one.
+        let width = MAX_STATE_TRANSFER_JOBS + repairer.earned_requests() * 3 / 2;
+        sweep.poll(cx, repairer, checkpoints, width, pacer);
         // The transfer is not finished until the sweep is, and until any missing log blocks after
         // the checkpoint (`gap.tail`) have arrived. `log_check` fetches those blocks, not this
         // module.
@@ -120,8 +132,8 @@ impl StateTransfer {
         self.sweep = None;
         cx.wake = cx.now;
         if gap.lacks_checkpoint_tables {
-            self.whole
-                .extend(self.tables.drain(self.tables_for_later_sweeps()..));
+            let later = self.tables_for_later_sweeps(cx);
+            self.whole.extend(self.tables.drain(later..));
             checkpoints.gap = Some(Gap {
                 lacks_checkpoint_tables: !self.tables.is_empty(),
                 ..gap
@@ -142,23 +154,20 @@ impl StateTransfer {
         repairer: &mut Repairer,
         checkpoints: &CheckpointSet,
     ) {
-        if let Some(sweep) = &mut self.sweep {
+        for sweep in self.sweep.iter_mut().chain([&mut self.trees]) {
             sweep.on_swept(cx, id, swept, repairer, checkpoints);
         }
     }
 
     /// Starts the next sweep. There is one for each large table or group of small ones, then one
     /// for the remaining account and epoch tables, and then one for all the history.
-    fn plan(&mut self, gap: Gap, manifest: &Manifest, floor: PruneFloor) {
-        let history = manifest
-            .segments
-            .iter()
-            .filter(|segment| gap.has_segment(segment))
-            .copied()
-            .flat_map(ScanRange::of_segment);
+    fn plan(&mut self, cx: &Context, gap: Gap, manifest: &Manifest, floor: PruneFloor) {
+        let segments = manifest.segments.iter().filter(|it| gap.has_segment(it));
+        let history = segments.clone().copied().flat_map(ScanRange::of_segment);
         let history = Sweep::over(history).waiting_for_lost_blocks();
         if !gap.lacks_checkpoint_tables {
             self.sweep = Some(history);
+            self.trees = Sweep::over_trees(segments.map(|it| it.table));
             self.unswept = 0;
             return;
         }
@@ -173,9 +182,10 @@ impl StateTransfer {
             };
             let is_wanted = |table: &Table| !floor.covers_table(table.name) && !is_whole(table);
             self.tables = tables_of(manifest).filter(is_wanted).collect();
+            self.trees = Sweep::over_trees(self.tables.clone());
             self.tables.reverse();
         }
-        let (later, now) = self.tables.split_at(self.tables_for_later_sweeps());
+        let (later, now) = self.tables.split_at(self.tables_for_later_sweeps(cx));
         self.unswept = history.blocks_left() + later.iter().map(Table::blocks).sum::<u64>();
         self.sweep = Some(
             Sweep::over(now.iter().rev().copied().map(ScanRange::Table)).waiting_for_lost_blocks(),
@@ -185,17 +195,19 @@ impl StateTransfer {
     /// How many of `self.tables` are left out of the current sweep. Account and epoch tables are
     /// swept together, since one alone is too small to keep the peers busy. So are other small
     /// tables, of which there may be one for every epoch.
-    fn tables_for_later_sweeps(&self) -> usize {
+    fn tables_for_later_sweeps(&self, cx: &Context) -> usize {
         let is_last_sweep = self.tables.last().is_none_or(|next| {
             matches!(next.name.kind, TableKind::AccountTable | TableKind::Epoch)
         });
         if is_last_sweep {
             return 0;
         }
+        let segment_blocks = u64::from(cx.store.geometry().segment_blocks);
+        let most = MIN_GROUPED_TABLE_BLOCKS.max(GROUPED_TABLE_SEGMENTS * segment_blocks);
         let mut blocks = 0;
         let fits = |table: &&Table| {
             blocks += table.blocks();
-            blocks <= MAX_GROUPED_TABLE_BLOCKS
+            blocks <= most
         };
         let grouped = self.tables.iter().rev().take_while(fits).count();
         self.tables.len() - grouped.max(1)

@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use mendlog_datadir::{ScanRange, Swept};
-use mendlog_store::{BLOCK_SIZE, BlockRef};
+use mendlog_store::{BLOCK_SIZE, BlockRef, Table};
 
 use super::CheckpointSet;
 use crate::budget::RateLimit;
-use crate::config::{MAX_SMALL_STEP_BLOCKS, THROTTLED_STRIDE_BLOCKS};
+use crate::config::{MAX_SMALL_STEP_BLOCKS, THROTTLED_STRIDE_BLOCKS, THROTTLED_STRIDE_TIME};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::repair::{Cause, Repairer, StepId};
@@ -25,6 +25,8 @@ pub(crate) struct Sweep {
     /// Whether the sweep waits for blocks that cannot be repaired at present, instead of skipping
     /// them.
     waits_for_lost: bool,
+    /// Whether it leaves damage to another sweep, and fetches only what has never arrived.
+    fills_only_gaps: bool,
     total: u64,
     /// How many blocks have been checked, and repaired if necessary.
     passed: u64,
@@ -75,6 +77,24 @@ impl Sweep {
         let mut sweep = Self::default();
         for range in ranges {
             sweep.add(range.indexes(), range);
+        }
+        sweep
+    }
+
+    /// A sweep that fetches the Merkle trees of these tables, ahead of one that checks all their blocks.
+    /// It reports no damage, since that sweep may have fetched a block since this one found it missing.
+    pub fn over_trees(tables: impl IntoIterator<Item = Table>) -> Self {
+        let mut sweep = Self {
+            waits_for_lost: true,
+            fills_only_gaps: true,
+            ..Self::default()
+        };
+        // Small tables share their round trips anyway.
+        for table in tables
+            .into_iter()
+            .filter(|it| it.blocks() > MAX_SMALL_STEP_BLOCKS)
+        {
+            sweep.add(table.leaves.into()..table.blocks(), ScanRange::Table(table));
         }
         sweep
     }
@@ -132,12 +152,10 @@ impl Sweep {
     ) {
         self.finish_steps(repairer);
         let full = cx.tuning.stride_blocks;
-        let blocks = if pacer.is_limited() {
-            full.min(THROTTLED_STRIDE_BLOCKS)
-        } else {
-            full
-        };
-        let width = width * (full / blocks) as usize;
+        let blocks = pacer.bytes_in(THROTTLED_STRIDE_TIME).map_or(full, |bytes| {
+            full.min(THROTTLED_STRIDE_BLOCKS.max(bytes / BLOCK_SIZE as u64))
+        });
+        let width = width * full as usize / blocks as usize;
         // A step that is waiting for a block that no replica has does not count toward `width`, so
         // that the sweep can continue past it. In a state transfer, a small step that is waiting
         // for its blocks does not count either, so that many such steps share a round trip. The
@@ -204,16 +222,17 @@ impl Sweep {
             let Some(cause) = checkpoints.cause(damage.block.address, swept.is_err()) else {
                 continue;
             };
+            if self.fills_only_gaps && cause == Cause::Damage {
+                continue;
+            }
             self.report.damaged += u64::from(cause == Cause::Damage);
             if cause != Cause::Damage || !repairer.has_repaired_since(damage.block, id) {
                 repairer.repair(cx, damage, cause, 0);
             }
             wants.push((damage.block, cause));
         }
-        step.state = State::Waiting {
-            wants,
-            again: swept.is_err(),
-        };
+        let again = swept.is_err() && !(self.fills_only_gaps && wants.is_empty());
+        step.state = State::Waiting { wants, again };
     }
 
     /// Finishes the steps whose repairs have ended. Unless the sweep waits for lost blocks, a

@@ -200,9 +200,11 @@ impl Apply {
         cx: &mut Context,
         log: &mut Log,
         repairer: &Repairer,
+        budget: &mut Budget,
         need: Need,
     ) {
-        self.applier.poll_state_machine(cx, log, repairer, need);
+        self.applier
+            .poll_state_machine(cx, log, repairer, budget, need);
     }
 
     /// Hashes applied batches into the receipt tree, and signs the tree.

@@ -8,7 +8,7 @@ use mendlog_state::Manifest;
 use mendlog_store::BLOCK_SIZE;
 
 use super::Replica;
-use crate::budget::SweepMode;
+use crate::budget::{Period, SweepMode};
 use crate::log::CommitRecorder;
 use crate::message::Gossip;
 use crate::{MemoryStatus, Role, Status};
@@ -44,6 +44,7 @@ impl Replica {
                 .unwrap_or_default(),
             view: self.replication.node().hard_state().view,
             role: self.shown_role(),
+            is_voting: self.cx.is_voter() && self.replication.node().is_caught_up(),
             durable: self.replication.superblock_writer().durable().head.position,
             commit: self.replication.log().commit().position,
             durable_commit: (self.replication.log().commit())
@@ -214,23 +215,30 @@ impl Replica {
             .max();
         let latency = own_latency.or(sent_alarms).unwrap_or_default();
         let peers = self.support.cluster.peers().gossip(&self.cx);
-        let others_serving = peers.filter(|(_, it)| is_serving(it.role)).map(|it| it.0);
+        let serving = peers.filter(|(_, it)| is_serving(it.role));
+        let is_spare = (self.cx.members).is_majority(serving.clone().map(|it| it.0).collect());
+        let commits = serving.map(|(_, it)| it.commit);
+        let served = commits.chain(is_serving(gossip.role).then_some(gossip.commit));
         let mode = if self.support.apply.checkpoints().gap.is_some() {
             SweepMode::Transfer
-        } else if self.cx.members.is_majority(others_serving.collect())
-            || self.cx.members.voters().len() == 1
-        {
+        } else if is_spare || self.cx.members.voters().len() == 1 {
             SweepMode::Scrub
         } else {
             SweepMode::NoneToSpare
         };
-        self.support.upkeep.observe_latency(
-            &mut self.cx,
+        let is_behind =
+            gossip.role == Role::Recovering || self.support.cluster.left_behind(&self.cx).is_some();
+        let period = Period {
             latency,
-            self.replication.log(),
-            self.support.apply.applied().unwrap_or(Head::GENESIS),
+            applied: self.support.apply.applied().unwrap_or(Head::GENESIS),
+            served: served.max_by_key(|it| it.blocks).unwrap_or(Head::GENESIS),
             mode,
-        );
+            is_spare_and_behind: is_spare && is_behind,
+        };
+        let log = self.replication.log();
+        self.support
+            .upkeep
+            .observe_period(&mut self.cx, &period, log);
     }
 
     /// The role to show operators. A process counts as recovering until it has served or has a wait,

@@ -3,8 +3,6 @@
 
 mod statement_indexing;
 
-use std::time::Duration;
-
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_datadir::superblock::{Critical, State};
 use mendlog_state::Epoch;
@@ -16,7 +14,7 @@ use super::apply::Apply;
 use super::cluster::Cluster;
 use crate::apply::{CheckpointSet, ReloadAction, Swept};
 use crate::archive::{Archiver, Conditions, Discovery, Pruner, ReplicaContext};
-use crate::budget::{Budget, SweepMode};
+use crate::budget::{Budget, Period, RateLimit};
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
 use crate::config::{MAX_BLOCK_INDEX, MAX_UPLOAD_CACHE_BLOCKS, UPLOAD_CACHE_TIME};
@@ -75,7 +73,7 @@ impl Upkeep {
             pruner: Pruner::new(archiver.keep()),
             archiver,
             statement_indexing: StatementIndexing::new(),
-            budget: Budget::new(),
+            budget: Budget::new(cx),
         }
     }
 
@@ -109,6 +107,16 @@ impl Upkeep {
         &self.budget
     }
 
+    /// The pace at which this replica may pull the log.
+    pub fn pull_pace(&mut self) -> &mut RateLimit {
+        &mut self.budget.pulls
+    }
+
+    /// What loading and applying wait for: repairs, and the pace of a catch-up.
+    pub fn for_applying(&mut self) -> (&Repairer, &mut Budget) {
+        (&self.repairer, &mut self.budget)
+    }
+
     /// The two sources of the blocks that a candidate needs.
     pub fn for_candidacy(&mut self) -> (&Archiver, &mut Repairer) {
         (&self.archiver, &mut self.repairer)
@@ -136,17 +144,8 @@ impl Upkeep {
     }
 
     /// Adjusts the budget to the latest commit latency.
-    pub fn observe_latency(
-        &mut self,
-        cx: &mut Context,
-        latency: Duration,
-        log: &Log,
-        applied: Head,
-        mode: SweepMode,
-    ) {
-        let write_time = log.usual_write_time();
-        self.budget
-            .observe(cx, latency, write_time, applied, log.heard_commit(), mode);
+    pub fn observe_period(&mut self, cx: &mut Context, period: &Period, log: &Log) {
+        self.budget.observe(cx, period, log);
         if self.archiver.is_configured() {
             let blocks = self.budget.log_blocks_in(UPLOAD_CACHE_TIME);
             cx.store

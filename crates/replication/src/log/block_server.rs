@@ -11,7 +11,9 @@ use std::ops::Range;
 use mendlog_base::{ReplicaId, View};
 use mendlog_datadir::walk::{walk_back, walk_overflow};
 use mendlog_state::SegmentIndex;
-use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, PruneFloor, Store};
+use mendlog_store::{
+    Address, Batch, Block, BlockRef, Damage, LogBlock, MAX_BATCH_BLOCKS, PruneFloor, Store,
+};
 
 use super::Log;
 use crate::Lane;
@@ -270,5 +272,11 @@ fn read_log(
         }
     }
     names.extend(tail);
-    store.read_batches(&names)
+    let found = store.read_each(&names);
+    let damage = found.iter().find_map(|block| block.as_ref().err().copied());
+    // A pull ahead may begin inside an attachment, where no batch can.
+    let is_inside =
+        |block: &Block| LogBlock::parse(block.clone()).is_some_and(|it| it.begins_inside_entry());
+    let blocks = found.into_iter().map_while(Result::ok);
+    (Batch::split(blocks.skip_while(is_inside)), damage)
 }

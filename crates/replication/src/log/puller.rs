@@ -6,11 +6,13 @@
 mod ahead;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Batch};
 
-use self::ahead::PullsAhead;
+use self::ahead::{ANSWER_BLOCKS, PullsAhead};
 use super::Log;
 use super::pull_timer::PullTimer;
 use super::relay::PendingRelays;
@@ -18,6 +20,7 @@ use super::shortage::seems_alive;
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::message::Body;
+use crate::rate_limit::RateLimit;
 
 /// A backup's state for receiving the log of one view.
 #[derive(Default)]
@@ -40,6 +43,7 @@ struct Pull {
     source_peer: Option<ReplicaId>,
     from: u64,
     sent_at: Instant,
+    round_trip: Duration,
     over_at: Instant,
 }
 
@@ -95,8 +99,8 @@ impl LogPuller {
                 .take()
                 .filter(|it| it.from == from && self.failures == 0)
             {
-                self.ahead
-                    .consider(source_peer, cx.now - pull.sent_at, &batches);
+                let took = (cx.now - pull.sent_at).saturating_sub(pull.round_trip);
+                self.ahead.consider(source_peer, took, &batches);
             }
             self.failures = 0;
         } else if let Some(pull) = self
@@ -118,6 +122,7 @@ impl LogPuller {
         peers: &Peers,
         view: View,
         target: u64,
+        pace: &mut RateLimit,
     ) {
         while let Some(matched) = log.matched().map(|matched| matched.head.blocks) {
             if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
@@ -134,7 +139,7 @@ impl LogPuller {
                 .first_entry()
                 .filter(|first| *first.key() <= matched)
             else {
-                return self.pull(cx, peers, view, matched, target);
+                return self.pull(cx, peers, view, matched..target, pace);
             };
             let batch = batch.remove();
             self.early_blocks = self
@@ -144,17 +149,34 @@ impl LogPuller {
         }
     }
 
-    /// Asks a peer for the log from block `from` on, unless the log has reached `target`, a relay
-    /// is bringing that block, or a pull is still outstanding.
-    fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, target: u64) {
+    /// Asks a peer for the first of the `missing` blocks, unless a relay is bringing them, a pull is
+    /// still outstanding, or the pace allows none yet.
+    fn pull(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        view: View,
+        missing: Range<u64>,
+        pace: &mut RateLimit,
+    ) {
+        let Range {
+            start: from,
+            end: target,
+        } = missing;
         let primary = cx.members.primary_of(view);
         if self.expected.is_coming(cx, peers, primary, from) {
             self.pull = None;
             self.failures = 0;
             return;
         }
-        while let Some((peer, from)) = self.ahead.next(cx.now, from, target) {
-            cx.send(peer, Body::Pull { view, from });
+        while let Some(from) = self.ahead.next(from, target)
+            && pace.allows(cx)
+        {
+            let mut sources = self.backups_with(cx, peers, view, from + ANSWER_BLOCKS);
+            sources.retain(|&peer| !self.ahead.failed().contains(peer));
+            let peer = self.take_turn(cx, peers, sources);
+            let blocks = self.ahead.send(cx, &peers.sites, peer, view, from);
+            pace.charge(cx, blocks * BLOCK_SIZE as u64);
         }
         if self.ahead.deadline().is_some_and(|it| !cx.due(it)) {
             return;
@@ -163,8 +185,10 @@ impl LogPuller {
             _ if target <= from => {
                 self.pull = None;
                 self.failures = 0;
+                self.ahead.on_level();
                 return;
             }
+            _ if !pace.allows(cx) => return,
             Some(pull) if pull.from != from => self.failures = 0,
             Some(pull) if cx.due(pull.over_at) => self.failures = self.failures.saturating_add(1),
             Some(_) => return,
@@ -179,34 +203,54 @@ impl LogPuller {
         } else {
             self.failures > 0
         };
-        let mut sources = Vec::new();
-        for (peer, gossip) in peers.gossip(cx) {
-            let has_blocks = gossip.view <= view && gossip.commit.blocks > from;
-            let may_answer = gossip.hears.contains(cx.me)
-                && (self.failures > 0 || seems_alive(cx, peers, view, peer, gossip));
-            if may_ask_backups && peer != primary && has_blocks && may_answer {
-                sources.push(peer);
-            }
-        }
-        if sources.is_empty() || self.failures > 0 {
+        let mut sources = self.backups_with(cx, peers, view, from + 1);
+        sources.retain(|_| may_ask_backups);
+        if self.failures > 0 {
             sources.push(primary);
         }
-        // A neighbour answers soonest, and loads no line between sites.
-        let neighbours = peers.sites.neighbours(cx);
-        if self.failures == 0 && sources.iter().any(|&peer| neighbours.contains(peer)) {
-            sources.retain(|&peer| neighbours.contains(peer));
-        }
-        self.pulls += 1;
-        let source_peer = sources[self.pulls % sources.len()];
+        let source_peer = self.take_turn(cx, peers, sources).unwrap_or(primary);
         let usual = cx.tuning.pull_timeout(far, self.failures);
         self.timer.on_pull(cx.now, source_peer, view, from);
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
             sent_at: cx.now,
+            round_trip: peers.sites.shortest_round_trip(source_peer),
             over_at: cx.now + self.timer.timeout(cx.now, target - from, usual),
         });
         cx.send(source_peer, Body::Pull { view, from });
+        pace.charge(cx, (target - from).min(ANSWER_BLOCKS) * BLOCK_SIZE as u64);
+    }
+
+    /// The other backups that have committed `blocks` blocks, and may answer.
+    fn backups_with(&self, cx: &Context, peers: &Peers, view: View, blocks: u64) -> Vec<ReplicaId> {
+        let primary = cx.members.primary_of(view);
+        let mut sources = Vec::new();
+        for (peer, gossip) in peers.gossip(cx) {
+            let has_blocks = gossip.view <= view && gossip.commit.blocks >= blocks;
+            let may_answer = gossip.hears.contains(cx.me)
+                && (self.failures > 0 || seems_alive(cx, peers, view, peer, gossip));
+            if peer != primary && has_blocks && may_answer {
+                sources.push(peer);
+            }
+        }
+        sources
+    }
+
+    /// The one of `sources` whose turn it is.
+    fn take_turn(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        mut sources: Vec<ReplicaId>,
+    ) -> Option<ReplicaId> {
+        // A neighbour answers soonest, and loads no line between sites.
+        let neighbours = peers.sites.neighbours(cx);
+        if self.failures == 0 && sources.iter().any(|&peer| neighbours.contains(peer)) {
+            sources.retain(|&peer| neighbours.contains(peer));
+        }
+        self.pulls += 1;
+        Some(sources[self.pulls.checked_rem(sources.len())?])
     }
 }
 

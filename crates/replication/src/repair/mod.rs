@@ -18,6 +18,7 @@
 
 mod archive_search;
 mod block_repair;
+mod depths;
 mod from_archive;
 mod requests;
 
@@ -310,6 +311,11 @@ impl Repairer {
         self.is_lost(block) && (self.summary.lacks_entries() || self.cannot_recompute)
     }
 
+    /// How many more large requests than usual the peers may have, because they answer promptly.
+    pub fn earned_requests(&self) -> usize {
+        self.requests.depths.earned()
+    }
+
     /// How many blocks are damaged and which are lost, for the status and the superblock.
     pub fn summary(&self) -> &Summary {
         &self.summary
@@ -411,6 +417,9 @@ impl Repairer {
                 unresponsive: peers.detector.unresponsive(cx),
                 primary,
                 floors: peers.prune_floors(cx, epochs),
+                round_trips: std::array::from_fn(|peer| {
+                    peers.sites.shortest_round_trip(ReplicaId(peer as u8))
+                }),
             },
         ) {
             self.review_at = cx.now;
@@ -436,6 +445,7 @@ impl Repairer {
             damaged_copies,
             ..
         } = response;
+        self.requests.time_answer(cx, from, number, blocks.len());
         let mut to_write = Vec::new();
         for block in blocks {
             let Some(repair) = self

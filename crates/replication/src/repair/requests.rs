@@ -14,6 +14,7 @@ use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef, PruneFloor};
 
 use super::block_repair::{BlockRepair, RepairPhase, Stage};
+use super::depths::Depths;
 use crate::cluster::failure_detector::FailureDetector;
 use crate::config::{
     BULK_REQUEST_BLOCKS, MAX_BLOCK_REQUESTS_PER_PEER, RequestSize, SMALL_RESPONSE_ANCESTORS,
@@ -28,6 +29,7 @@ pub(super) struct BlockRequests {
     outstanding: BTreeMap<u64, Outstanding>,
     /// The number of the newest request.
     numbered: u64,
+    pub depths: Depths,
 }
 
 /// The peers that can be asked, and what the failure detector says about them.
@@ -40,6 +42,7 @@ pub(super) struct RepairPeers {
     pub primary: Option<ReplicaId>,
     /// Each peer's prune floor, according to its gossip.
     pub floors: [PruneFloor; ReplicaId::LIMIT as usize],
+    pub round_trips: [Duration; ReplicaId::LIMIT as usize],
 }
 
 impl RepairPeers {
@@ -56,6 +59,9 @@ struct Outstanding {
     request: RequestBlocks,
     /// The blocks whose searches wait for the response. See [`Kind::piece_last`].
     wanted: Vec<BlockRef>,
+    /// How many requests of its urgency the peer had once it was sent.
+    depth: usize,
+    round_trip: Duration,
     sent_at: Instant,
     until: Instant,
 }
@@ -174,7 +180,8 @@ impl BlockRequests {
                     } else {
                         cx.tuning.timeout
                     };
-                    self.request(cx, source_peer, kind, blocks, cx.now + timeout);
+                    let round_trip = sources.round_trips[source_peer.index()];
+                    self.request(cx, source_peer, round_trip, kind, blocks, cx.now + timeout);
                 }
                 for (_, _, repair) in group.iter_mut() {
                     repair.tried = repair.tried.with(source_peer);
@@ -192,6 +199,15 @@ impl BlockRequests {
         match self.outstanding.get(&number) {
             Some(it) if it.request.blocks == [name] => it.wanted[0],
             _ => name,
+        }
+    }
+
+    /// Notes how promptly `peer` has answered a request with this many `blocks`.
+    pub fn time_answer(&mut self, cx: &Context, peer: ReplicaId, number: u64, blocks: usize) {
+        let request = self.outstanding.get(&number);
+        if let Some(request) = request.filter(|it| it.source_peer == peer && !it.urgent) {
+            let took = (cx.now - request.sent_at).saturating_sub(request.round_trip);
+            self.depths.on_answer(peer, request.depth, blocks, took);
         }
     }
 
@@ -230,6 +246,7 @@ impl BlockRequests {
             .find(|(_, request)| is_over(request))
         {
             detector.on_request_timeout(cx, request.source_peer, number);
+            self.depths.on_timeout(request.source_peer);
             self.close(number, ReplicaSet::NONE, wants);
         }
     }
@@ -307,8 +324,12 @@ impl BlockRequests {
         };
         let best = untried.iter().map(rank).min()?;
         let is_free = |peer| {
-            self.load(peer, kind) < MAX_BLOCK_REQUESTS_PER_PEER
-                || kind.skips_unresponsive && unresponsive.contains(peer)
+            let depth = if kind.urgent {
+                MAX_BLOCK_REQUESTS_PER_PEER
+            } else {
+                self.depths.of(peer)
+            };
+            self.load(peer, kind) < depth || kind.skips_unresponsive && unresponsive.contains(peer)
         };
         let last = ReplicaId((self.numbered % cx.members.voters().len() as u64) as u8);
         let free = untried
@@ -329,6 +350,7 @@ impl BlockRequests {
         &mut self,
         cx: &mut Context,
         source_peer: ReplicaId,
+        round_trip: Duration,
         kind: Kind,
         wanted: Vec<BlockRef>,
         until: Instant,
@@ -349,6 +371,7 @@ impl BlockRequests {
             damaged_copies,
         };
         cx.send(source_peer, Body::RequestBlocks(request.clone()));
+        let depth = self.load(source_peer, kind) + 1;
         self.outstanding.insert(
             number,
             Outstanding {
@@ -356,6 +379,8 @@ impl BlockRequests {
                 urgent: kind.urgent,
                 request,
                 wanted,
+                depth,
+                round_trip,
                 sent_at: cx.now,
                 until,
             },

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{
-    Account, BankId, Caller, ClientId, Operation, Request, RequestId, Transfer, TransferId,
+    Account, Annex, BankId, Caller, ClientId, Operation, Request, RequestId, Transfer, TransferId,
 };
 use mendlog_replica::{Call, CallToken, Rejection};
 
@@ -53,6 +53,8 @@ struct Sample {
 pub struct Traffic {
     /// The cluster that the banks call.
     pub cluster: Cluster,
+    /// What every new transfer carries. It makes a long log of few entries, which is quick to simulate.
+    pub attachment: Vec<u8>,
     rng: Rng,
     senders: BTreeMap<u32, Sender>,
     in_flight: BTreeMap<CallToken, (u32, Pending)>,
@@ -95,6 +97,7 @@ impl Traffic {
         Self {
             rng: cluster.world.rng.fork(),
             cluster,
+            attachment: Vec::new(),
             senders: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             samples: Vec::new(),
@@ -214,7 +217,7 @@ impl Traffic {
                 && (offer.rate.is_some() || sender.unanswered() < CLIENT_WINDOW)
             {
                 self.requests += 1;
-                let request = draw_request(offer, self.requests, &mut self.rng);
+                let request = draw_request(offer, self.requests, &self.attachment, &mut self.rng);
                 let due = if offer.rate.is_some() {
                     sender.next_due
                 } else {
@@ -309,7 +312,7 @@ fn gap(offer: &Offer, rng: &mut Rng) -> Duration {
     })
 }
 
-fn draw_request(offer: &Offer, number: u64, rng: &mut Rng) -> Request {
+fn draw_request(offer: &Offer, number: u64, attachment: &[u8], rng: &mut Rng) -> Request {
     let mut rest: f64 = requests_per_transfer(&offer.mix)
         .map(|(_, requests)| requests)
         .sum();
@@ -331,5 +334,7 @@ fn draw_request(offer: &Offer, number: u64, rng: &mut Rng) -> Request {
         client: ClientId(1),
         number,
     };
-    Request::new(id, &(0..size).map(draw).collect::<Vec<_>>()).expect("a well-formed request")
+    let annexes = std::iter::repeat_n(Annex::new("", attachment), size);
+    Request::with_annexes(id, &Vec::from_iter((0..size).map(draw)), annexes)
+        .expect("a well-formed request")
 }

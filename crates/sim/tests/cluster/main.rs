@@ -14,6 +14,7 @@ mod attachments;
 mod basics;
 mod bounded_queues;
 mod branches;
+mod catch_up_pace;
 mod checkpoints;
 mod clocks;
 mod cold_start;

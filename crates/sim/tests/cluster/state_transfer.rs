@@ -346,7 +346,7 @@ fn a_rebuild_asks_for_many_blocks_at_a_time_and_shows_its_progress() {
 
     let mut last = cluster.status(F);
     while let (status, true) = (
-        cluster.run_for(millis(1)).status(F),
+        cluster.run_for(micros(100)).status(F),
         cluster.status(F).catch_up.is_some(),
     ) {
         assert!(status.missing_blocks <= last.missing_blocks);

@@ -64,7 +64,8 @@ impl Replication {
                     let commits = peers.gossip(cx).map(|it| it.1.commit.blocks);
                     due = target.blocks.min(commits.max().unwrap_or(0));
                 }
-                self.puller.poll(cx, &mut self.log, peers, view, due);
+                let pace = support.upkeep.pull_pace();
+                self.puller.poll(cx, &mut self.log, peers, view, due, pace);
             }
         }
         None

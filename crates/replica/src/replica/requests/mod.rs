@@ -356,12 +356,11 @@ impl Requests {
         } else {
             Need::ToKeepUp { durable }
         };
-        support.apply.poll_state_machine(
-            cx,
-            replication.log_mut(),
-            support.upkeep.repairer(),
-            need,
-        );
+        let (repairer, budget) = support.upkeep.for_applying();
+        let log = replication.log_mut();
+        support
+            .apply
+            .poll_state_machine(cx, log, repairer, budget, need);
         self.poll_reads(cx, replication, support);
         self.deliver_loopback(cx, replication, support);
     }

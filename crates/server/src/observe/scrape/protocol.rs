@@ -58,6 +58,11 @@ pub(super) fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "1 for this replica's role",
         roles.map(|role| (role_name(role), role == status.role)),
     );
+    page.level(
+        "voting",
+        "1 if this replica counts in quorums",
+        status.is_voting,
+    );
     page.level("ready", "1 if /readyz succeeds", readiness(status).is_ok());
     page.level(
         "replicas",
