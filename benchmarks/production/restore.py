@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--data", type=Path, default=REPOSITORY / "target", help="where the replicas' data goes")
     add("--binary", type=Path, default=RELEASE / "mendlog", help="the program")
     add("--store", type=Path, default=RELEASE / "examples/distant_store", help="the store's program")
+    add("--trace", type=Path, metavar="FILE", help="list there each request that the restore makes, with its time")
     add("--no-build", action="store_true", help=f"do not run `{BUILD}` first")
     return parser.parse_args()
 
@@ -53,6 +54,7 @@ class Site:
         self.scheme = scheme
         self.geometry = f"--geometry={arguments.geometry}"
         link = [f"--round-trip-ms={arguments.round_trip_ms}", f"--megabits={arguments.megabits}", "--machines=6"]
+        link += ["--trace"] if arguments.trace else []
         self.store = scheme.spawn("store", arguments.store, f"--listen={scheme.host}:{STORE_PORT}", *link, objects)
         scheme.until(lambda: self.store.poll() is not None or self.printed("store"))
 
@@ -170,6 +172,8 @@ def restore(scheme: Scheme, arguments: argparse.Namespace, ledger: Path, facts: 
     [paid] = site.call("pay", f"--from={PAYER}", f"--to={PAYEE}", "--amount=1")
     times["pay"] = time.monotonic()
 
+    if arguments.trace:
+        shutil.copy(scheme.root / "store.log", arguments.trace)
     steps = zip(list(times)[1:], list(times.values()), list(times.values())[1:], strict=False)
     print(f"{plan['kept_position']} entries, the checkpoint at {plan['checkpoint_position']}, {kept / 1e9:.2f} GB kept")
     print(", ".join(f"{name} {end - start:.1f} s" for name, start, end in steps))

@@ -12,6 +12,7 @@
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
 //! | `anchor` | [`Register`], which says which incarnation may start |
 //! | `founders` | [`Founder`], which lets new machines found a ledger in a bucket only once |
+//! | `cache` | [`DownloadCache`], which spares a restore from downloading blocks twice |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
 //!
 //! Nothing that a bucket returns is trusted. As with a disk or a peer, a block is accepted only if
@@ -21,6 +22,7 @@
 mod anchor;
 mod archive;
 mod bucket;
+mod cache;
 mod founders;
 mod generation;
 mod key;
@@ -34,6 +36,7 @@ mod unreadable;
 pub use anchor::{Anchor, AnchorId, Missed, Reading, Record, Register, RegisterError};
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
+pub use cache::DownloadCache;
 pub use founders::{Founder, NotEnrolled};
 pub use generation::{PLAN_BITS, generation};
 pub use key::{Object, is_archive_key, part_blocks};

@@ -35,8 +35,8 @@ pub(crate) struct Prefix {
     pub archive: Archive,
     pub incarnation: u64,
     pub markers: Vec<Marker>,
+    pub geometry: Geometry,
     bucket: Arc<dyn Bucket>,
-    geometry: Geometry,
     ledger: LedgerId,
     /// The text with which the keys of its log begin.
     log: String,

@@ -8,7 +8,7 @@
 //! and none has a block in the place of its last. Replicas have read one whole log back from there,
 //! so an object of a second log can only lie on top of that one's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use mendlog_archive::Object;
 use mendlog_base::Head;
@@ -23,16 +23,22 @@ use crate::sources::CheckError;
 /// History is old once this many later parts (64 GiB) have been read back too.
 const RECENT_PARTS: u64 = 16_384;
 
+/// How many objects are compared with the kept log before their tips are sought.
+const COMPARED_AT_ONCE: usize = 2000;
+
 /// An object, and whether another has a block in the place of its last one.
 struct Listed {
     object: Object,
     is_covered: bool,
+    /// Whether it is kept. That is not asked of old history beforehand.
+    is_kept: Option<bool>,
 }
 
 struct Comparison<'a> {
     prefix: &'a Prefix,
     kept: &'a Kept,
     part_blocks: u64,
+    segment_blocks: u64,
     /// Where old history ends.
     old_end: u64,
     /// Anything that ends beyond this block is left out.
@@ -53,6 +59,7 @@ pub(crate) fn find(
         prefix,
         kept,
         part_blocks: prefix.archive.part_blocks(),
+        segment_blocks: prefix.geometry.segment_blocks.into(),
         old_end: read_back.saturating_sub(RECENT_PARTS * prefix.archive.part_blocks()),
         limit: if is_growing {
             kept.head.blocks
@@ -93,16 +100,21 @@ impl Comparison<'_> {
         let end = (group + 1) * GROUP_PARTS * self.part_blocks;
         let mut tips = Vec::new();
         let mut open: Vec<Listed> = Vec::new();
-        for object in self.prefix.objects_from(group * GROUP_PARTS) {
-            let object = object?;
-            let start = object.blocks.start;
-            // The next group's first objects are needed too, since they continue this one's last.
-            if start > end {
+        // The next group's first objects are needed too, since they continue this one's last.
+        let objects = self.prefix.objects_from(group * GROUP_PARTS);
+        let mut objects = objects
+            .take_while(|it| !it.as_ref().is_ok_and(|it| it.blocks.start > end))
+            .filter(|it| !it.as_ref().is_ok_and(|it| it.blocks.end > self.limit));
+        let mut compared = VecDeque::new();
+        loop {
+            if compared.is_empty() {
+                let batch = objects.by_ref().take(COMPARED_AT_ONCE);
+                compared = self.compare_all(batch.collect::<Result<_, _>>()?)?;
+            }
+            let Some((object, is_kept)) = compared.pop_front() else {
                 break;
-            }
-            if object.blocks.end > self.limit {
-                continue;
-            }
+            };
+            let start = object.blocks.start;
             tips.extend(self.settle(&mut open, start)?);
             let mut is_covered = false;
             for earlier in &mut open {
@@ -110,10 +122,31 @@ impl Comparison<'_> {
                 earlier.is_covered |= object.blocks.contains(&(blocks.end - 1));
                 is_covered |= blocks.contains(&(object.blocks.end - 1));
             }
-            open.push(Listed { object, is_covered });
+            open.push(Listed {
+                object,
+                is_covered,
+                is_kept,
+            });
         }
         tips.extend(self.settle(&mut open, end + 1)?);
         Ok(tips)
+    }
+
+    /// Finds out which of these objects are kept, unless they are old. Each segment's index takes a few
+    /// round trips to read, so those are read side by side.
+    fn compare_all(
+        &self,
+        objects: Vec<Object>,
+    ) -> Result<VecDeque<(Object, Option<bool>)>, CheckError> {
+        let segment = |it: &Object| {
+            (it.blocks.end > self.old_end).then(|| it.blocks.end / self.segment_blocks)
+        };
+        let runs = Vec::from_iter(objects.chunk_by(|a, b| segment(a) == segment(b)));
+        let verdicts = self.prefix.concurrently(&runs, |run| {
+            let verdict = |it| segment(it).map(|_| self.is_kept(it)).transpose();
+            run.iter().map(verdict).collect::<Result<Vec<_>, _>>()
+        })?;
+        Ok(objects.into_iter().zip(verdicts.concat()).collect())
     }
 
     /// Removes the objects that end before block `start`, which no later key can continue. Returns
@@ -140,7 +173,7 @@ impl Comparison<'_> {
             return Ok(is_plain || self.is_continued(object, next)? || self.is_kept(object)?);
         }
         // If the next object is not kept either, its loss reaches back over this one.
-        Ok(self.is_kept(object)?
+        Ok(listed.is_kept == Some(true)
             || is_plain && !self.is_kept(next[0])?
             || self.is_continued(object, next)?)
     }

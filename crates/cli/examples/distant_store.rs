@@ -55,6 +55,9 @@ struct Args {
     /// At the end, write the objects to this directory
     #[arg(long)]
     save: Option<PathBuf>,
+    /// Print each request to standard error, with its time
+    #[arg(long)]
+    trace: bool,
 }
 
 struct Link {
@@ -70,6 +73,7 @@ struct DistantStore {
     links: Arc<Mutex<BTreeMap<String, Link>>>,
     round_trip: Duration,
     bytes_per_second: f64,
+    traces_since: Option<Instant>,
 }
 
 impl DistantStore {
@@ -84,6 +88,12 @@ impl DistantStore {
         });
         if let Some(sent_at) = sent_at {
             sleep_until(sent_at + self.round_trip).await;
+        }
+    }
+
+    fn trace(&self, key: &str, call: &str, object: &str) {
+        if let Some(began) = self.traces_since {
+            eprintln!("{:.3} {key} {call} {object}", began.elapsed().as_secs_f64());
         }
     }
 
@@ -115,6 +125,7 @@ impl S3 for DistantStore {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let key = key_of(&request);
+        self.trace(&key, "get", &request.input.key);
         let answer = self.objects.get_object(request).await;
         let bytes = answer.as_ref().ok().and_then(|it| it.output.content_length);
         self.deliver(&key, bytes.unwrap_or(0) as u64).await;
@@ -126,6 +137,7 @@ impl S3 for DistantStore {
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
         let key = key_of(&request);
+        self.trace(&key, "put", &request.input.key);
         let answer = self.objects.put_object(request).await;
         self.deliver(&key, 0).await;
         answer
@@ -136,6 +148,9 @@ impl S3 for DistantStore {
         request: S3Request<ListObjectsV2Input>,
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         let key = key_of(&request);
+        let input = &request.input;
+        let from = input.start_after.as_ref().or(input.prefix.as_ref());
+        self.trace(&key, "list", from.map_or("", |it| it));
         let answer = self.objects.list_objects_v2(request).await?;
         let listed = answer.output.contents.iter().flatten();
         let bytes = listed.map(|it| LISTED_BYTES + it.key.as_ref().map_or(0, String::len));
@@ -183,6 +198,7 @@ fn main() -> io::Result<()> {
         links: Arc::new(Mutex::new((0..args.machines).map(link).collect())),
         round_trip: Duration::from_millis(args.round_trip_ms),
         bytes_per_second: args.megabits as f64 * 1e6 / 8.0,
+        traces_since: args.trace.then(Instant::now),
     };
     if let Some(directory) = &args.load {
         load(&store.objects, directory, "")?;

@@ -371,8 +371,16 @@ impl Host for Progress {
         bar.set_position(done);
         if bar.is_hidden() && (is_first || printed_at.elapsed() > PROGRESS_LINE_PERIOD) {
             *printed_at = Instant::now();
+            let left = match is_first || done == 0 {
+                true => String::new(),
+                false => {
+                    let seconds = bar.elapsed().as_secs() * total.saturating_sub(done) / done;
+                    let time = humantime::format_duration(Duration::from_secs(seconds));
+                    format!(", with about {time} to go")
+                }
+            };
             let [done, total] = [done, total].map(|blocks| ByteSize(blocks * BLOCK_SIZE as u64));
-            eprintln!("{doing}: {done} of {total}");
+            eprintln!("{doing}: {done} of {total}{left}");
         }
     }
 }

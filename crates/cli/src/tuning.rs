@@ -147,13 +147,9 @@ fn parse_period(text: &str) -> Result<Duration, String> {
 
 /// The machine's memory, or the lowest limit of this process's control groups if that is less.
 /// `read` returns a file's contents.
-fn memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+pub fn memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
     let meminfo = read(Path::new("/proc/meminfo"))?;
-    let total = meminfo
-        .lines()
-        .find_map(|it| it.strip_prefix("MemTotal:"))?;
-    let kib: u64 = total.split_whitespace().next()?.parse().ok()?;
-    let mut bytes = kib * 1024;
+    let mut bytes = meminfo_bytes(&meminfo, "MemTotal:")?;
 
     let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
     for (controllers, group) in groups.lines().filter_map(|it| it.split_once(":/")) {
@@ -170,6 +166,13 @@ fn memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
         }
     }
     Some(bytes)
+}
+
+/// The figure that has this label in the text of `/proc/meminfo`.
+pub fn meminfo_bytes(meminfo: &str, label: &str) -> Option<u64> {
+    let figure = meminfo.lines().find_map(|it| it.strip_prefix(label))?;
+    let kib: u64 = figure.split_whitespace().next()?.parse().ok()?;
+    Some(kib * 1024)
 }
 
 #[cfg(test)]

@@ -124,6 +124,7 @@ pub fn run(args: Args) -> Result {
         }
     };
     let consent = Consent {
+        size: None,
         is_implied: false,
         yes: false,
         has_directories: !directories.is_empty(),

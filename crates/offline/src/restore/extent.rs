@@ -10,7 +10,7 @@ use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, FileName, LogBlock, Table};
 
 use super::source::Source;
-use super::{History, Host, RestoreError, Stage, map_in_waves};
+use super::{History, Host, RestoreError, Stage, map_each, map_with_progress};
 
 /// Consecutive blocks of a table or of a segment's log, which all lie in one archive part (the
 /// aligned range of blocks that one object can hold).
@@ -124,15 +124,19 @@ impl Needed {
     /// have been read with [`Manifest::read_listing`].
     pub fn of(
         source: &Source,
+        host: &dyn Host,
         manifest: &Manifest,
         from_epoch: usize,
     ) -> Result<Self, RestoreError> {
         let epochs: &[Epoch] = &manifest.epochs[from_epoch..];
         let mut segments = Vec::new();
         let mut unindexed = Vec::new();
-        for epoch in epochs {
+        let listings = map_each(host, epochs, |epoch| {
             let listed = epoch.segments(source.store());
-            match super::unless_missing(listed.map_err(|it| source.explain(it)))? {
+            super::unless_missing(listed.map_err(|it| source.explain(it)))
+        })?;
+        for (epoch, listed) in epochs.iter().zip(listings) {
+            match listed {
                 Some(listed) => segments.extend(listed),
                 None => unindexed.push((epoch.start.blocks, epoch.end)),
             }
@@ -153,6 +157,28 @@ impl Needed {
             unindexed,
         })
     }
+
+    /// How many blocks that is.
+    pub fn blocks(&self) -> u64 {
+        let tables = self.tables.iter().map(|it| it.blocks());
+        let indexed = self
+            .segments
+            .iter()
+            .map(|it| it.end.blocks - it.start.blocks);
+        let unindexed = self.unindexed.iter().map(|it| it.1.blocks - it.0);
+        tables.chain(indexed).chain(unindexed).sum()
+    }
+}
+
+/// How a plan makes sure that a checkpoint's tables can be had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scrutiny {
+    /// It downloads them.
+    #[default]
+    Download,
+    /// If they have more than this many blocks, it is enough that one store lists them all. Every block
+    /// is still verified as it is copied, and a copy that meets damage takes an earlier checkpoint.
+    ListBeyond(u64),
 }
 
 /// The newest of these checkpoints whose tables can all be read. Falling back to an older
@@ -164,12 +190,24 @@ pub(super) fn newest_usable(
     checkpoints: &[Checkpoint],
 ) -> Result<Option<Checkpoint>, RestoreError> {
     for &checkpoint in checkpoints.iter().rev() {
-        match check_tables(source, host, checkpoint) {
-            Err(RestoreError::Missing(_) | RestoreError::Unparsable(_)) => {}
-            result => return result.map(|()| Some(checkpoint)),
+        if is_usable(source, host, checkpoint, Scrutiny::Download)? {
+            return Ok(Some(checkpoint));
         }
     }
     Ok(None)
+}
+
+/// Whether a checkpoint's tables can all be had.
+pub(super) fn is_usable(
+    source: &Source,
+    host: &dyn Host,
+    checkpoint: Checkpoint,
+    scrutiny: Scrutiny,
+) -> Result<bool, RestoreError> {
+    match check_tables(source, host, checkpoint, scrutiny) {
+        Err(RestoreError::Missing(_) | RestoreError::Unparsable(_)) => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 /// How many epochs a restore without an archive must leave out: up to the last archived one that the
@@ -250,6 +288,7 @@ fn check_tables(
     source: &Source,
     host: &dyn Host,
     checkpoint: Checkpoint,
+    scrutiny: Scrutiny,
 ) -> Result<(), RestoreError> {
     let manifest =
         Manifest::read_listing(source.store(), checkpoint).map_err(|it| source.explain(it))?;
@@ -257,7 +296,26 @@ fn check_tables(
         true => pruned_epochs(source, &manifest)?,
         false => History::Recent.first_epoch(&manifest),
     };
+    if let Scrutiny::ListBeyond(limit) = scrutiny {
+        let tables = Needed::of(source, host, &manifest, first_epoch)?.tables;
+        let blocks: u64 = tables.iter().map(|it| it.blocks()).sum();
+        if blocks > limit && is_listed(source, &tables)? {
+            return Ok(());
+        }
+    }
     check_tables_from(source, host, &manifest, first_epoch)
+}
+
+/// Whether some store lists an object for every block of these tables.
+fn is_listed(source: &Source, tables: &[Table]) -> Result<bool, RestoreError> {
+    let whole = |it: &Table| (Address::Table(it.name, 0), it.blocks());
+    let wanted = Vec::from_iter(tables.iter().map(whole));
+    for archive in source.archives() {
+        if archive.list_stock(&wanted)?.is_complete {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn check_tables_from(
@@ -266,7 +324,7 @@ fn check_tables_from(
     manifest: &Manifest,
     first_epoch: usize,
 ) -> Result<(), RestoreError> {
-    let needed = Needed::of(source, manifest, first_epoch)?;
+    let needed = Needed::of(source, host, manifest, first_epoch)?;
     read_tables(source, host, needed.tables)?;
     manifest
         .parse_state(source.store())
@@ -279,7 +337,7 @@ fn read_tables(
     tables: impl IntoIterator<Item = Table>,
 ) -> Result<(), RestoreError> {
     let extents = Extent::of_tables(source, tables);
-    map_in_waves(
+    map_with_progress(
         host,
         Stage::CheckingCheckpoint,
         &extents,

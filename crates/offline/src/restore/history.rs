@@ -13,11 +13,11 @@ use mendlog_ledger::StoreName;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
 use mendlog_store::{Block, BlockRef, FileName, Store, Table};
 
+use super::copy::write_missing;
 use super::extent::{Extent, parts};
-use super::install::write_missing;
 use super::source::{Source, Sources};
 use super::walk::follow_back;
-use super::{History, Host, Plan, RestoreError, Stage, map_in_waves, unless_missing};
+use super::{History, Host, Plan, RestoreError, Stage, map_with_progress, unless_missing};
 
 /// Says which of some blocks an archive has: [`Archive::listed`] or [`Archive::intact`].
 type Has = fn(&Archive, &[BlockRef]) -> Result<Vec<bool>, Outage>;
@@ -59,7 +59,7 @@ pub(super) fn upload_lacking(
         mut unindexed,
     } = held;
     let stage = Stage::Publishing;
-    let segments = map_in_waves(host, stage, &extents, Extent::blocks, upload_extent)?;
+    let segments = map_with_progress(host, stage, &extents, Extent::blocks, upload_extent)?;
     unindexed.extend(segments.into_iter().flatten());
     unindexed.dedup();
     // A plan counts such blocks as kept if their parent hashes lead to them.
@@ -134,7 +134,7 @@ pub(super) fn count_lost(
         Ok(lost)
     };
     let blocks = |it: &SegmentIndex| it.end.blocks - it.start.blocks;
-    let counts = map_in_waves(host, Stage::Verifying, &segments, blocks, count)?;
+    let counts = map_with_progress(host, Stage::Verifying, &segments, blocks, count)?;
     Ok(lost + counts.into_iter().sum::<u64>())
 }
 

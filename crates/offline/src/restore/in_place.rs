@@ -21,8 +21,9 @@ use mendlog_store::{Address, BLOCK_SIZE, Block, Disk, LogBlock, Store};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::choice::Chosen;
+use super::copy::write_missing;
 use super::history::{Held, copy_lacking};
-use super::install::{Installer, write_missing};
+use super::install::Installer;
 use super::marker::{Marker, write_padded};
 use super::metadata::Metadata;
 use super::pool::{Pool, disk_name};

@@ -17,17 +17,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{MachineId, Machines, ReplicaId};
 use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
 use mendlog_datadir::{Membership, RecordedLevels};
-use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Writer};
-use mendlog_store::{Address, Block, BlockRef, Disk, LogBlock, PruneFloor, Store, Table};
+use mendlog_store::{Block, Disk, Store};
 use mendlog_vsr::{HardState, Quorums};
 
-use super::chain::Run;
-use super::extent::{Extent, Needed, epochs_left_to_archive, epochs_marked_in, pruned_epochs};
+use super::copy::{Copier, Start, write_missing};
 use super::marker::{FLAG_BLOCK, Marker, write_padded};
-use super::source::{Source, Sources};
-use super::walk::follow_back;
-use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
+use super::source::Sources;
+use super::{History, Host, Plan, RestoreError};
 
 /// The marker's flag once the restore is finished.
 const FINISHED: &[u8] = b"mendlog restore\n";
@@ -230,47 +227,16 @@ impl Plan {
             ..sources.clone()
         })?;
 
-        let mut floor = PruneFloor::default();
-        if let Some(base) = self.base {
-            let manifest =
-                Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
-            let archived = History::Recent.first_epoch(&manifest);
-            let mut first_whole = archived;
-            if self.has_archive {
-                let left_out = epochs_left_to_archive(&source, host, &manifest)?;
-                if left_out > archived && left_out <= self.marked_epochs(&source)? {
-                    first_whole = left_out;
-                }
-            }
-            // A replica cannot load a checkpoint without the indexes of the epochs that it holds.
-            let first_epoch = match self.has_archive {
-                true if first_whole > archived => first_whole,
-                true => history.first_epoch(&manifest),
-                false => pruned_epochs(&source, &manifest)?,
-            };
-            installed.unindexed_epochs = (first_whole > archived).then_some(first_whole);
-            let needed = Needed::of(&source, &manifest, first_epoch)?;
-            let recent = Needed::of(&source, &manifest, first_whole)?;
-            let copied = copy_checkpoint(&source, host, &stores, needed, &recent.tables)?;
-            installed.lost_blocks = copied.lost_blocks;
-            // A replica recomputes a lost index by replaying all its log, and would stop at a hole.
-            let first_hole = installed.lost_blocks.first().filter(|_| self.has_archive);
-            let stuck_at =
-                (copied.unindexed_end).filter(|end| first_hole.is_some_and(|it| it < end));
-            let mut first_epoch = first_epoch;
-            if let Some(end) = stuck_at {
-                let before = manifest.epochs.partition_point(|it| it.end.blocks < end);
-                first_epoch = first_whole.min(before + 1);
-                installed.unindexed_epochs = Some(first_epoch);
-            }
-            floor = manifest.epochs[..first_epoch]
-                .last()
-                .map_or(floor, |epoch| epoch.floor_after());
-            installed.lost_blocks.retain(|&it| it >= floor.blocks);
-        }
-        map_in_waves(host, Stage::CopyingLog, &self.runs(0), Run::blocks, |run| {
-            Ok(write_missing(&stores, &run.read(&source)?)?)
-        })?;
+        let copier = Copier {
+            plan: self,
+            source: &source,
+            stores: &stores,
+            history,
+            host,
+        };
+        let start = copier.copy()?;
+        installed.lost_blocks.clone_from(&start.lost_blocks);
+        installed.unindexed_epochs = start.unindexed_epochs;
         let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
         write_missing(&stores, &new_blocks)?;
 
@@ -289,22 +255,10 @@ impl Plan {
             installed
                 .late
                 .extend(is_late.then_some(destination.replica));
-            self.write_superblock(destination, floor, is_late)?;
+            self.write_superblock(destination, &start, is_late)?;
             write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, FINISHED)?;
         }
         Ok(installed)
-    }
-
-    /// How many epochs the log after the base marks as archived. No disk may lack any other epoch.
-    fn marked_epochs(&self, source: &Source) -> Result<usize, RestoreError> {
-        let mut marked = 0;
-        for run in self.runs(0) {
-            let blocks = run.read(source)?.into_iter().filter_map(LogBlock::parse);
-            marked = blocks
-                .map(|it| epochs_marked_in(&it))
-                .fold(marked, usize::max);
-        }
-        Ok(marked)
     }
 
     fn is_pruned(&self, destination: &Destination) -> io::Result<bool> {
@@ -371,7 +325,7 @@ impl Plan {
             return Err(RestoreError::NotEmpty(*replica));
         }
         let hard_state = state.critical.hard_state;
-        let first = self.first_state(PruneFloor::default(), hard_state.lost_state);
+        let first = self.first_state(&Start::default(), hard_state.lost_state);
         let is_unused = hard_state == first.critical.hard_state;
         Ok(if is_unused && !is_marked_finished {
             Progress::Begun
@@ -384,7 +338,7 @@ impl Plan {
 
     /// The superblock state for a restored disk. It is the state that the replica would have if a
     /// view had started from the restored log and committed all of it.
-    fn first_state(&self, floor: PruneFloor, is_late: bool) -> State {
+    fn first_state(&self, start: &Start, is_late: bool) -> State {
         let view = self.founding.first_view();
         let mut state = State {
             head: self.head(),
@@ -400,15 +354,15 @@ impl Plan {
         };
         state.critical.membership = Membership::Member(self.founding);
         state.critical.levels = RecordedLevels::at(self.level);
-        state.critical.checkpoint = self.base;
-        state.critical.floor = floor;
+        state.critical.checkpoint = start.base;
+        state.critical.floor = start.floor;
         state
     }
 
     fn write_superblock(
         &self,
         destination: &Destination,
-        floor: PruneFloor,
+        start: &Start,
         is_late: bool,
     ) -> io::Result<()> {
         let &Destination {
@@ -420,7 +374,7 @@ impl Plan {
         let mut superblock = Superblock {
             cluster: self.cluster.clone(),
             me,
-            state: self.first_state(floor, is_late),
+            state: self.first_state(start, is_late),
         };
         superblock.state.critical.machines = self.binding(me, machine);
         let reading = read_own_superblock(&**disk, Some((&self.cluster, me)))?;
@@ -428,90 +382,4 @@ impl Plan {
         superblock.write(&**disk, &mut writer, Change::Critical)?;
         superblock.write(&**disk, &mut writer, Change::AppendOnly)
     }
-}
-
-/// What no source had of a checkpoint's history.
-struct Copied {
-    /// The indexes of the log blocks that are lost, in order.
-    lost_blocks: Vec<u64>,
-    /// The end of the last segment whose index is lost.
-    unindexed_end: Option<u64>,
-}
-
-/// Copies a checkpoint's tables and history to each of `stores`. Any table but the `essential` ones, which are sorted, may be lost too:
-/// it indexes old history, and the replicas compute it again from the log.
-fn copy_checkpoint(
-    source: &Source,
-    host: &dyn Host,
-    stores: &[Store],
-    needed: Needed,
-    essential: &[Table],
-) -> Result<Copied, RestoreError> {
-    let mut extents = Extent::of_tables(source, needed.tables);
-    extents.extend(Extent::of_log(source, &needed.segments));
-    // Returns the extent's lost log blocks, or `None` if their hashes are lost.
-    let copy = |extent: &Extent| {
-        let table = extent.table().name;
-        let may_be_lost = essential
-            .binary_search_by_key(&table, |it| it.name)
-            .is_err();
-        let names = match extent.names(source) {
-            Err(RestoreError::Missing(_)) if may_be_lost => return Ok(None),
-            names => names?,
-        };
-        let mut blocks = Vec::new();
-        let mut lost = Vec::new();
-        for result in source.store().read_each(&names) {
-            match result.map_err(|damage| source.explain(damage)) {
-                Ok(block) => blocks.push(block),
-                Err(RestoreError::Missing(Address::Log(index))) => lost.push(index),
-                Err(RestoreError::Missing(_)) if may_be_lost => {}
-                Err(error) => return Err(error),
-            }
-        }
-        write_missing(stores, &blocks)?;
-        Ok(Some(lost))
-    };
-    let stage = Stage::CopyingCheckpoint;
-    let copied = map_in_waves(host, stage, &extents, Extent::blocks, copy)?;
-
-    let mut lost = Vec::new();
-    let mut unindexed = needed.unindexed;
-    for (extent, copied) in extents.iter().zip(copied) {
-        match copied {
-            Some(blocks) => lost.extend(blocks),
-            None => unindexed.extend(extent.segment().map(|it| (it.start.blocks, it.end))),
-        }
-    }
-    unindexed.dedup();
-    let unindexed_end = unindexed.iter().map(|it| it.1.blocks).max();
-    for (first, end) in unindexed {
-        let unlinked = follow_back(source, first, end, |it| Ok(write_missing(stores, it)?))?;
-        lost.extend(first..first + unlinked);
-    }
-    lost.sort_unstable();
-    lost.dedup();
-    Ok(Copied {
-        lost_blocks: lost,
-        unindexed_end,
-    })
-}
-
-/// Makes the blocks durable on each disk. Those that it already has are written again, safely against
-/// a power cut, since a failed flush may have left them only in a cache.
-pub(super) fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
-    let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
-    for store in stores {
-        let found = store.check_durable(&names);
-        let those = |is_found: bool| {
-            let chosen = blocks
-                .iter()
-                .zip(&found)
-                .filter(|it| it.1.is_ok() == is_found);
-            Vec::from_iter(chosen.map(|it| it.0.clone()))
-        };
-        store.write(&those(false))?;
-        store.repair(&those(true), true)?;
-    }
-    Ok(())
 }

@@ -11,7 +11,7 @@
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
 //! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening`, `migration` |
 //! | Make sure of one ledger | `seal`, `fence`, `register`, `confirm`, `publish` |
-//! | Write the disks | `marker`, and then `seats` and `install`, or `in_place` |
+//! | Write the disks | `marker`, and then `seats`, `install` and `copy`, or `in_place` |
 //!
 //! Every step can be repeated. All calls block. A [`Host`] supplies threads and shows progress, and
 //! has no effect on any result. `docs/design/disaster-recovery.md` explains why this is safe.
@@ -22,6 +22,7 @@ mod chain;
 mod choice;
 mod confirm;
 mod contents;
+mod copy;
 mod entry;
 mod extent;
 mod fence;
@@ -69,6 +70,7 @@ use mendlog_store::Address;
 use parking_lot::Mutex;
 
 pub use chain::Target;
+pub use extent::Scrutiny;
 pub use fence::{OldReplica, RollCall};
 pub use in_place::{Applied, Member};
 pub use install::{Destination, Installed, Installer};
@@ -85,6 +87,10 @@ pub use verify::{ArchiveCheck, Checked, MissingBlocks};
 /// How many parts (archive objects) of the log or of tables are read at once. With the standard
 /// geometry they total 64 MiB, which is enough to hide the latency of a distant bucket.
 const PARTS_AT_ONCE: usize = 16;
+
+/// How many parts a copy has under way. Each spends about half of that time on listings, on its hashes
+/// and on the disk.
+const PARTS_IN_FLIGHT: usize = 2 * PARTS_AT_ONCE;
 
 /// What a restore needs from its caller besides disks and buckets: threads, and a display of
 /// progress.
@@ -371,24 +377,47 @@ fn map_all<T: Sync, R: Send>(
         .collect()
 }
 
-/// Applies `work` to the items, [`PARTS_AT_ONCE`] at a time, and reports progress. `blocks` gives
-/// each item's size for the progress report.
-fn map_in_waves<T: Sync, R: Send>(
+/// Applies `work` to the items, [`PARTS_IN_FLIGHT`] at a time, and reports progress. `blocks` gives
+/// each item's size for the progress report. Returns the results in order, or the first error.
+fn map_with_progress<T: Sync, R: Send>(
     host: &dyn Host,
     stage: Stage,
     items: &[T],
-    blocks: impl Fn(&T) -> u64,
+    blocks: impl Fn(&T) -> u64 + Sync,
     work: impl Fn(&T) -> Result<R, RestoreError> + Sync,
 ) -> Result<Vec<R>, RestoreError> {
     let total = items.iter().map(&blocks).sum();
-    let mut done = 0;
-    let mut results = Vec::with_capacity(items.len());
-    for wave in items.chunks(PARTS_AT_ONCE) {
-        results.extend(map_all(host, wave, &work)?);
-        done += wave.iter().map(&blocks).sum::<u64>();
-        host.progress(stage, done, total);
+    let done = Mutex::new(0);
+    if !items.is_empty() {
+        host.progress(stage, 0, total);
     }
-    Ok(results)
+    map_each(host, items, |item| {
+        let result = work(item)?;
+        let mut done = done.lock();
+        *done += blocks(item);
+        host.progress(stage, *done, total);
+        Ok(result)
+    })
+}
+
+/// Like [`map_all`], for any number of items. Each begins as soon as another ends, so that the link to a
+/// distant bucket is never idle. None begins after a failure.
+fn map_each<T: Sync, R: Send>(
+    host: &dyn Host,
+    items: &[T],
+    work: impl Fn(&T) -> Result<R, RestoreError> + Sync,
+) -> Result<Vec<R>, RestoreError> {
+    let mut results: Vec<Option<Result<R, RestoreError>>> = items.iter().map(|_| None).collect();
+    let queue = Mutex::new(Some(items.iter().zip(&mut results)));
+    let next = || queue.lock().as_mut()?.next();
+    host.run_all(items.len().min(PARTS_IN_FLIGHT), &|_| {
+        while let Some((item, result)) = next() {
+            if result.insert(work(item)).is_err() {
+                queue.lock().take();
+            }
+        }
+    });
+    results.into_iter().flatten().collect()
 }
 
 /// How much of the history before the base checkpoint is copied to the disks.

@@ -11,6 +11,7 @@ use mendlog_state::{Checkpoint, Entry, operations};
 use mendlog_store::{Batch, Block, LogBlock};
 
 use super::chain::{Chain, Run, Target};
+use super::extent::Scrutiny;
 use super::report::{Report, Step};
 
 /// What the operator asks for.
@@ -39,6 +40,8 @@ pub struct Settings {
     pub named_stores: Vec<String>,
     /// Whether to leave the entries after the target unread, and so free the IDs of their refusals.
     pub forgets_refusals: bool,
+    /// How to make sure of the base checkpoint.
+    pub scrutiny: Scrutiny,
 }
 
 impl Settings {

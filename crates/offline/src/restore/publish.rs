@@ -14,7 +14,7 @@ use super::chain::Run;
 use super::contents::Contents;
 use super::history::Held;
 use super::source::Sources;
-use super::{Host, Plan, RestoreError, Stage, history, map_in_waves, register};
+use super::{Host, Plan, RestoreError, Stage, history, map_with_progress, register};
 
 impl Plan {
     /// Finds the stored plan that `confirmation` [names](Self::is_named_by), if there is one.
@@ -235,7 +235,7 @@ impl Plan {
         // Such a source may have filled a hole before the fork, and the other machines cannot read it.
         let mut inherited = self.runs(0);
         inherited.retain(|it| it.first < self.fork.blocks && has_other_sources);
-        map_in_waves(host, Stage::Publishing, &inherited, Run::blocks, |run| {
+        map_with_progress(host, Stage::Publishing, &inherited, Run::blocks, |run| {
             let blocks = run.read(&source)?;
             let shared = &blocks[..(run.end.blocks.min(self.fork.blocks) - run.first) as usize];
             let names: Vec<_> = shared.iter().map(Block::name).collect();
@@ -247,7 +247,7 @@ impl Plan {
             put(shared)
         })?;
         let salvaged = self.runs(self.fork.blocks);
-        map_in_waves(host, Stage::Publishing, &salvaged, Run::blocks, |run| {
+        map_with_progress(host, Stage::Publishing, &salvaged, Run::blocks, |run| {
             put(&run.read(&source)?)
         })?;
 

@@ -9,7 +9,7 @@ use mendlog_store::{Batch, Block, Disk, Fault, FileName, PruneFloor, Store, Tabl
 
 use super::extent::Extent;
 use super::source::Source;
-use super::{Host, RestoreError, Stage, map_in_waves};
+use super::{Host, RestoreError, Stage, map_with_progress};
 
 /// The state machine, and how far it has got.
 pub(super) struct Replayer<'a> {
@@ -44,7 +44,7 @@ impl<'a> Replayer<'a> {
         let manifest = base.map(|it| Manifest::read(&store, it)).transpose();
         let manifest = manifest.map_err(|it| source.explain(it))?;
         if let Some(manifest) = &manifest {
-            map_in_waves(
+            map_with_progress(
                 host,
                 Stage::CopyingCheckpoint,
                 &Extent::of_tables(source, manifest.tables()),

@@ -20,7 +20,7 @@ use mendlog_store::{
 use parking_lot::Mutex;
 
 use super::watched_disk::WatchedDisk;
-use super::{PARTS_AT_ONCE, RestoreError, Survey, marker, unless_missing};
+use super::{PARTS_IN_FLIGHT, RestoreError, Survey, marker, unless_missing};
 
 /// How many times a bucket is asked for an object or listing before the object counts as absent,
 /// since a single read or listing may be wrong.
@@ -39,7 +39,7 @@ const SPLICE_REACH: u64 = 24;
 const SPLICE_PIECE: u64 = 1024;
 
 /// The most blocks that are kept from such splicing. That is a piece for each part in flight.
-const MAX_SPLICED_BLOCKS: usize = 2 * PARTS_AT_ONCE * SPLICE_PIECE as usize;
+const MAX_SPLICED_BLOCKS: usize = 2 * PARTS_IN_FLIGHT * SPLICE_PIECE as usize;
 
 /// How many of an incarnation's log keys are compared with a geometry. They span several parts.
 const KEYS_TO_FIT: usize = 10_000;

@@ -20,7 +20,7 @@ use super::extent::Extent;
 use super::history::count_unlinked;
 use super::source::{Epochs, Source, Sources};
 use super::walk::Walk;
-use super::{Host, Plan, RestoreError, Sequential, Stage, map_in_waves};
+use super::{Host, Plan, RestoreError, Sequential, Stage, map_with_progress};
 
 /// One incarnation's history in some buckets, ready to be checked.
 pub struct ArchiveCheck {
@@ -320,7 +320,7 @@ impl ArchiveCheck {
         host: &dyn Host,
         checked: &mut Checked,
     ) -> Result<(), RestoreError> {
-        let results = map_in_waves(host, Stage::Verifying, extents, Extent::blocks, |it| {
+        let results = map_with_progress(host, Stage::Verifying, extents, Extent::blocks, |it| {
             self.read_extent(it)
         })?;
         for result in results {

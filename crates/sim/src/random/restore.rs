@@ -4,7 +4,7 @@
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_offline::restore::{
-    Branch, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
+    Branch, History, Plan, RestoreError, Scrutiny, Sequential, Settings, Sources, Target,
 };
 use mendlog_replica::WaitKind;
 use mendlog_store::FileName;
@@ -98,6 +98,11 @@ impl Nemesis {
     fn plan_restore(&mut self, cluster: &mut Cluster, salvaged: &mut Vec<Image>) -> Option<Plan> {
         let mut settings = Settings {
             target: self.draw_target(&cluster.world),
+            // This takes no draw, so that each seed keeps its history.
+            scrutiny: match cluster.world.truth.committed().len() % 2 {
+                0 => Scrutiny::Download,
+                _ => Scrutiny::ListBeyond(0),
+            },
             ..Settings::default()
         };
         let mut has_new_tip = false;

@@ -55,6 +55,7 @@ mod relays;
 mod repair;
 mod repeats;
 mod restore;
+mod restore_downloads;
 mod restore_fence;
 mod restore_holes;
 mod restore_losses;

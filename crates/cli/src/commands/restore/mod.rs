@@ -2,20 +2,23 @@
 //! disks.
 //!
 //! `mendlog_offline::restore` makes all the decisions. `planning` has the steps that `recover` shares,
-//! `report` formats the plan, and `old_cluster` looks for old replicas that are still running.
+//! `report` formats the plan, `room` checks that it fits, and `old_cluster` looks for old replicas that are still running.
 
 mod old_cluster;
 pub(super) mod planning;
 mod report;
+mod room;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+use mendlog_archive::DownloadCache;
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_offline::restore::{
-    Destination, History, Installed, Installer, Plan, RestoreError, Settings, Survey, Target,
+    Destination, History, Installed, Installer, Plan, RestoreError, Scrutiny, Settings, Sources,
+    Survey, Target,
 };
 
 use mendlog_server::FileDisk;
@@ -26,6 +29,10 @@ use crate::archive::Progress;
 use crate::data::{self, GeometryName};
 use crate::error::{Context, Error, Exit, Result};
 use planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning, until_not_outrun};
+use room::CopySize;
+
+/// A plan downloads a checkpoint of up to this many blocks (64 MiB), since that takes no time to speak of.
+const CHECKED_BLOCKS: u64 = 16_384;
 
 /// Make a new cluster from the archive, and from any disks that survive
 ///
@@ -91,6 +98,10 @@ pub struct Args {
     /// Leave old history to the archive even if only one store has it, as the replicas do with this flag
     #[arg(long, env = "MENDLOG_PRUNE_WITH_ONE_STORE", value_parser = clap::builder::BoolishValueParser::new())]
     prune_with_one_store: bool,
+    /// Download the whole checkpoint while planning, however large it is. Otherwise it is verified only as it is
+    /// copied, unless --salvage is given
+    #[arg(long)]
+    thorough: bool,
     /// Carry out the plan without a prompt, if it is a rehearsal, or if it gives up nothing and most of
     /// the old disks show where the log ended
     #[arg(long, conflicts_with = "confirm")]
@@ -119,7 +130,11 @@ fn parse_time(text: &str) -> Result<Timestamp, String> {
 /// Runs `mendlog restore`.
 pub fn run(args: Args) -> Result {
     let planning = &args.planning;
-    let sources = planning.sources(&[])?;
+    let mut sources = planning.sources(&[])?;
+    let cache = DownloadCache::new(room::cache_bytes());
+    for bucket in &mut sources.buckets {
+        *bucket = cache.around(bucket.clone());
+    }
     if sources.buckets.is_empty() && sources.disks.is_empty() {
         return Err(Error::new("there is nothing to restore from")
             .help("give --archive or --salvage")
@@ -149,18 +164,28 @@ pub fn run(args: Args) -> Result {
         plan.expect_current(&sources).map_err(explain)?;
     }
     let is_settled = is_published || plan.is_rehearsal;
+    let size = args.copy_size(&plan, &sources, &progress);
+    // A directory that has been filled needs nothing more, whatever the stores have lost since.
+    let size = match size {
+        Err(RestoreError::Missing(_)) if is_resumed => None,
+        size => Some(size.map_err(explain)?),
+    };
     let consent = Consent {
+        size,
         is_implied: is_resumed && is_settled,
         yes: args.yes,
         has_directories: !args.data.is_empty(),
     };
     let replicas = args.replica_numbers(&plan);
-    let replicas = replicas.or_else(|error| planning.show(&plan).and(Err(error)))?;
+    let replicas = replicas.or_else(|error| planning.show(&plan, size).and(Err(error)))?;
     let paths = args.data.iter().map(PathBuf::as_path);
     let directories = Vec::from_iter(paths.zip(replicas.iter().copied()));
     let mut machine = None;
     let prepare = |plan: &mut Plan| {
         args.expect_every_directory(plan)?;
+        if let Some(size) = size {
+            size.expect_room(&unfinished(plan, &args.data))?;
+        }
         if !plan.is_rehearsal {
             machine = planning.machine.open(&directories)?;
         }
@@ -221,15 +246,17 @@ pub fn run(args: Args) -> Result {
     plan.claim(&sources, &destinations).map_err(explain)?;
     planning.close_salvaged(&plan)?;
     plan.publish(&sources, &progress).map_err(explain)?;
-    let needs_copy = || Ok(!args.prune_with_one_store && plan.lacks_second_copy(&sources)?);
-    let history = match (args.history, plan.is_rehearsal) {
-        (Some(HistoryFlag::All), _) | (None, true) => History::All,
-        (None, false) if needs_copy().map_err(explain)? => History::All,
-        (Some(HistoryFlag::Recent), _) | (None, false) => History::Recent,
-    };
+    let history = size.map_or_else(|| args.history(&plan, &sources), |it| Ok(it.history));
+    cache.stop_growing();
     let installed = plan
-        .install(&sources, &destinations, history, &progress)
-        .map_err(explain)?;
+        .install(
+            &sources,
+            &destinations,
+            history.map_err(explain)?,
+            &progress,
+        )
+        .map_err(|error| args.explain_copy(error))?;
+    cache.close();
     progress.clear();
     if let Some(machine) = &machine {
         machine.record_installation(plan.founding)?;
@@ -289,6 +316,13 @@ fn find_begun_plan(directories: &[PathBuf]) -> Result<Option<Plan>> {
     Ok(begun)
 }
 
+/// Those of the directories that an earlier run of this plan has not finished.
+fn unfinished(plan: &Plan, directories: &[PathBuf]) -> Vec<PathBuf> {
+    let is_finished = |path| FileDisk::open_stopped(path).is_ok_and(|it| plan.is_finished_on(&it));
+    let left = directories.iter().filter(|it| !is_finished(it));
+    left.cloned().collect()
+}
+
 fn not_empty(what: String) -> Error {
     Error::new(format!("{what}, and a restore overwrites nothing"))
         .help("give --data empty or absent directories; move the old ones aside, and keep them")
@@ -309,10 +343,37 @@ impl Args {
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
             forgets_refusals: self.forget_refusals,
+            scrutiny: match self.thorough {
+                true => Scrutiny::Download,
+                false => Scrutiny::ListBeyond(CHECKED_BLOCKS),
+            },
             named_stores: self.planning.named_stores(),
             is_self_contained: matches!(self.history, Some(HistoryFlag::All)),
             ..self.planning.settings()
         }
+    }
+
+    /// How much history to copy.
+    fn history(&self, plan: &Plan, sources: &Sources) -> Result<History, RestoreError> {
+        let needs_copy = || {
+            Ok::<_, RestoreError>(!self.prune_with_one_store && plan.lacks_second_copy(sources)?)
+        };
+        Ok(match (self.history, plan.is_rehearsal) {
+            (Some(HistoryFlag::All), _) | (None, true) => History::All,
+            (None, false) if needs_copy()? => History::All,
+            (Some(HistoryFlag::Recent), _) | (None, false) => History::Recent,
+        })
+    }
+
+    fn copy_size(
+        &self,
+        plan: &Plan,
+        sources: &Sources,
+        progress: &Progress,
+    ) -> Result<CopySize, RestoreError> {
+        let history = self.history(plan, sources)?;
+        let bytes = plan.bytes_to_copy(sources, history, progress)?;
+        Ok(CopySize { history, bytes })
     }
 
     /// Fails if a flag contradicts a plan that already exists.
@@ -402,6 +463,15 @@ impl Args {
             "without an archive, one run must fill the directories of all the replicas, so nothing was changed",
         )
         .help("give --data a directory for each replica, and then move each to its machine"))
+    }
+
+    fn explain_copy(&self, error: RestoreError) -> Error {
+        let is_missing = matches!(error, RestoreError::Missing(_));
+        let error = self.explain(error);
+        match is_missing {
+            true => error.help("or make a new plan with --thorough, into empty directories, to see what can be kept"),
+            false => error,
+        }
     }
 
     fn explain(&self, error: RestoreError) -> Error {

@@ -18,6 +18,7 @@ use mendlog_store::Disk;
 
 use super::old_cluster::OldCluster;
 use super::report;
+use super::room::CopySize;
 use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::error::{Context, Error, Result};
 use crate::output::Format;
@@ -85,6 +86,8 @@ pub struct Consent {
     pub yes: bool,
     /// Whether this machine has directories to carry the plan out on.
     pub has_directories: bool,
+    /// What a restore would copy, which is shown with the plan.
+    pub size: Option<CopySize>,
 }
 
 fn parse_hash(text: &str) -> Result<Hash, &'static str> {
@@ -214,10 +217,10 @@ impl Planning {
         };
         if is_given {
             let prepared = prepare(plan);
-            self.show(plan)?;
+            self.show(plan, consent.size)?;
             return prepared.map(|()| true);
         }
-        self.show(plan)?;
+        self.show(plan, consent.size)?;
         if !self.asks(plan, consent)? {
             return Ok(false);
         }
@@ -227,9 +230,10 @@ impl Planning {
     }
 
     /// Prints the plan. Fails if `--confirm` names another.
-    pub fn show(&self, plan: &Plan) -> Result {
-        self.format
-            .print_one(&report::to_json(plan), || report::describe(plan))?;
+    pub fn show(&self, plan: &Plan, size: Option<CopySize>) -> Result {
+        self.format.print_one(&report::to_json(plan, size), || {
+            report::describe(plan, size)
+        })?;
         match self.confirm.as_ref().filter(|it| !plan.is_named_by(it)) {
             Some(given) => Err(Error::new(format!("{given} is not the token of this plan, so nothing was changed"))
                 .help("give the same flags, disks and surveys as when the plan was shown")

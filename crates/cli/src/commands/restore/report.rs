@@ -4,12 +4,13 @@ use mendlog_base::ReplicaSet;
 use mendlog_offline::restore::{DiskReport, Loss, LossKind, Plan, SuperblockStatus};
 use serde_json::{Value, json};
 
+use super::room::CopySize;
 use crate::output::{table, time};
 
 /// The plan as text.
-pub fn describe(plan: &Plan) -> String {
+pub fn describe(plan: &Plan, size: Option<CopySize>) -> String {
     let report = plan.report();
-    let mut sections = vec![summary(plan)];
+    let mut sections = vec![summary(plan, size)];
     if !report.disks.is_empty() {
         let row = |disk: &DiskReport| {
             [
@@ -80,7 +81,7 @@ pub fn describe(plan: &Plan) -> String {
     sections.join("\n\n")
 }
 
-fn summary(plan: &Plan) -> String {
+fn summary(plan: &Plan, size: Option<CopySize>) -> String {
     let kept = match plan.kept.position.0 {
         0 => "none".to_owned(),
         last => format!(
@@ -124,6 +125,7 @@ fn summary(plan: &Plan) -> String {
         let position = base.head.position;
         ("Checkpoint", format!("at position {position}. To read all the history before it, run `mendlog scrub` and `mendlog archive verify`"))
     }));
+    rows.extend(size.map(|it| ("To copy", it.describe())));
     if plan.is_in_place() {
         rows.push((
             "Taken over",
@@ -152,7 +154,7 @@ fn summary(plan: &Plan) -> String {
 }
 
 /// The plan as JSON.
-pub fn to_json(plan: &Plan) -> Value {
+pub fn to_json(plan: &Plan, size: Option<CopySize>) -> Value {
     let report = plan.report();
     let numbers = |set: ReplicaSet| set.iter().map(|it| it.0).collect::<Vec<_>>();
     let disk = |disk: &DiskReport| {
@@ -187,6 +189,8 @@ pub fn to_json(plan: &Plan) -> Value {
         "kept_position": plan.kept.position.0,
         "kept_time": time(plan.kept.time.0),
         "checkpoint_position": plan.base.map_or(0, |base| base.head.position.0),
+        "bytes_to_copy": size.map(|it| it.bytes),
+        "seconds_to_copy_at_1_gbit": size.map(CopySize::seconds),
         "stores": report.census.stores,
         "disks": report.disks.iter().map(disk).collect::<Vec<_>>(),
         "witnesses": numbers(report.witnesses),
