@@ -94,7 +94,7 @@ class Site:
     def call(self, *words: object) -> list[Any]:
         """Runs a command against the running replicas."""
         addresses = ",".join(f"{self.scheme.host}:{CLIENT_PORT + replica}" for replica in self.scheme.running)
-        return self.run(*words, f"--addresses={addresses}", "--deadline=120s")
+        return self.run(*words, f"--addresses={addresses}", "--deadline=600s")
 
     def balances(self, accounts: int) -> list[Any]:
         """The busiest accounts, and a sample of the rest."""
@@ -112,14 +112,15 @@ def make_ledger(scheme: Scheme, arguments: argparse.Namespace, ledger: Path) -> 
     def entries() -> int:
         return int(scheme.metrics(0)["commit_position"])
 
-    rate = 300_000
+    # A short first load shows the rate, from which the later ones are timed.
+    rate = 0.0
     while (lacking := arguments.accounts + arguments.entries - entries()) > arguments.entries // 100:
-        seconds = min(max(min(lacking, arguments.entries) / rate, 0.1), 30 if rate > 300_000 else 3)
+        seconds = max(lacking / rate, 0.1) if rate else min(arguments.entries / 10e6, 10)
         load = ["--batch=4000", "--clients=8", "--banks=8", "--uetrs", "--holds=0.75", "--account-skew=1"]
         before = max(entries(), arguments.accounts)
         duration = f"--duration={int(seconds * 1000)}ms"
         site.call("bench", f"--accounts={arguments.accounts}", "--first-account=1", *load, duration)
-        rate = max(int((entries() - before) / seconds), 300_001)
+        rate = (entries() - before) / seconds
 
     def is_archived() -> bool:
         metrics = scheme.metrics(0)
@@ -130,7 +131,8 @@ def make_ledger(scheme: Scheme, arguments: argparse.Namespace, ledger: Path) -> 
     for _ in range(3):
         time.sleep(2)
         scheme.until(is_archived)
-    facts = {"host": scheme.host, "entries": entries(), "balances": site.balances(arguments.accounts)}
+    facts = {"host": scheme.host, "entries": entries(), "accounts": arguments.accounts}
+    facts["balances"] = site.balances(arguments.accounts)
     scheme.running.pop(0).kill()
     site.store.communicate()
     (ledger / "facts.json").write_text(json.dumps(facts))
@@ -165,7 +167,7 @@ def restore(scheme: Scheme, arguments: argparse.Namespace, ledger: Path, facts: 
 
     for replica in REPLICAS:
         site.start(replica, 6, f"machine-{replica}")
-    scheme.until(lambda: any(scheme.metrics(replica).get("ready") for replica in REPLICAS), 3600)
+    site.call("account", "show", PAYER)
     times["start"] = time.monotonic()
     site.call("open")
     times["open"] = time.monotonic()
@@ -180,7 +182,7 @@ def restore(scheme: Scheme, arguments: argparse.Namespace, ledger: Path, facts: 
     print(f"the plan alone: {planning[0] / 1e9:.2f} GB in {planning[1]} requests")
     for name, (size, requests) in ("the first machine", downloads[0]), ("any other", max(downloads[1:])):
         print(f"{name}: {size / 1e9:.2f} GB in {requests} requests, {size / kept:.2f} times what it keeps")
-    is_same = plan["kept_position"] == facts["entries"] and site.balances(arguments.accounts) == facts["balances"]
+    is_same = plan["kept_position"] == facts["entries"] and site.balances(facts["accounts"]) == facts["balances"]
     is_right = is_same and paid["position"] > facts["entries"]
     print(f"{times['pay'] - times['began']:.1f} s to the first payment, {'checked' if is_right else 'WRONG'}")
     return bool(is_right)

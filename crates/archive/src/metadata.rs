@@ -11,7 +11,7 @@ use mendlog_store::{FORMAT_VERSION, Geometry, LedgerId, Table};
 
 use crate::bucket::list_all;
 use crate::key::{self, Prefix};
-use crate::{Bucket, BucketError, Outage, OutageCause, PutMode, unreadable};
+use crate::{Bucket, BucketError, Outage, OutageCause, PutMode, Task, unreadable};
 
 const MAGIC: &[u8] = b"mendlog";
 /// How many reads must agree before a metadata object is taken to be absent or damaged.
@@ -284,9 +284,16 @@ pub(crate) fn read_sized<T: BorshDeserialize>(
     key: &str,
     size: Size,
 ) -> Result<T, MetadataError> {
+    // Many objects are usually absent, so the reads that confirm that share one round trip.
+    let confirmations = std::iter::once_with(|| {
+        let mut reads = vec![Err(BucketError::NotFound); READS_TO_CONFIRM - 1];
+        let tasks = (reads.iter_mut()).map(|it| Box::new(|| *it = size.get(bucket, key)) as Task);
+        bucket.run_concurrently(tasks.collect());
+        reads
+    });
     let mut answers: Vec<Option<Bytes>> = Vec::new();
-    while answers.len() < READS_TO_CONFIRM {
-        match size.get(bucket, key) {
+    for read in std::iter::once(size.get(bucket, key)).chain(confirmations.flatten()) {
+        match read {
             Ok(bytes) => match decode(&bytes) {
                 Err(MetadataError::Damaged) => answers.push(Some(bytes)),
                 other => return other,

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use mendlog_archive::{Archive, MetadataError, Roster};
 use mendlog_base::{Head, MemberId, ReplicaId};
-use mendlog_ledger::{Control, Operation, StoreName, StoreRecord, StoreSet};
-use mendlog_state::{Checkpoint, operations};
-use mendlog_store::{FileName, LogBlock};
+use mendlog_ledger::{Control, StoreName, StoreRecord, StoreSet};
+use mendlog_state::{Checkpoint, controls};
+use mendlog_store::FileName;
 
 use crate::kept::{Kept, WINDOW_PARTS};
 use crate::list::Loss;
@@ -223,11 +223,4 @@ impl Names {
         }
         Ok(())
     }
-}
-
-fn controls(block: &LogBlock) -> impl Iterator<Item = Control> {
-    operations(block).filter_map(|operation| match operation {
-        Operation::Control(control) => Some(control),
-        Operation::Account(_) | Operation::Transfer(_) => None,
-    })
 }

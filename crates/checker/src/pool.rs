@@ -107,6 +107,13 @@ impl BlockSource for Pool {
         let block = |name| found.get(name).cloned().ok_or(Flaw::Absent);
         names.iter().map(block).collect()
     }
+
+    /// A segment's hashes fill fifty blocks, each of which would otherwise take a round trip.
+    fn fetch_unverified(&self, addresses: &[Address]) -> Vec<Block> {
+        let prefixes = self.prefixes.iter().filter(|_| self.disks.is_empty());
+        let mut found = prefixes.map(|it| it.archive.read_unverified(addresses));
+        found.find(|it| !it.is_empty()).unwrap_or_default()
+    }
 }
 
 /// The pool's copies of a range of log blocks. A source is read only once those before it have

@@ -58,6 +58,15 @@ pub fn operations(block: &LogBlock) -> impl Iterator<Item = Operation> {
     payloads(block).filter_map(|payload| payload.decode())
 }
 
+/// The controls among those operations. It passes over most transfers without decoding them.
+pub fn controls(block: &LogBlock) -> impl Iterator<Item = Control> {
+    let long = payloads(block).filter(|it| it.compact().is_none());
+    long.filter_map(|payload| match payload.decode()? {
+        Operation::Control(control) => Some(control),
+        _ => None,
+    })
+}
+
 /// The controls in a log block, each with its position, apart from those that were only proposed.
 pub fn unproposed_controls(block: &LogBlock) -> impl Iterator<Item = (Position, Control)> {
     let is_proposed =

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Roster};
+use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Roster, Task};
 use mendlog_datadir::Founding;
 
 use super::RestoreError;
 use super::source::ATTEMPTS;
 
 /// The ledger in the archive, and its incarnations.
+#[derive(Clone)]
 pub(super) struct Contents {
     pub identity: Identity,
     buckets: Vec<Arc<dyn Bucket>>,
@@ -30,29 +31,59 @@ impl Contents {
             listed: BTreeSet::from([0]),
             superseded: BTreeSet::new(),
         };
-        // A listing can be stale, and any object can be lost, so each of three traces counts.
-        for bucket in (0..ATTEMPTS).flat_map(|_| buckets) {
-            let roster = Roster::read(&**bucket)?;
-            for found in roster.incarnations() {
-                if found.ledger != contents.identity.ledger {
-                    return Err(RestoreError::MixedLedgers);
-                }
-                contents.all.insert(found.incarnation);
-                contents.listed.insert(found.incarnation);
-                contents
-                    .superseded
-                    .extend(found.is_superseded.then_some(found.incarnation));
+        // A listing can be stale, so each bucket is searched several times. If one search finds what
+        // another has missed, they all go on from there.
+        loop {
+            let searched =
+                Vec::from_iter(buckets.iter().flat_map(|it| contents.search_repeatedly(it)));
+            let mut fewest = usize::MAX;
+            for found in searched {
+                let found = found?;
+                fewest = fewest.min(found.all.len());
+                contents.all.extend(found.all);
+                contents.listed.extend(found.listed);
+                contents.superseded.extend(found.superseded);
             }
-            contents.all.extend(roster.planned());
-            let mut next = Some(0);
-            while let Some(incarnation) = next {
-                let archive = contents.archive(bucket, incarnation);
-                contents.all.extend(archive.next_incarnation()?);
-                contents
-                    .all
-                    .extend(MetadataError::allow_lost(archive.superseded_by())?.flatten());
-                next = contents.all.range(incarnation..).nth(1).copied();
+            if fewest == contents.all.len() {
+                return Ok(contents);
             }
+        }
+    }
+
+    fn search_repeatedly(&self, bucket: &Arc<dyn Bucket>) -> Vec<Result<Self, RestoreError>> {
+        let mut results = Vec::from_iter((0..ATTEMPTS).map(|_| None));
+        let tasks =
+            (results.iter_mut()).map(|it| Box::new(|| *it = Some(self.search(bucket))) as Task);
+        bucket.run_concurrently(tasks.collect());
+        results.into_iter().flatten().collect()
+    }
+
+    /// These contents, with whatever else one search of a bucket shows. Any object can be lost, so each of
+    /// three traces counts.
+    fn search(&self, bucket: &Arc<dyn Bucket>) -> Result<Self, RestoreError> {
+        let mut contents = self.clone();
+        let roster = Roster::read(&**bucket)?;
+        for found in roster.incarnations() {
+            if found.ledger != contents.identity.ledger {
+                return Err(RestoreError::MixedLedgers);
+            }
+            contents.all.insert(found.incarnation);
+            contents.listed.insert(found.incarnation);
+            (contents.superseded).extend(found.is_superseded.then_some(found.incarnation));
+        }
+        contents.all.extend(roster.planned());
+        let mut next = Some(0);
+        while let Some(incarnation) = next {
+            let archive = contents.archive(bucket, incarnation);
+            let mut later = Ok(None);
+            let mut successor = Ok(None);
+            bucket.run_concurrently(vec![
+                Box::new(|| later = archive.next_incarnation()),
+                Box::new(|| successor = MetadataError::allow_lost(archive.superseded_by())),
+            ]);
+            contents.all.extend(later?);
+            contents.all.extend(successor?.flatten());
+            next = contents.all.range(incarnation..).nth(1).copied();
         }
         Ok(contents)
     }

@@ -3,15 +3,13 @@
 //! Each block is downloaded once, and verified then. So the copy may be the first to find that a table is
 //! damaged. Tables are derived from the log, and each disk may start from any checkpoint on it. The copy
 //! therefore tries the plan's checkpoint, then that without the epochs that have lost an index, and then
-//! an earlier one.
+//! an earlier one. What a failed attempt has copied stays, like the files of an unfinished state transfer.
 
 use std::io;
 
 use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Epoch, Manifest};
-use mendlog_store::{
-    Address, BLOCK_SIZE, Block, BlockRef, FileName, LogBlock, PruneFloor, Store, Table,
-};
+use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, LogBlock, PruneFloor, Store, Table};
 
 use super::chain::{Chain, Run};
 use super::extent::{
@@ -107,9 +105,7 @@ impl Copier<'_> {
         if start.is_none() {
             start = self.copy_earlier_checkpoint(manifest)?;
         }
-        let start = start.ok_or(missing)?;
-        self.remove_leftovers(&start)?;
-        Ok(start)
+        start.ok_or(missing)
     }
 
     /// Copies the newest usable checkpoint before this one, if any, and the log between them. Returns
@@ -130,20 +126,6 @@ impl Copier<'_> {
         }
         self.copy_log(&chain.runs(0))?;
         Ok(Some(start))
-    }
-
-    /// Removes what an attempt that failed has copied, and `start` does not need.
-    fn remove_leftovers(&self, start: &Start) -> io::Result<()> {
-        let segments = start.base.map_or(0, |it| it.manifest.name.end);
-        for store in self.stores {
-            for file in store.disk().list()? {
-                let is_later = matches!(file, FileName::Table(name) if name.end > segments);
-                if is_later || start.floor.covers_file(file, store.geometry()) {
-                    store.remove(file)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Copies a checkpoint and its history. From epoch `first_whole` on, no table may be lost.

@@ -300,7 +300,9 @@ fn check_tables(
         let tables = Needed::of(source, host, &manifest, first_epoch)?.tables;
         let blocks: u64 = tables.iter().map(|it| it.blocks()).sum();
         if blocks > limit && is_listed(source, &tables)? {
-            return Ok(());
+            // The plan needs the roster, which is in the snapshot.
+            let roster = manifest.roster(source.store());
+            return roster.map(drop).map_err(|it| source.explain(it));
         }
     }
     check_tables_from(source, host, &manifest, first_epoch)

@@ -11,7 +11,7 @@ use mendlog_store::{Block, Damage, LogBlock};
 use super::chain::Chain;
 use super::extent::parts;
 use super::source::Source;
-use super::{Host, PARTS_AT_ONCE, RestoreError, Stage, map_all, unless_missing};
+use super::{Host, PARTS_IN_FLIGHT, RestoreError, Stage, map_all, unless_missing};
 
 /// Where to read, and where to stop.
 #[derive(Clone, Copy)]
@@ -82,7 +82,7 @@ impl Walk<'_> {
             .filter(|&it| it < next)
             .fold(floor.min(next), u64::max);
         let size = self.source.part_blocks();
-        let first = next.div_ceil(size).saturating_sub(PARTS_AT_ONCE as u64) * size;
+        let first = next.div_ceil(size).saturating_sub(PARTS_IN_FLIGHT as u64) * size;
         if first > stop {
             self.host
                 .progress(Stage::FollowingLog, end - next, end - stop);

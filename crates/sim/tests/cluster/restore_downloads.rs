@@ -102,7 +102,7 @@ fn a_garbled_download_is_not_kept() {
 
 #[test]
 fn a_copy_that_finds_its_checkpoint_damaged_does_without_it() {
-    for (epochs, kind) in [(4, "snapshot"), (4, "segment"), (1, "snapshot")] {
+    for (epochs, kind) in [(4, "clients"), (4, "segment"), (1, "clients")] {
         let (mut cluster, paid) = destroyed(epochs);
         damage_newest(&cluster, kind);
         let checked = plan(&cluster, &Settings::default());
@@ -124,7 +124,7 @@ fn a_copy_that_finds_its_checkpoint_damaged_does_without_it() {
 fn a_copy_with_no_way_round_a_damaged_checkpoint_fails_and_a_thorough_plan_finds_the_hole() {
     let (mut cluster, _) = destroyed(4);
     let base = plan(&cluster, &by_listing()).base.unwrap();
-    damage_newest(&cluster, "snapshot");
+    damage_newest(&cluster, "clients");
     let part = (base.head.blocks - EPOCH_BLOCKS as u64 / 2) / 4;
     let lost = cluster
         .bucket(0)
