@@ -393,6 +393,27 @@ async fn stopped_with_archive(archive: &std::path::Path) -> (Cluster, String) {
 }
 
 #[tokio::test]
+async fn a_plan_says_how_much_it_will_copy() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, flag) = stopped_with_archive(archive.path()).await;
+    let restore = format!("restore {flag} --gone 0 --data new");
+
+    let text = cluster.run(&restore).assert_ok();
+    let plan = cluster.run(&format!("{restore} --json")).assert_ok();
+    let ran = cluster.run(&confirmed(&cluster, &restore));
+
+    assert!(text.contains("That takes 1s at 1 Gbit/s"), "{text}");
+    assert!(ran.stderr.contains("copying the log: "), "{ran:?}");
+    ran.assert_ok();
+    let plan: Value = serde_json::from_str(&plan).unwrap();
+    let log = std::fs::read(cluster.root().join("new/log-00000000")).unwrap();
+    let blocks = log
+        .chunks(4096)
+        .filter(|it| it.iter().any(|&byte| byte != 0));
+    assert_eq!(plan["bytes_to_copy"], blocks.count() * 4096);
+}
+
+#[tokio::test]
 async fn an_undo_into_the_mistaken_restores_directory_is_refused() {
     let archive = tempfile::tempdir().unwrap();
     let (cluster, flag) = stopped_with_archive(archive.path()).await;

@@ -104,3 +104,24 @@ pub fn cache_bytes() -> u64 {
     let bounds = own_limits.into_iter().chain([available]).flatten();
     bounds.fold(limit, u64::min) / 2
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directories_on_one_file_system_need_room_together() {
+        let root = tempfile::tempdir().unwrap();
+        let stat = rustix::fs::statvfs(root.path()).unwrap();
+        let size = CopySize {
+            history: History::All,
+            bytes: stat.f_bavail * stat.f_frsize / 100,
+        };
+        let directories =
+            Vec::from_iter((0..10_000).map(|it| root.path().join(format!("{it}/data"))));
+
+        assert!(size.expect_room(&directories[..1]).is_ok());
+        let refusal = format!("{:?}", size.expect_room(&directories).unwrap_err());
+        assert!(refusal.contains("--history recent"), "{refusal}");
+    }
+}
