@@ -110,7 +110,10 @@ impl BlockSource for Pool {
 
     /// A segment's hashes fill fifty blocks, each of which would otherwise take a round trip.
     fn fetch_unverified(&self, addresses: &[Address]) -> Vec<Block> {
-        let prefixes = self.prefixes.iter().filter(|_| self.disks.is_empty());
+        let mut stores = self.disks.iter().map(|it| &it.1.store);
+        let is_on_a_disk = (addresses.first())
+            .is_none_or(|&first| stores.any(|it| it.survey(first, 1).remove(0).is_ok()));
+        let prefixes = self.prefixes.iter().filter(|_| !is_on_a_disk);
         let mut found = prefixes.map(|it| it.archive.read_unverified(addresses));
         found.find(|it| !it.is_empty()).unwrap_or_default()
     }
