@@ -35,6 +35,9 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [state-machine-handles.md](state-machine-handles.md) | A writer, a reader and a maintainer, and a summary that needs no lock |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
+| [store-costs.md](store-costs.md) | A store's requests when idle, and why each byte is still downloaded three times |
+| [store-outage.md](store-outage.md) | Keeping room for ten hours without a store, and how many copies pruning needs |
+| [restore-downloads.md](restore-downloads.md) | A restore that downloads its checkpoint once, and where its time goes |
 | [stores-in-the-log.md](stores-in-the-log.md) | Recording the stores, finding lost history, dropping a store, and downloading less |
 | [restore.md](restore.md) | Making one ledger, and only one, from the archive and any disks that are left |
 | [pruning.md](pruning.md) | Deleting archived history from the disks, old statements, and what the soak test found |

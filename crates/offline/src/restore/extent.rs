@@ -9,6 +9,7 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, FileName, LogBlock, Table};
 
+use super::plan::Scrutiny;
 use super::source::Source;
 use super::{History, Host, RestoreError, Stage, map_each, map_with_progress};
 
@@ -168,17 +169,6 @@ impl Needed {
         let unindexed = self.unindexed.iter().map(|it| it.1.blocks - it.0);
         tables.chain(indexed).chain(unindexed).sum()
     }
-}
-
-/// How a plan makes sure that a checkpoint's tables can be had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Scrutiny {
-    /// It downloads them.
-    #[default]
-    Download,
-    /// If they have more than this many blocks, it is enough that one store lists them all. Every block
-    /// is still verified as it is copied, and a copy that meets damage takes an earlier checkpoint.
-    ListBeyond(u64),
 }
 
 /// The newest of these checkpoints whose tables can all be read. Falling back to an older

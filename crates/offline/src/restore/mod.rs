@@ -70,13 +70,12 @@ use mendlog_store::Address;
 use parking_lot::Mutex;
 
 pub use chain::Target;
-pub use extent::Scrutiny;
 pub use fence::{OldReplica, RollCall};
 pub use in_place::{Applied, Member};
 pub use install::{Destination, Installed, Installer};
 pub use mendlog_checker::{Census, Loss, LossKind, NamedCluster, Token, Unknown};
 pub use metadata::{Assignment, SuperblockStatus};
-pub use plan::{Plan, SalvageReport, Settings};
+pub use plan::{Plan, SalvageReport, Scrutiny, Settings};
 pub use replay::{Replay, Replayed, recompute_epoch};
 pub use report::{Caution, DiskReport, Report};
 pub use seal::{SealError, incarnation_to_seal, mark_sealed};

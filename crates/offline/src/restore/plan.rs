@@ -11,7 +11,6 @@ use mendlog_state::{Checkpoint, Entry, operations};
 use mendlog_store::{Batch, Block, LogBlock};
 
 use super::chain::{Chain, Run, Target};
-use super::extent::Scrutiny;
 use super::report::{Report, Step};
 
 /// What the operator asks for.
@@ -53,6 +52,17 @@ impl Settings {
             geometry: old.geometry,
         }
     }
+}
+
+/// How a plan makes sure that a checkpoint's tables can be had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scrutiny {
+    /// It downloads them.
+    #[default]
+    Download,
+    /// If they have more than this many blocks, it is enough that one store lists them all. Every block
+    /// is still verified as it is copied, and a copy that meets damage takes an earlier checkpoint.
+    ListBeyond(u64),
 }
 
 /// What the new cluster will hold. Every release reads this layout from the archive.
