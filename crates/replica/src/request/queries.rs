@@ -271,6 +271,12 @@ impl Lookup {
             (Self::OverLimit(origin, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 answers.add(origin, Err(rejection))
             }
+            // After a restart, look-ups wait for a lost entry. Its refusal leaves open whether the write has run,
+            // so a new write need not be told less because it could not be told from a retry.
+            (
+                Self::OverLimit(origin, _, Rejection::DataLoss),
+                Err(Rejection::Unavailable(Unavailability::Reloading)),
+            ) => answers.add(origin, Err(Rejection::DataLoss)),
             (Self::OverLimit(origin, request, _), finding) => {
                 Self::Retry(origin, request).conclude(cx, finding, frontend, answers)
             }

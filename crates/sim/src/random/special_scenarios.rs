@@ -142,13 +142,8 @@ impl Nemesis {
                 response = cluster.run_for(seconds(1)).ask(frontend, again);
             }
         }
-        // If this client has been evicted, only a look-up can tell its request from a retry. After a
-        // restart that waits for the lost entry.
-        let awaits_look_up = has_lately_started
-            && cluster.world.setup.geometry.clients <= 3
-            && response == Err(Rejection::Unavailable(Unavailability::Reloading));
-        let refused = (response == Err(Rejection::DataLoss) || awaits_look_up)
-            && !cluster.status(scrubber).trouble.is_empty();
+        let refused =
+            response == Err(Rejection::DataLoss) && !cluster.status(scrubber).trouble.is_empty();
         ensure!(
             refused,
             Guarantee::Verified,

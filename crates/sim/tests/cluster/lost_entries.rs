@@ -2,7 +2,7 @@
 //! finds a copy and resumes.
 
 use mendlog_base::Position;
-use mendlog_ledger::{Caller, Operation};
+use mendlog_ledger::{Caller, ClientId, Operation, Request, RequestId, Transfer, TransferId};
 use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 use mendlog_state::Query;
@@ -294,6 +294,44 @@ fn a_retry_behind_a_lost_entry_is_not_told_of_an_overload_after_a_cold_start() {
     assert_eq!(cluster.ask(A, Call::Write(request)), Err(reloading));
     let new = cluster.request(transfer(1, 2, 1));
     assert_eq!(cluster.ask(A, Call::Write(new)), Err(Rejection::DataLoss));
+}
+
+/// Bug S252.
+#[test]
+fn a_new_write_that_only_a_look_up_could_tell_from_a_retry_is_told_of_the_loss() {
+    let mut setup = Setup::of(3).tiny();
+    setup.geometry.clients = 3;
+    let mut cluster = Cluster::with(setup);
+    let request_of = |client, number| {
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(client),
+            number,
+        };
+        let payment = Transfer {
+            id: TransferId(client << 8 | u128::from(number)),
+            ..transfer(1, 2, 1)
+        };
+        Request::new(id, &[Operation::Transfer(payment)]).unwrap()
+    };
+    // The table of clients has no room for the last of these.
+    for client in 100..108 {
+        cluster.write(&request_of(client, 5));
+    }
+    let primary = cluster.primary();
+    let lost = loop {
+        let paid = cluster.commit_blocks(4).commit(transfer(1, 2, 100));
+        if cluster.run_for(seconds(1)).status(primary).checkpoint < paid.position {
+            break paid;
+        }
+    };
+    let all = cluster.all();
+    cluster.stop(all.clone()).damage(all.clone(), lost.position);
+
+    cluster.start(all).run_for(seconds(5));
+
+    let answer = cluster.ask(A, Call::Write(request_of(107, 2)));
+    assert_eq!(answer, Err(Rejection::DataLoss));
 }
 
 #[test]
