@@ -47,6 +47,17 @@ Spending the date in one more case would have fixed the reported history, and no
 The primary refuses a raise without the word, and the ledger refuses version 7 IDs after a plan's raise. The word follows the pass in the log, so a restore cannot keep one without the other.
 `mendlog open` reads the history before it opens the ledger, and only once in a ledger's life. It used to read it after every restore.
 
+## Turning TLS off
+
+Every caller is then the operator, with no author, and a bank's retry was paid again ([S253](bugs/S253.md)).
+
+| Option | Against it |
+|---|---|
+| Refuse to serve such a ledger without TLS | 0.5.0's manual allows a rehearsal of a restore with `--insecure` |
+| Have applying share those IDs once a bank has sent anything | Decoding and early claims decide what is shared before the ledger is known |
+| Have each frontend add an author | One that is catching up does not know, and would have to hold writes that it now forwards |
+| **The primary adds an author** | After a start of the whole cluster without TLS, it holds transfers until it has applied the log. They could not be answered before that anyway |
+
 ## Tests
 
 `id_histories.rs` sends a few IDs again and again through a state machine, by both senders, and knows only the promises. It failed on the old code within four seeds.
@@ -57,5 +68,4 @@ That found [S251](bugs/S251.md) at once. A look-up of a shared ID is checked for
 
 ## What is left
 
-- A ledger from which TLS is removed has one sender again, whose repeat of a bank's payment is not checked.
-- Level 5 forgets a far-ahead ID that the pass logs if both senders have `id-with-date`. The command logs it again after the raise, and fails if it cannot, but running it once more does not repeat that.
+Level 5 forgets a far-ahead ID that the pass logs if both senders have `id-with-date`. The command logs it again after the raise, and fails if it cannot, but running it once more does not repeat that.

@@ -241,6 +241,8 @@ pub struct Tuning {
     pub outage_room: Duration,
     /// Whether history may be deleted from the disk although the archive has only one bucket.
     pub prunes_with_one_store: bool,
+    /// Whether callers have no certificates, so that each counts as the operator.
+    pub is_without_tls: bool,
     /// Whether the operator wants this replica to lead when it can.
     pub is_preferred_primary: bool,
     /// The limit of unsettled cycles that this replica logs if it is the first primary of a new
@@ -286,6 +288,7 @@ impl Default for Tuning {
             archive_scrub_rate: None,
             outage_room: Duration::from_secs(10 * 3600),
             prunes_with_one_store: true,
+            is_without_tls: false,
             is_preferred_primary: false,
             first_unsettled_cycles: 0,
             slow_write: Duration::from_millis(500),

@@ -33,6 +33,12 @@ impl WindowShares {
         }
     }
 
+    /// Whether no bank has been counted.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.len() == 0
+    }
+
     /// Prefetches what [`Self::add`] changes.
     #[inline]
     pub fn prefetch(&self, bank: BankId) {

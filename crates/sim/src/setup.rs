@@ -183,6 +183,7 @@ impl Setup {
             // This takes no draw, so that each seed keeps its history.
             outage_room: seconds([0, 10, 36_000][(seed % 3) as usize]),
             prunes_with_one_store: true,
+            is_without_tls: false,
             is_preferred_primary: false,
             first_unsettled_cycles: 0,
             slow_write: Duration::MAX,

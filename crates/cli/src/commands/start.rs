@@ -368,6 +368,7 @@ impl Args {
                 environment: self.environment(),
                 tuning: mendlog_replica::Tuning {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,
+                    is_without_tls: self.security.insecure,
                     is_preferred_primary: self.prefer_primary,
                     first_unsettled_cycles: self.first_start.first_unsettled_cycles,
                     ..self.tuning.tuning()?

@@ -220,6 +220,15 @@ impl Ledger {
         self.bank_of(debit).filter(|_| self.shares_ids())
     }
 
+    /// From level 6, whether any bank may have an ID in use. No outcome may depend on this, since a
+    /// snapshot leaves out the banks whose entries have all left the window.
+    #[inline]
+    pub fn has_banks_ids(&self) -> bool {
+        let senders = &self.id_use.senders;
+        let operators = usize::from(senders.get(Caller::Operator.number()).is_some());
+        self.level >= Level::V6 && (!self.window_shares.is_empty() || senders.len() > operators)
+    }
+
     /// Whether the level is one at which the operator shares IDs with the banks.
     pub fn shares_ids(&self) -> bool {
         self.level >= Level::EVIDENCE

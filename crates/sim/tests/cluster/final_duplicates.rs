@@ -336,6 +336,36 @@ fn a_leg_that_the_operators_own_use_of_its_id_refuses_is_not_paid_by_the_bank() 
     cluster.assert_guarantees_hold();
 }
 
+/// Bug S253.
+#[test]
+fn a_banks_retry_that_comes_as_the_cluster_starts_without_tls_is_a_duplicate() {
+    let mut setup = mendlog_sim::Setup::of(3);
+    setup.tuning.is_without_tls = true;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.commit_blocks(200);
+    let payment = with_new_id(&mut cluster, transfer(1, 2, 5));
+    assert_eq!(send(&mut cluster, Sender::Bank, &[payment]), [Accepted]);
+    let paid = cluster.balance(2);
+    let all = cluster.all();
+    cluster.crash(all.clone()).start(all.clone());
+
+    let mut calls = Vec::new();
+    for _ in 0..200 {
+        for &replica in &all {
+            let retry = cluster.request(payment);
+            calls.push(cluster.call(replica, mendlog_replica::Call::Write(retry)));
+        }
+        cluster.run_for(millis(5));
+    }
+    cluster.run_until("all are answered", |it| {
+        calls.iter().all(|&call| it.is_answered(call))
+    });
+
+    let retry = cluster.request(payment);
+    assert_eq!(*cluster.write(&retry).outcomes, [DuplicateId]);
+    assert_eq!(cluster.balance(2), paid);
+}
+
 /// Bug S222.
 #[test]
 fn the_operators_duplicate_from_an_unopened_account_is_not_paid_by_its_bank() {

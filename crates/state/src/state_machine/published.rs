@@ -16,6 +16,7 @@ use crate::{ArchiveMarks, LossConsent, StateMachine, WindowUse};
 /// An immutable summary of the ledger at one position.
 pub struct Published {
     position: Position,
+    has_banks_ids: bool,
     stats: Stats,
     limits: Arc<Limits>,
     denials: Arc<Denials>,
@@ -32,6 +33,7 @@ impl Published {
     pub(super) fn of(state: &mut State, window_use: Arc<WindowUse>) -> Self {
         Self {
             position: state.position,
+            has_banks_ids: state.ledger.has_banks_ids(),
             stats: Stats::at(&mut state.ledger, state.archive, state.level),
             limits: state.ledger.limits().clone(),
             denials: state.ledger.denials().clone(),
@@ -65,6 +67,11 @@ impl StateMachine {
     /// Returns the budget for undated IDs in this handle's summary, from level 6.
     pub fn id_budget(&self) -> Option<IdBudget> {
         self.published.stats.id_budget
+    }
+
+    /// [`Ledger::has_banks_ids`] in this handle's summary.
+    pub fn has_banks_ids(&self) -> bool {
+        self.published.has_banks_ids
     }
 
     /// Whether this handle's summary says that some epoch has been archived.

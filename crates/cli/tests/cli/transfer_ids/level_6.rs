@@ -46,6 +46,25 @@ async fn a_bank_is_told_the_first_outcome_of_what_was_paid_before_the_cluster_ha
     assert_eq!(balance(&cluster, 12).await, 5);
 }
 
+/// Bug S253.
+#[tokio::test]
+async fn a_banks_retry_is_told_its_first_outcome_after_the_cluster_has_given_up_tls() {
+    let mut cluster = Cluster::secure(1).await;
+    let [payer, ..] = banks(&cluster);
+    let payment = pay(1, 2, 5);
+    let first = payer.pay(payment.clone()).await.unwrap();
+    cluster.stop(cluster.all());
+    let founding = cluster.root().join("certs/replica-0.founding");
+    let founding = format!("--founding-file={}", founding.display());
+    cluster.flags = Box::new(move |_| vec!["--insecure".into(), founding.clone()]);
+    cluster.options.tls = None;
+    cluster.start(cluster.all());
+
+    assert_eq!(cluster.client().pay(payment).await.unwrap(), first);
+    cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    assert_eq!(balance(&cluster, 2).await, 6);
+}
+
 /// Bug W149.
 #[tokio::test]
 async fn a_plain_look_up_does_not_let_a_late_repeat_hide_its_payment() {

@@ -25,8 +25,8 @@ use crate::job::Finished;
 use crate::message::Body;
 use crate::permits::Permits;
 use crate::request::{
-    CallSource, Claim, DivisionNote, Frontend, IdSpace, NO_ARCHIVE, QueryScheduler, Sequencer,
-    TailReader,
+    CallSource, Claim, DivisionNote, EarlyWrites, Forwarded, Frontend, IdSpace, NO_ARCHIVE,
+    QueryScheduler, Sequencer, TailReader,
 };
 use crate::request::{DenialFreshness, denial_guard};
 use crate::{Call, FlowStatus, Unavailability};
@@ -46,6 +46,9 @@ pub(super) struct Requests {
     /// How many blocks had been applied when the denials were last enforced.
     enforced: Option<u64>,
     denial_freshness: DenialFreshness,
+    /// Whether the ledger was seen to have banks' IDs, at level 6, while this replica runs without TLS.
+    has_former_banks: bool,
+    early_writes: EarlyWrites,
 }
 
 impl Requests {
@@ -61,6 +64,8 @@ impl Requests {
             first_served: None,
             enforced: None,
             denial_freshness: DenialFreshness::default(),
+            has_former_banks: false,
+            early_writes: EarlyWrites::default(),
         }
     }
 
@@ -207,28 +212,30 @@ impl Requests {
             .state_machine()
             .filter(|_| replication.node().is_caught_up());
         let at = cx.now;
-        let arrival = |upper_bound| Arrival {
-            at,
-            from,
-            upper_bound,
+        let forwarded = |upper_bound, frontend, revision, requests| Forwarded {
+            arrival: Arrival {
+                at,
+                from,
+                upper_bound,
+            },
+            frontend,
+            revision,
+            requests,
         };
         match body {
             Body::Forward { frontend, requests } => {
-                self.on_forward(cx, current, arrival(None), frontend, 0, requests)
+                let writes = forwarded(None, frontend, 0, requests);
+                self.on_forward(cx, current, &support.permits, writes)
             }
             Body::ForwardChecked {
                 frontend,
                 revision,
                 upper_bound,
                 requests,
-            } => self.on_forward(
-                cx,
-                current,
-                arrival(upper_bound),
-                frontend,
-                revision,
-                requests,
-            ),
+            } => {
+                let writes = forwarded(upper_bound, frontend, revision, requests);
+                self.on_forward(cx, current, &support.permits, writes)
+            }
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 let can_look_up = from != cx.me && current.is_some();
                 for (call, answer) in answers {
@@ -321,6 +328,7 @@ impl Requests {
     pub fn enforce_denials(&mut self, cx: &mut Context, apply: &Apply) {
         if let Some(state_machine) = apply.state_machine() {
             self.frontend.enforce(cx, state_machine.denials());
+            self.has_former_banks |= cx.tuning.is_without_tls && state_machine.has_banks_ids();
             self.enforced = apply.applied().map(|it| it.blocks);
         }
         if let Some(sequencer) = &mut self.sequencer {
@@ -347,6 +355,7 @@ impl Requests {
             self.frontend.forward(cx, view, refusal, read_clocks);
         }
         self.deliver_loopback(cx, replication, support);
+        self.admit_early_writes(cx, replication, support);
         self.admit_holds(cx, replication, support);
         self.seal_batches(cx, replication, support);
         self.answer_refused(cx, replication, support);

@@ -1,18 +1,16 @@
 //! The primary's part in a write, and the sharing of the ID window.
 
 use mendlog_base::Head;
-use mendlog_ledger::Request;
 use mendlog_state::StateMachine;
-use mendlog_vsr::BootId;
 
 use super::Requests;
-use crate::cluster::clock::Arrival;
 use crate::context::Context;
-use crate::message::{Body, CallId};
+use crate::message::Body;
+use crate::permits::Permits;
 use crate::replica::apply::Apply;
 use crate::replica::replication::Replication;
 use crate::replica::support::Support;
-use crate::request::WindowRoom;
+use crate::request::{Forwarded, WindowRoom};
 
 impl Requests {
     /// Queues forwarded writes at the primary. A replica that is not the primary drops them, and
@@ -21,11 +19,21 @@ impl Requests {
         &mut self,
         cx: &mut Context,
         state_machine: Option<&StateMachine>,
-        arrival: Arrival,
-        frontend: BootId,
-        revision: u64,
-        requests: Vec<(CallId, Request)>,
+        permits: &Permits,
+        mut writes: Forwarded,
     ) {
+        if self.must_await_the_log(cx, permits) && writes.has_unshared_ids() {
+            return self.early_writes.hold(cx, writes);
+        }
+        if self.has_former_banks {
+            writes.share_ids();
+        }
+        let Forwarded {
+            arrival,
+            frontend,
+            revision,
+            requests,
+        } = writes;
         let Some(sequencer) = &mut self.sequencer else {
             return;
         };
@@ -46,6 +54,32 @@ impl Requests {
             &mut self.id_space,
         ) {
             self.queries.submit(cx, lookup);
+        }
+    }
+
+    /// Whether a primary without TLS has yet to learn whether banks have used the ledger. One that is
+    /// halted logs nothing, and must say so at once.
+    fn must_await_the_log(&self, cx: &Context, permits: &Permits) -> bool {
+        cx.tuning.is_without_tls
+            && self.sequencer.is_some()
+            && !self.has_caught_up_with_denials()
+            && permits.halt().is_none()
+    }
+
+    /// Queues the writes that have waited for that.
+    pub(super) fn admit_early_writes(
+        &mut self,
+        cx: &mut Context,
+        replication: &Replication,
+        support: &Support,
+    ) {
+        if self.must_await_the_log(cx, &support.permits) {
+            return;
+        }
+        for writes in self.early_writes.take() {
+            let state_machine = support.apply.state_machine();
+            let state_machine = state_machine.filter(|_| replication.node().is_caught_up());
+            self.on_forward(cx, state_machine, &support.permits, writes);
         }
     }
 
