@@ -61,6 +61,9 @@ struct Election {
     id: ElectionId,
     start: Head,
     voters: Vec<BootId>,
+    /// Whether enough of them were seen to have their peer names. They are forgotten once their members have
+    /// restarted a few times, which may happen while a start waits.
+    keeps_names: bool,
     is_cleared: bool,
     /// Whether it can never serve, so that its primary must resign. A revoked view's log may have grown.
     is_over: bool,
@@ -179,6 +182,7 @@ impl Start {
             id,
             start,
             voters,
+            keeps_names: false,
             is_cleared: false,
             is_over: false,
             since,
@@ -316,6 +320,7 @@ impl Start {
         // A minority may have been started without the archive, or may not know of a halt.
         let is_formed = recorded.is_some() && cx.members.is_majority(members.with(cx.me));
         election.formed_at = election.formed_at.or(is_formed.then_some(cx.now));
+        election.keeps_names |= facts.keeps_names;
         let has_been_formed =
             |cx: &mut Context, time| election.formed_at.is_some_and(|at| cx.due(at + time));
         let is_running = self.is_running(cx, election, facts);
@@ -330,7 +335,7 @@ impl Start {
             },
             is_contradicted: !is_running && Some(election.start.blocks) <= self.halted_at,
             is_formed,
-            keeps_names: facts.keeps_names,
+            keeps_names: election.keeps_names,
             has_suspect_store,
             has_silent_store: !silent.is_empty(),
             has_waited: has_been_formed(cx, SILENT_STORE_WAIT),

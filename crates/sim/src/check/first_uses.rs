@@ -240,7 +240,10 @@ impl Asked<'_> {
         let has_owner = entry.sender().map(Owner::Sender) == Some(owner)
             || self.model.took_for(owner, transfer.id, entry.position);
         let is_leg = |it: Transfer| it.debit == transfer.debit && it.kind.closes().is_none();
-        has_owner && is_leg(transfer) && transfer_of(entry).is_some_and(is_leg)
+        // The model is at the end of the log, and an account has no bank until it is opened.
+        let opened_at = self.model.opened_at.get(&transfer.debit);
+        let was_open = opened_at.is_some_and(|it| it.0 <= self.before.len() as u64);
+        was_open && has_owner && is_leg(transfer) && transfer_of(entry).is_some_and(is_leg)
     }
 
     /// Leaves out the uses of a random ID that may have been forgotten and used again. The ID then named

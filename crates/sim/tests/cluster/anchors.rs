@@ -275,6 +275,23 @@ fn the_only_store_that_the_log_records_is_not_dropped_and_a_recovery_does_withou
         .assert_holds(paid);
 }
 
+/// Bug S254.
+#[test]
+fn a_start_is_not_taken_for_a_copy_because_its_backups_restart_while_it_waits() {
+    let mut cluster = with_anchors(1, Level::NEWEST);
+    FAULTS[0](&cluster.crash(ALL).bucket(0));
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+    let primary = cluster.leader().unwrap();
+
+    for backup in cluster.all_but([primary]).repeat(5) {
+        cluster.crash([backup]).start([backup]).run_for(millis(200));
+    }
+    assert_eq!(cluster.leader(), Some(primary));
+    cluster.bucket(0).heal();
+
+    cluster.assert_serves();
+}
+
 /// Old disks, and two stores of which only the second has the later payment.
 fn with_old_disks(count: usize) -> Cluster {
     let [mut cluster, mut later] = [(); 2].map(|()| with_anchors(count, Level::NEWEST));

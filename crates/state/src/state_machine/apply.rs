@@ -73,16 +73,11 @@ impl Writer {
         let shared_keys = Self::shared_keys(&self.shared.state.read(), batch);
         let (catalog, search_result) = self.reader.with_catalog(|catalog| {
             let mut search_result = self.refresh(catalog, batch)?;
-            if !shared_keys.is_empty() {
-                let owners = catalog.look_up_finished(&self.shared.store, &shared_keys)?;
-                let mut shared_ids = SharedIds::new(shared_keys.clone(), owners);
-                shared_ids.search_names(
-                    &self.reader,
-                    catalog,
-                    &batch.decoded,
-                    &mut search_result.names,
-                )?;
-                search_result.shared_ids = shared_ids;
+            // An account may have been opened since the batch was resolved.
+            if !search_result.shared_ids.has_all(&shared_keys) {
+                let names = &mut search_result.names;
+                search_result.shared_ids =
+                    SharedIds::search(&self.reader, catalog, &batch.decoded, &shared_keys, names)?;
             }
             search_result.loaded_ids = LoadedIds::search(&self.reader, catalog, &batch.decoded)?;
             Ok((catalog.clone(), search_result))
@@ -299,6 +294,7 @@ impl Writer {
             && !finished.is_empty()
         {
             search_result.drop_owned_claims(decoded, |keys| look_up(finished, keys))?;
+            search_result.shared_ids.search_also(finished);
         }
         Ok(search_result)
     }

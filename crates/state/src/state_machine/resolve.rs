@@ -20,7 +20,7 @@ use parking_lot::RwLockReadGuard;
 
 use super::Shared;
 use super::loading::LoadedIds;
-use super::shared_ids::{SharedIds, taken_before_raise};
+use super::shared_ids::{SharedIds, possible_keys, taken_before_raise};
 use super::spent_names::{Among, Names};
 use super::unshared_ids::UnsharedIds;
 use crate::StateMachine;
@@ -82,9 +82,9 @@ pub(crate) struct IdSearchResult {
     pub claims: Arc<Vec<(Key, Position)>>,
     /// For each entry of the batch, whether an earlier entry has already used its transfer ID.
     pub taken: Vec<bool>,
-    /// Filled in just before the batch is applied, because it depends on the accounts.
+    /// It depends on the accounts, so `apply` checks that it is complete.
     pub shared_ids: SharedIds,
-    /// Likewise.
+    /// Filled in just before the batch is applied, because it depends on the accounts.
     pub loaded_ids: LoadedIds,
     /// The names that earlier duplicates have spent, and the owners of this batch's duplicates.
     pub names: Names,
@@ -139,14 +139,21 @@ impl StateMachine {
     ) -> Result<IdSearchResult, Damage> {
         let look_up = |among, keys: &[Key]| self.look_up_unknown(catalog, among, keys);
         let history = |id| catalog.clients.history(&self.shared.store, id);
-        self.search_with(
+        let mut search_result = self.search_with(
             catalog,
             decoded,
             self.shared.clients.read(),
             look_up,
             history,
             |id| self.first_use_by_a_bank(catalog, id),
-        )
+        )?;
+        // These depend on the accounts, which seldom change before the batch is applied.
+        if !decoded.authored.is_empty() {
+            let (_, keys) = self.with_ledger(|it| possible_keys(it, catalog.level, decoded));
+            let names = &mut search_result.names;
+            search_result.shared_ids = SharedIds::search(self, catalog, decoded, &keys, names)?;
+        }
+        Ok(search_result)
     }
 
     /// Searches for the batch's request IDs and transfer IDs. `look_up` searches the ID index, and

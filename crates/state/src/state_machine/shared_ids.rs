@@ -16,12 +16,13 @@
 //! The operator's keys from below level 5 name no account, so [no bank may use](super::unshared_ids) those IDs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, IdOwner, Ledger, Prepared, PreparedTransfer};
 use mendlog_store::Damage;
 
-use super::spent_names::{Names, Use};
+use super::spent_names::{Among, Names, Use};
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::decode::{Decoded, Group};
@@ -39,17 +40,38 @@ pub(crate) struct SharedIds {
 }
 
 impl SharedIds {
-    /// Takes the [`possible_keys`], and their owners in the finished segments.
-    pub fn new(keys: Vec<Key>, owners: Vec<Option<Position>>) -> Self {
-        Self {
-            owners: keys.into_iter().zip(owners).collect(),
+    /// Looks the [`possible_keys`] up in the finished segments, and adds to `names`.
+    pub fn search(
+        state_machine: &StateMachine,
+        catalog: &Catalog,
+        decoded: &Decoded,
+        keys: &[Key],
+        names: &mut Names,
+    ) -> Result<Self, Damage> {
+        let owners = state_machine.look_up_unknown(catalog, Among::InUse, keys)?;
+        let mut shared = Self {
+            owners: keys.iter().copied().zip(owners).collect(),
             spent: BTreeMap::new(),
+        };
+        shared.search_names(state_machine, catalog, decoded, names)?;
+        Ok(shared)
+    }
+
+    /// Brings the search up to date with segments that have been finished since.
+    pub fn search_also(&mut self, segments: &[Arc<OpenSegment>]) {
+        for (&key, owner) in &mut self.owners {
+            *owner = owner.or_else(|| segments.iter().find_map(|it| Some(it.owner_of(key)?.0)));
         }
     }
 
+    /// Whether the search has covered all of `keys`.
+    pub fn has_all(&self, keys: &[Key]) -> bool {
+        keys.iter().all(|&it| self.has(it))
+    }
+
     /// Adds to `names` what the finished segments have for the operator's transfers among the debited
-    /// banks' IDs. Applying must not have begun.
-    pub fn search_names(
+    /// banks' IDs.
+    fn search_names(
         &mut self,
         state_machine: &StateMachine,
         catalog: &Catalog,
@@ -67,11 +89,16 @@ impl SharedIds {
                 for (nth, transfer) in sharing(decoded, group) {
                     for bank in possible_banks(ledger, &opening, transfer.debit) {
                         let among = Caller::Bank(bank);
+                        // If the account has just been opened, applying will search again.
+                        let Some(&owner) = self.owners.get(&Key::transfer(among, transfer.id))
+                        else {
+                            continue;
+                        };
                         sent_for.push((group.first + nth as u64, bank));
                         uses.push(Use {
                             among,
                             transfer,
-                            owner: self.owners[&Key::transfer(among, transfer.id)],
+                            owner,
                         });
                     }
                 }
@@ -329,7 +356,7 @@ pub(super) fn possible_banks(
     opened.map(|&(_, bank)| bank).chain(ledger.bank_of(account))
 }
 
-/// The keys that [`SharedIds::claim`] may need for a batch that `ledger` is about to apply.
+/// The keys that [`SharedIds::claim`] may need for a batch, if `ledger` is about to apply it.
 pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) -> Vec<Key> {
     // A raise is alone in its batch, so the level cannot change before the last transfer.
     if level < Level::EVIDENCE || decoded.authored.is_empty() && !ledger.has_early_debits() {

@@ -156,6 +156,8 @@ impl Names {
                 let owner = owned.next_if(|it| it.0 == position).map(|it| it.1);
                 if (has_spent || owner.is_some())
                     && let Some(transfer) = operation.as_transfer()
+                    // The operator's duplicate for another owner spends nothing among its own IDs.
+                    && (owner.is_none() || transfer.shared_with().is_none())
                     && let found = (Use {
                         among,
                         transfer,

@@ -1,0 +1,11 @@
+# S255: the operator's duplicates stall applying on a slow disk
+
+**Status:** eased. The seed cannot be replayed with the change, since fewer reads give it another history
+
+**Found by** seed 7100000000600106 with six replicas, just after 2b9591b3, whose clients were not all served in time.
+
+**How it showed.** With no cache, applying a batch of about 140 entries made 1,575 reads, and took 2.6 s. Every answer was right.
+
+**Cause.** The keys of [shared IDs](../one-owner.md) were looked up on the applying thread, since they depend on the accounts. Some had just been read by resolving, and the names of the operator's own IDs were no longer needed.
+
+**Change.** Resolving looks them up, in parallel, and reuses what screening has found. Applying searches again only if an account has been opened since.
