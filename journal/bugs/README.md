@@ -851,7 +851,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S252](S252.md) | A new write beside a lost entry is told only that the replica is reloading | fixed |
 | [S253](S253.md) | A bank's retry is paid again after TLS has been turned off | fixed |
 | [S254](S254.md) | A start whose backups restart while it waits is taken for a copy | fixed, unless a voter dies unheard |
-| [S255](S255.md) | The operator's duplicates stall applying on a slow disk | eased |
+| [S255](S255.md) | The operator's duplicates stall applying on a slow disk | fixed, though not shown by a test |
 | [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |
 | [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |

@@ -1,6 +1,6 @@
 # S255: the operator's duplicates stall applying on a slow disk
 
-**Status:** eased. The seed cannot be replayed with the change, since fewer reads give it another history
+**Status:** fixed, though not shown by a test. The seed cannot be replayed with the change, since fewer reads give it another history
 
 **Found by** seed 7100000000600106 with six replicas, just after 2b9591b3, whose clients were not all served in time.
 
