@@ -659,6 +659,15 @@ pub const HEAP_RELEASE_PERIOD: Duration = Duration::from_secs(1);
 /// With a much shorter one, full batches spend their time taking the same memory back.
 pub const HEAP_PURGE_PERIOD: Duration = Duration::from_secs(4);
 
+/// A process that keeps this many cores busy may skip a purge.
+pub const HEAP_BUSY_CORES: u32 = 2;
+
+/// It may not once it has grown by this part of what it had just before the last purge.
+pub const HEAP_KEPT_GROWTH_DIVISOR: u64 = 16;
+
+/// The most purges in a row that are skipped.
+pub const HEAP_MAX_SKIPPED_PURGES: u32 = 15;
+
 /// A pool thread ends once it has had no job for this long. The allocator releases a thread's free
 /// pages only when the thread next allocates or ends. So the extra threads that a burst starts
 /// would otherwise hold their peak memory for ever.

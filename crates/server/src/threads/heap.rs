@@ -6,16 +6,20 @@
 //! with every burst. `journal/allocator.md` has the measurements.
 
 use std::cell::Cell;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use mimalloc::sys::{
     mi_arenas_purge, mi_option_purge_delay, mi_option_set, mi_theap_get_default,
     mi_theap_quiescent_abandon,
 };
+use rustix::time::{ClockId, clock_gettime};
 
 use super::ThreadPriority;
-use crate::config::{HEAP_PURGE_PERIOD, HEAP_RELEASE_PERIOD};
+use crate::config::{
+    HEAP_BUSY_CORES, HEAP_KEPT_GROWTH_DIVISOR, HEAP_MAX_SKIPPED_PURGES, HEAP_PURGE_PERIOD,
+    HEAP_RELEASE_PERIOD,
+};
 
 thread_local! {
     static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now());
@@ -57,12 +61,53 @@ pub(super) async fn release_pages_forever(priority: ThreadPriority) {
 pub fn spawn_purger() -> io::Result<()> {
     thread::Builder::new().name("purge".into()).spawn(|| {
         leave_purging_to_the_purger();
+        let mut schedule = PurgeSchedule::default();
         loop {
+            let before = processor_time();
             thread::sleep(HEAP_PURGE_PERIOD);
-            purge();
+            if schedule.advance(processor_time().saturating_sub(before), resident_bytes()) {
+                purge();
+            }
         }
     })?;
     Ok(())
+}
+
+/// Decides in which periods to purge. A busy process takes nearly all of its free memory again
+/// within a period, and each page then costs a fault. So it keeps that memory, unless it grows.
+#[derive(Default)]
+struct PurgeSchedule {
+    /// The resident bytes just before the last purge.
+    resident: u64,
+    skipped: u32,
+}
+
+impl PurgeSchedule {
+    /// Ends a period in which the process ran for `used`, and returns whether to purge.
+    fn advance(&mut self, used: Duration, resident: Option<u64>) -> bool {
+        let is_busy = used >= HEAP_PURGE_PERIOD * HEAP_BUSY_CORES;
+        let most = self.resident + self.resident / HEAP_KEPT_GROWTH_DIVISOR;
+        let is_steady = resident.is_some_and(|it| it <= most);
+        if is_busy && is_steady && self.skipped < HEAP_MAX_SKIPPED_PURGES {
+            self.skipped += 1;
+            return false;
+        }
+        self.resident = resident.unwrap_or(0);
+        self.skipped = 0;
+        true
+    }
+}
+
+fn processor_time() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
+/// The resident set size of this process.
+pub fn resident_bytes() -> Option<u64> {
+    let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: u64 = statm.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
 }
 
 fn leave_purging_to_the_purger() {
@@ -82,7 +127,6 @@ fn purge() {
 #[cfg(test)]
 mod tests {
     use std::alloc::{GlobalAlloc, Layout};
-    use std::time::Duration;
 
     use mimalloc::MiMalloc;
 
@@ -98,6 +142,22 @@ mod tests {
             state & 1 == 1
         };
         blocks.iter().filter(is_resident).count()
+    }
+
+    #[test]
+    fn free_memory_is_kept_only_while_the_process_is_busy_and_steady_and_not_for_ever() {
+        let busy = HEAP_PURGE_PERIOD * HEAP_BUSY_CORES;
+        let mut schedule = PurgeSchedule::default();
+        assert!(schedule.advance(busy, Some(1600)));
+        assert!(!schedule.advance(busy, Some(1650)));
+        assert!(!schedule.advance(busy, Some(1700)));
+        assert!(schedule.advance(busy, Some(1701)), "it has grown");
+        assert!(schedule.advance(busy / 2, Some(1701)), "it is not busy");
+        for _ in 0..HEAP_MAX_SKIPPED_PURGES {
+            assert!(!schedule.advance(busy, Some(1701)));
+        }
+        assert!(schedule.advance(busy, Some(1701)), "it has waited long");
+        assert!(schedule.advance(busy, None), "its size is unknown");
     }
 
     #[test]

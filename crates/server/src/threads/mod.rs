@@ -13,7 +13,7 @@ use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
 
-pub use heap::{release_pages_if_due, spawn_purger};
+pub use heap::{release_pages_if_due, resident_bytes, spawn_purger};
 pub use overflow::OverflowThread;
 pub use priority::ThreadPriority;
 

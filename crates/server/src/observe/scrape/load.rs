@@ -95,15 +95,8 @@ pub(super) fn queues(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
 }
 
-/// The resident set size of this process.
-fn resident_bytes() -> Option<u64> {
-    let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let pages: u64 = statm.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
-}
-
 pub(super) fn memory(page: &mut Page, monitor: &Monitor, status: &Status) {
-    if let Some(resident) = resident_bytes() {
+    if let Some(resident) = crate::threads::resident_bytes() {
         page.level(
             "resident_bytes",
             "The memory that this process has resident",
