@@ -147,6 +147,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [own-http2.md](own-http2.md) | An HTTP/2 server of our own: what it gains, and why it is only a patch |
 | [binary-ids.md](binary-ids.md) | Binary IDs and the compact feed, and how clients use them during an upgrade |
 | [encoding-once.md](encoding-once.md) | The cost of leaves and of feeds' pages, and why followers that fell behind never caught up |
+| [the-flat-profile.md](the-flat-profile.md) | What was left to gain in processor time, and how to measure gains of 2% on a noisy machine |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
 | [roles.md](roles.md) | Holders with less than total power, the authors of entries, and the two-person rule |

@@ -18,7 +18,7 @@ These are counted for a hold and its post with no date, sent to both banks.
 Nothing refers to an earlier message, so a page can still be read by itself. The steps have fields of their own, so a reader that ignores them sees position 0, and not a wrong one.
 
 The production benchmark, at full size, measured **148 bytes in feeds and 64 from banks, which misses both aims.** Its UETRs carry a date and `named_by_date`, which take 12 bytes in each
-copy, and its count includes TLS and HTTP/2. Leaving out a date that is the same as the last would take about 20 from the feeds. That was not built.
+copy, and its count includes TLS and HTTP/2. Leaving out a date that is the same as the last [later took the feeds to 129](the-flat-profile.md).
 
 ## Names
 
