@@ -855,3 +855,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |
 | [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |
+| [S340](S340.md) | `init` without its old directory makes a new CA, and its script locks every bank out | fixed under systemd |

@@ -25,16 +25,25 @@ fn through(cluster: &Cluster, replica: usize, line: &str) -> Ran {
     )
 }
 
+/// A refusal that follows a slow attempt is rightly reported as an unknown outcome, so this asks again after one.
+async fn assert_denial_is_refused(cluster: &Cluster, serials: &str) {
+    let deny = async || match through(cluster, 0, &format!("access deny {serials}")) {
+        ran if ran.code == Some(5) && ran.stderr.contains("nothing was denied") => Err(ran.stderr),
+        ran => Ok(ran),
+    };
+    eventually(deny).await.assert_fails(3, "nothing was denied");
+}
+
 #[tokio::test]
 async fn a_denial_that_would_leave_no_quorum_is_refused_until_the_certificates_are_renewed() {
     let mut cluster = Cluster::secure(3).await;
     let [a, b, c] = [0, 1, 2].map(|replica| serial_of(&cluster, replica));
     let deny = |serials: &str| through(&cluster, 0, &format!("access deny {serials}"));
-    deny(&format!("{b} {c}")).assert_fails(3, "nothing was denied");
+    assert_denial_is_refused(&cluster, &format!("{b} {c}")).await;
     deny(&c).assert_ok();
     deny(&c).assert_ok();
-    deny(&b).assert_fails(3, "nothing was denied");
-    deny(&a).assert_fails(3, "nothing was denied");
+    assert_denial_is_refused(&cluster, &b).await;
+    assert_denial_is_refused(&cluster, &a).await;
     pay(&cluster).await;
 
     // The links keep the old certificates.
@@ -105,7 +114,7 @@ async fn assert_denial_is_answered_again(mut cluster: Cluster, client: Uuid, num
     cluster.settle().await;
     cluster.kill([1]);
 
-    through(&cluster, 0, &format!("access deny {serial}")).assert_fails(3, "nothing was denied");
+    assert_denial_is_refused(&cluster, &serial).await;
     assert_eq!(send(&cluster).await, first);
     pay(&cluster).await;
 }
@@ -303,6 +312,9 @@ async fn known_bug_v26_a_replica_that_missed_the_end_of_the_primarys_denial_rejo
             .await
             .ok_or("the lead moved".into())
     };
-    let read = eventually(read).await;
-    assert_eq!(read.code, Some(0), "it has not rejoined: {read:?}");
+    // On a busy machine it sometimes rejoins by luck. A fix must make it rejoin every time.
+    for _ in 0..5 {
+        let read = eventually(read).await;
+        assert_eq!(read.code, Some(0), "it has not rejoined: {read:?}");
+    }
 }

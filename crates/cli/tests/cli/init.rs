@@ -205,7 +205,7 @@ async fn one_command_founds_six_replicas_restarts_them_and_rebuilds_a_replaced_d
     site.kill(0..6).empty([3], "data").start(0..6);
 
     site.assert_has_the_payment();
-    assert!(!site.read("3.log").contains("formatted"));
+    assert!(!site.read("3.log").contains("for a new cluster"));
     site.run("archive verify").assert_ok();
 }
 
@@ -489,6 +489,37 @@ fn a_machines_script_installs_its_files_and_refuses_another_machine() {
     site.describe("keep = '1h'\n");
     site.init().assert_ok();
     assert!(install(1).assert_ok().contains("next restart"));
+
+    let installed = tree(&site.path("machine"));
+    fs::remove_dir_all(site.path("c")).unwrap();
+    assert!(site.init().assert_ok().contains("new CA"));
+    install(1).assert_fails(1, "another CA");
+    assert!(tree(&site.path("machine")) == installed);
+
+    let both = site.read("c/certs/ca.pem") + &site.read("machine/etc/mendlog/tls/ca.pem");
+    fs::write(
+        site.path("machine/etc/mendlog/tls/ca.pem"),
+        both.replace('\n', "\r\n"),
+    )
+    .unwrap();
+    install(1).assert_ok();
+}
+
+#[test]
+fn a_second_run_refuses_to_change_what_a_cluster_cannot() {
+    let site = Site::new(THREE_MACHINES);
+    site.init().assert_ok();
+    let (description, written) = (site.read("c.toml"), tree(&site.path("c")));
+
+    site.describe("geometry = 'small'\n");
+    site.init().assert_fails(2, "cannot be changed");
+    let more = description.replace("hosts = [", "hosts = ['one', 'two', ");
+    fs::write(site.path("c.toml"), more).unwrap();
+    site.init().assert_fails(2, "cannot be changed");
+    assert!(tree(&site.path("c")) == written);
+
+    fs::write(site.path("c.toml"), description + "geometry = 'standard'\n").unwrap();
+    assert!(!site.init().assert_ok().contains("new CA"));
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
     // An entry's first byte says who wrote it, and 2 means the cluster itself. The next byte is the
     // operation. Each payload below has one byte whose value this version does not know.
     let new_mark = [99, 0];
-    let new_operation = [2, 134];
+    let new_operation = [2, 133];
     let new_control = [2, 6, 1];
     let new_limit = [2, 6, 0, 99, 0, 0];
     for unknown in [&new_mark[..], &new_operation, &new_control, &new_limit] {

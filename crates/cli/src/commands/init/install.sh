@@ -25,6 +25,20 @@ check() {
     done
 }
 
+# Prints each certificate of a PEM text on one line.
+certificates() {
+    awk '/-----BEGIN/ { text = "" } /-----END/ { print text } !/-----/ { gsub(/[ \t\r]/, ""); text = text $0 }'
+}
+
+# check_ca PATH TEXT: fails if the machine has CAs there, and TEXT has none of them.
+# A running replica would read the new file at once, and refuse every bank.
+check_ca() {
+    [ ! -e "${DESTDIR-}$1" ] ||
+        certificates <"${DESTDIR-}$1" | grep -qxF "$(printf %s "$2" | certificates)" ||
+        fail "this script has another CA than $1, so it would lock every bank out" \
+            "run mendlog init with the directory that it first wrote; to change the CA, follow docs/keys.md"
+}
+
 # put PATH TEXT: replaces the file whole, unless it has that text already.
 put() {
     path=${DESTDIR-}$1

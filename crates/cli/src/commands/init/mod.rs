@@ -30,6 +30,9 @@ const FOUNDING_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The file that keeps the end of that period, so that a later run does not extend it.
 const FOUND_BEFORE_FILE: &str = "found-before";
 
+/// The file that keeps the settings which a cluster cannot change, so that a later run can refuse to.
+const FIXED_FILE: &str = "fixed-settings";
+
 const OPERATOR_FILE: &str = "operator.toml";
 const MANIFEST_FILE: &str = "kubernetes.yaml";
 
@@ -81,6 +84,8 @@ pub fn run(args: Args) -> Result {
     let plan = args.plan().map_err(unusable)?;
     let mut machines = checked_machines(&plan).map_err(unusable)?;
     let operator = plan.operator_settings().map_err(unusable)?;
+    let fixed = checked_fixed_settings(&plan).map_err(unusable)?;
+    let makes_ca = !plan.certs().join("ca.pem").exists();
 
     let shown = plan.out.display();
     create_directory(&plan.out, 0o700).context(format!("cannot make {shown}"))?;
@@ -90,6 +95,7 @@ pub fn run(args: Args) -> Result {
         &format!("{}\n", plan.found_before),
         0o644,
     )?;
+    write(&plan.out.join(FIXED_FILE), &fixed, 0o644)?;
     write(&plan.out.join(OPERATOR_FILE), &operator, 0o644)?;
     for (member, files) in &mut machines {
         write_machine(&plan, member, files)?;
@@ -97,6 +103,12 @@ pub fn run(args: Args) -> Result {
     if plan.description.platform == Platform::Kubernetes {
         let manifest = kubernetes::manifest(&plan, &machines);
         write(&plan.out.join(MANIFEST_FILE), &manifest, 0o600)?;
+    }
+    if makes_ca {
+        print(
+            "Made a new CA, so these files are for a new cluster. To change a cluster that exists, do not use them:\n\
+             run this again with --dir naming the directory that was first written for it.\n",
+        )?;
     }
     print(next_steps(&plan, issued))
 }
@@ -131,6 +143,30 @@ fn found_before(path: &Path) -> Result<String> {
         }
         read => Ok(read.context(path.display())?.trim().into()),
     }
+}
+
+/// The text of [`FIXED_FILE`], unless an earlier run has written another.
+fn checked_fixed_settings(plan: &Plan) -> Result<String> {
+    let seats = plan.description.seated.len();
+    let geometry = plan.description.settings.get("geometry");
+    let geometry = geometry.map_or("standard", |it| it.trim_matches(['"', '\'']));
+    let wanted = format!("{seats} hosts and the geometry {geometry}\n");
+    let path = plan.out.join(FIXED_FILE);
+    let earlier = match mendlog_text::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(wanted),
+        read => read.context(path.display())?,
+    };
+    if earlier.trim() == wanted.trim() {
+        return Ok(wanted);
+    }
+    let why = format!(
+        "the cluster has {}, which cannot be changed",
+        earlier.trim()
+    );
+    Err(Error::new(why).help(format!(
+        "if it has never been started, or you are restoring it with other settings, delete {} first",
+        path.display()
+    )))
 }
 
 /// Each member with its files, once `start` has accepted its settings.
@@ -180,7 +216,8 @@ fn write_machine(plan: &Plan, member: &Member, files: &mut Files) -> Result {
     }
     match plan.description.platform {
         Platform::Systemd => {
-            let script = systemd::script(files, &plan.directory_stores());
+            let [ca, ..] = plan.tls_files(member);
+            let script = systemd::script(files, &ca, &plan.directory_stores());
             write(&directory.with_extension("sh"), &script, 0o700)
         }
         Platform::ThisMachine => {

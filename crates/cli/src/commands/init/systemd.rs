@@ -11,12 +11,17 @@ const FUNCTIONS: &str = include_str!("install.sh");
 const DROP_IN: &str = "/etc/systemd/system/mendlog.service.d/stores.conf";
 
 /// A script that holds `files`. Its last line runs it, so one that is cut short does nothing.
-pub fn script(files: &Files, directory_stores: &[PathBuf]) -> String {
+/// `ca` is the name of the CA's certificate among them.
+pub fn script(files: &Files, ca: &str, directory_stores: &[PathBuf]) -> String {
     let is_identity =
         |line: &&str| line.starts_with("cluster = ") || line.starts_with("replica = ");
     let identity = files[SETTINGS_FILE].lines().filter(is_identity);
     let identity: Vec<_> = identity.map(word).collect();
     let mut steps = vec![format!("check {}", identity.join(" "))];
+    steps.push(format!(
+        "check_ca {CONFIG_DIRECTORY}/{ca} {}",
+        word(&files[ca])
+    ));
     for (name, text) in files {
         steps.push(format!("put {CONFIG_DIRECTORY}/{name} {}", word(text)));
     }
