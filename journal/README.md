@@ -121,6 +121,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [gray-failures.md](gray-failures.md) | A connection for heartbeats, BBR's pauses, the best placed primary, and leaving a slow replica |
 | [failover.md](failover.md) | Noticing a failed primary sooner, counting a restarted replica sooner, and a cold start in one view |
 | [skipping-ahead.md](skipping-ahead.md) | A failover that needs a replica which is still catching up |
+| [failing-at-the-peak.md](failing-at-the-peak.md) | A returning site, storms, failovers and rebuilds at the peak |
 | [backlog.md](backlog.md) | Why the largest bank never caught up after a storm of faults |
 
 | The server and the clients | |

@@ -1,0 +1,58 @@
+# Failing at the peak, and rebuilding under load
+
+**The problem.** At 800,000 entries a second, a returning site took the p99 from 80 ms to 7.7 s on a machine with few cores to spare. Nobody had rebuilt a large ledger under load.
+
+## What was wrong
+
+[The budget](catch-up-budget.md) paced only state transfer. A site that is seconds behind uses none: it pulls the log and replays it, and both ran flat out.
+The replay also ran on the resolving threads, which have the priority of commits. In a quick profile on 14 shared cores at 280,000 a second, the two replicas replayed five times as fast as the log grew.
+The p99 of those four seconds was 227, 236, 481 and 770 ms, against about 70 before.
+
+State transfer had the opposite fault. Each peer had two requests of 252 KiB in flight, which from three peers 20 ms away is about 70 MB a second (counted).
+Every 127 leaves of a table first cost a round trip for the block with their hashes, and were charged to the budget twice. Each large table was fetched by itself.
+
+## What was built
+
+[The design](../docs/design/flow-control.md#catching-up) has the rules. The gains are in simulated time. **None was timed by itself on real machines.**
+
+| Change | Gain |
+|---|---|
+| A spare replica pulls and replays at 1.7 times the log's growth, and faster only while commits do not slow | On shared disks, the p99 during a return was 41 ms against 71 with no budget, and 30 before it. It was level after 1.4 s against 1.0 |
+| A pull's speed is judged beyond the round trip, and may begin inside an attachment | At 80 ms, 18 MiB took under 5 round trips against 9.3. **With attachments, pulling ahead had never worked:** an answer that began inside one was empty |
+| Pulls go to the backups in turn | Each of three serves about a third, where one served all |
+| Trees are fetched ahead of leaves, tables in groups, and prompt peers get ten requests | Not separated. On real processes, 200 MB a second on average and 380 at best, where the count above allowed 70 |
+| A rate makes up 8 ms of late polls | Not timed. A step of 32 blocks lasts 1.6 ms at the peak, so one step for each poll could not keep the floor on a busy machine |
+
+**It costs time without a vote.** A site that was away for 8 s used to count again after about 3, and may now take 11. If the cluster comes to need it, the limits end within a gossip period.
+
+## The first measurement
+
+One run each, on 32 quiet EPYC cores with the data in memory. The build had the first form of the pacing, in which the rate doubled every half second and applying ran on background threads.
+
+| Goal | Measured | Cause of the gap |
+|---|---|---|
+| `site-returns`: at most half above the p99 without the fault | **Missed.** 260 ms in the worst ten seconds. The seconds had about 70 with four replicas, 283, 256 and 211 at the return, and 95 to 140 with all six at the end | The first seconds' loading and pulling. Six replicas take 24 µs an entry, or 20 of the 32 cores |
+| The same in production, at a million | **Missed.** It voted within 4 s, but was not level in 23, and the p99 rose from 75 ms to over 2 s | With all six up and no fault the machine has 5 idle cores and a p99 of 120 to 220. Replaying 0.7 times more on two replicas takes 3 cores, and their pulls ran at 270 MB a second |
+| `storm`: 100 ms | **Missed.** 7.8 s, at 597,000 a second of 695,000. The generator was up to 300 ms late | 35 µs an entry over six replicas, so 750,000 a second need 26 cores beside the generator |
+| The primary's site fails: a pause of 300 ms | Met: 92 ms | |
+| The same: no second's p99 above 500 | **Missed.** 782 and 750 ms, and then 127 | That second answered 746,000, and the next 1,238,000, which is about all that the machine can do. So a backlog of 250,000 takes a second to clear |
+| Offered twice the highest rate, keep 90% | Just met in full batches: 90% of 2.59 million. In production, offered 3 million, it answered 0.8 to 1.4 million in each second, with 1.8 cores stolen | |
+| Feeds that have left memory cause no lasting collapse | Met. With all 900 starting 7 s late at a million a second, the worst second's p99 was 248 ms, and the rate held | They gained nothing on the log in 15 s: the backlog's loader rests half of the time, and so reads about 0.9 million entries a second |
+| Blank disks: voting in 9 s and whole in 72, with payments within 100 ms | **Missed,** by calculation from 120 million entries. Payments had 100 ms, but each replica fetched only 200 MB a second, with 3.4 cores stolen. At that rate 200 million entries would vote after about 27 s and be whole after 75 | The budget cut the rate whenever commits took 30% longer. Each 100 MB a second also takes about a core at the receiver, and a third of one at its peers |
+
+## Wrong guesses
+
+- **That the controller would find the harm.** A replica that has just started learns the usual latency while it is already loading, and the primary's commits run at a priority that the harm reaches last.
+  So the rate reached 270 MB a second within two seconds. Beyond 64 MB a second it now grows by a tenth each second, and the first 300 ms after a start are limited too.
+- **That applying could be background work.** On a full machine a serial step waits for a core at every hand-over, and the replay fell below its floor while still harming payments. Only resolving stayed there.
+- **That a storm has one expensive part.** In a quick profile the driver had 26%, banks' sockets 21, resolving 15, reads 11, background work 10 and applying 8, and no function had over 3.
+  Refusing reads would save less than their 11%, since a refusal still costs its HTTP/2 call. So nothing new is refused.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Replaying under `SCHED_IDLE` | It would take exactly the idle cores. But a starved job can hold a lock that the driver needs, and it helps only replicas that share a machine |
+| Peers tell a returning replica their usual latency | The right baseline, for one more message. The slow growth hides most of the error |
+| One replica of a site fetches, and its neighbour copies from it | It halves the load on the peers and on the line. On disks that read 25 MB a second, two replicas cannot both outrun a million entries a second without it |
+| Voting without the key tables of merged runs | They are about two thirds of a checkpoint, so this is what would reach 9 s on ordinary links: 5.4 GB in 9 s is 600 MB a second. But the replica could not apply a duplicate without a peer, so it would not have a checkpoint |
