@@ -856,3 +856,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |
 | [S340](S340.md) | `init` without its old directory makes a new CA, and its script locks every bank out | fixed under systemd |
+| [S342](S342.md) | `compare` gives up after two seconds, whatever its deadline | fixed |

@@ -395,8 +395,8 @@ impl Founder {
         if let Some(expected) = self.expected {
             return Some(format!(
                 "no replica in touch holds a ledger, but this one's founding file names founding {expected}; check \
-                 --data, mount the disks and start the others; only if that ledger is given up for good, delete \
-                 every replica's founding file"
+                 --data, mount the disks and start the others; if the disks are lost, `mendlog restore` brings it back \
+                 from the archive; only if that ledger is given up for good, delete every replica's founding file"
             ));
         }
         let empty: ReplicaSet = self
@@ -412,8 +412,8 @@ impl Founder {
         } else if !empty.is_empty() {
             Some(format!(
                 "no replica holds a ledger, and replicas {empty:?} were started on empty directories, which never \
-                 found one; if this cluster has ever run, check --data and that its disks are mounted; if it is new, \
-                 see \"Founding a cluster\" in docs/deploying.md"
+                 found one; if this cluster has ever run, check --data and that its disks are mounted, or \
+                 use `mendlog restore` if they are lost; if it is new, see \"Founding a cluster\" in docs/deploying.md"
             ))
         } else {
             None

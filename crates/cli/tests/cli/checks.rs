@@ -36,6 +36,14 @@ async fn await_ok(site: &Site, line: &str) -> String {
     .await
 }
 
+#[test]
+fn a_comparison_looks_for_a_replica_until_its_deadline() {
+    let (site, began) = (Site::local(3), std::time::Instant::now());
+    site.run("compare --deadline 3s")
+        .assert_fails(5, "no replica is serving");
+    assert!(began.elapsed().as_secs() >= 3);
+}
+
 #[tokio::test]
 async fn the_verdict_counts_the_spare_replicas_and_an_upgrade_needs_them_all() {
     let mut site = Site::local(6);

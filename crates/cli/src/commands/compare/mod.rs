@@ -8,6 +8,7 @@ mod archive;
 mod drill;
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use mendlog_client::api::{GetStatusResponse, Role};
 use mendlog_replica::Founding;
@@ -17,6 +18,9 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::Format;
 pub use archive::ReplayFlags;
+
+/// The pause between attempts to find a replica that is serving.
+const RETRY_PERIOD: Duration = Duration::from_millis(200);
 
 /// Check that the archive, or a drill, has the same state as the running cluster
 ///
@@ -60,28 +64,34 @@ pub fn run(args: Args) -> Result {
 /// A replica that is in a view: its place among the addresses, its status and its founding. A backup
 /// is preferred, so that the work delays no payment.
 async fn witness(cluster: &Cluster) -> Result<(usize, GetStatusResponse, Founding)> {
-    let reports = status::ask(&cluster.replicas()?).await;
-    if let Some(mismatch) = status::mismatches(&reports).first() {
-        return Err(Error::new(mismatch).help("give the addresses of one cluster only"));
-    }
-    let silence = reports.iter().find_map(|it| it.error.clone());
-    let statuses = reports.into_iter().enumerate();
-    let best = statuses
-        .filter_map(|(nth, it)| Some((nth, it.status?)))
-        .filter(|(_, it)| it.role == Role::Primary || it.role == Role::Backup)
-        .filter_map(|(nth, it)| Some((nth, it.founding.parse().ok()?, it)))
-        .max_by_key(|(_, _, it)| {
-            (
-                it.trouble.is_empty(),
-                !it.catch_up.is_set(),
-                it.role == Role::Backup,
-            )
-        });
-    best.map(|(nth, founding, status)| (nth, status, founding))
-        .ok_or_else(|| {
+    let (replicas, began) = (cluster.replicas()?, Instant::now());
+    loop {
+        let reports = status::ask(&replicas).await;
+        if let Some(mismatch) = status::mismatches(&reports).first() {
+            return Err(Error::new(mismatch).help("give the addresses of one cluster only"));
+        }
+        let silence = reports.iter().find_map(|it| it.error.clone());
+        let statuses = reports.into_iter().enumerate();
+        let best = statuses
+            .filter_map(|(nth, it)| Some((nth, it.status?)))
+            .filter(|(_, it)| it.role == Role::Primary || it.role == Role::Backup)
+            .filter_map(|(nth, it)| Some((nth, it.founding.parse().ok()?, it)))
+            .max_by_key(|(_, _, it)| {
+                (
+                    it.trouble.is_empty(),
+                    !it.catch_up.is_set(),
+                    it.role == Role::Backup,
+                )
+            });
+        if let Some((nth, founding, status)) = best {
+            return Ok((nth, status, founding));
+        }
+        if began.elapsed() >= cluster.deadline {
             let why = silence.unwrap_or("`mendlog status` says why".into());
-            Error::new(format!("no replica is serving: {why}"))
+            return Err(Error::new(format!("no replica is serving: {why}"))
                 .hint(&why)
-                .exit(Exit::NoAnswer)
-        })
+                .exit(Exit::NoAnswer));
+        }
+        tokio::time::sleep(RETRY_PERIOD).await;
+    }
 }
