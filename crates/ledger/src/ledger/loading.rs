@@ -7,19 +7,42 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::hash_table::Slot;
+use mendlog_base::memory::Burst;
 
 use super::rules::{Attempt, refuse_if};
 use super::{Applied, EntryContext, Lookahead};
 use crate::id_use::Dating;
 use crate::{
-    ClientId, Ledger, Loading, LoadingPhase, Outcome, Posting, PreparedTransfer, RequestId,
+    BankId, ClientId, Ledger, Loading, LoadingPhase, Outcome, Posting, Prepared, PreparedTransfer,
+    RequestId,
 };
+
+/// How many accounts are read together.
+const PREFETCH_ACCOUNTS: usize = 64;
 
 impl Ledger {
     /// The state of the loading phase.
     #[inline]
     pub fn loading(&self) -> &Arc<Loading> {
         &self.loading
+    }
+
+    /// The bank that owns each operation's debit account, if it has one. This is several times quicker than
+    /// [`Self::bank_of`] for each, since it uses the hints and lets the cache misses overlap.
+    pub fn debited_banks(&self, operations: &[Prepared]) -> Vec<Option<BankId>> {
+        let records = &self.accounts.records;
+        let mut banks = Vec::with_capacity(operations.len());
+        for operations in operations.chunks(PREFETCH_ACCOUNTS) {
+            let transfers = operations.iter().map(Prepared::as_transfer);
+            let hints = transfers.clone().flatten().map(|it| it.hints[0]);
+            let slots = hints.filter(|&it| it < records.len());
+            Burst::of(|burst| slots.for_each(|slot| burst.add(&records[slot])));
+            banks.extend(transfers.map(|it| {
+                let slot = self.accounts.find_at(it?.debit, it?.hints[0])?;
+                Some(records[slot].account.bank)
+            }));
+        }
+        banks
     }
 
     /// Begins the loading phase, or hands it to another client. A ledger with no account has given no

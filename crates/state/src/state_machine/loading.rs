@@ -8,20 +8,27 @@
 use std::collections::BTreeSet;
 
 use mendlog_base::Position;
-use mendlog_ledger::{Caller, EntryContext, Ledger, Lookahead, PreparedTransfer, RequestId};
+use mendlog_ledger::{
+    BankId, Caller, EntryContext, Ledger, Lookahead, PreparedTransfer, RequestId,
+};
 use mendlog_store::Damage;
 
 use super::results::Results;
-use super::shared_ids::{opening, possible_banks};
+use super::shared_ids::{opening, opening_banks};
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::decode::{Decoded, Group};
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 
-/// Those of a batch's loaded transfers' keys that the finished segments have. It is nearly always empty.
+/// The keys of a batch's loaded transfers.
 #[derive(Clone, Default)]
-pub(crate) struct LoadedIds(BTreeSet<Key>);
+pub(crate) struct LoadedIds {
+    /// For each operation, its key among the debited bank's IDs, if its account was open before the batch.
+    bank_keys: Vec<Option<Key>>,
+    /// The keys that the finished segments have. There is nearly always none.
+    owned: BTreeSet<Key>,
+}
 
 impl LoadedIds {
     /// Searches the finished segments. Applying must not have begun.
@@ -33,18 +40,23 @@ impl LoadedIds {
         if !decoded.prepared.has_loaded() {
             return Ok(Self::default());
         }
+        let operations = decoded.prepared.operations();
+        let (_, banks) = state_machine.with_ledger(|it| it.debited_banks(operations));
         let opening = opening(decoded);
-        let mut keys = Vec::with_capacity(2 * decoded.entries());
-        state_machine.with_ledger(|ledger| {
-            let groups = decoded.groups.iter().filter(|it| decoded.is_loaded(it));
-            for transfer in groups.flat_map(|it| transfers(decoded, it)) {
-                let banks = possible_banks(ledger, &opening, transfer.debit);
-                keys.extend(keys_of(transfer, banks.map(Caller::Bank)));
-            }
-        });
+        let mut bank_keys = vec![None; operations.len()];
+        let mut keys = Vec::with_capacity(2 * operations.len());
+        let groups = decoded.groups.iter().filter(|it| decoded.is_loaded(it));
+        for (index, transfer) in groups.flat_map(|it| transfers(decoded, it)) {
+            bank_keys[index] = banks[index].and_then(|it| bank_key(it, transfer));
+            keys.push(Key::transfer(Caller::Operator, transfer.id));
+            keys.extend(bank_keys[index]);
+            let opened = opening_banks(&opening, transfer.debit);
+            keys.extend(opened.filter_map(|it| bank_key(it, transfer)));
+        }
         let owners = catalog.look_up_finished(&state_machine.shared.store, &keys)?;
         let owned = keys.into_iter().zip(owners).filter(|it| it.1.is_some());
-        Ok(Self(owned.map(|it| it.0).collect()))
+        let owned = owned.map(|it| it.0).collect();
+        Ok(Self { bank_keys, owned })
     }
 
     /// Runs one request of loaded transfers. Returns whether its first transfer was accepted.
@@ -59,9 +71,15 @@ impl LoadedIds {
         results: &mut Results,
     ) -> bool {
         let mut claims = Vec::with_capacity(2 * group.operations.len());
-        for (transfer, nth) in transfers(decoded, group).zip(0..) {
-            let bank = ledger.bank_of(transfer.debit).map(Caller::Bank);
-            claims.extend(keys_of(transfer, bank).map(|key| (key, group.first + nth)));
+        for ((index, transfer), nth) in transfers(decoded, group).zip(0..) {
+            let own = Key::transfer(Caller::Operator, transfer.id);
+            let opened_since = || bank_key(ledger.bank_of(transfer.debit)?, transfer);
+            let keys = [Some(own), self.bank_keys[index].or_else(opened_since)];
+            claims.extend(
+                keys.into_iter()
+                    .flatten()
+                    .map(|key| (key, group.first + nth)),
+            );
         }
         let duplicate = self.first_duplicate(open, &claims);
         let accepted = ledger.load(
@@ -82,7 +100,7 @@ impl LoadedIds {
         let mut owners = vec![None; keys.len()];
         open.look_up(&keys, &mut owners);
         let mut owned = claims.iter().zip(owners);
-        let owned = owned.find(|((key, _), owner)| owner.is_some() || self.0.contains(key));
+        let owned = owned.find(|((key, _), owner)| owner.is_some() || self.owned.contains(key));
         let mut sorted = claims.to_vec();
         sorted.sort_unstable();
         let repeated = sorted.array_windows().filter(|[a, b]| a.0 == b.0);
@@ -91,20 +109,17 @@ impl LoadedIds {
     }
 }
 
+/// A request's transfers, each with its index among the batch's operations.
 fn transfers<'a>(
     decoded: &'a Decoded,
     group: &Group,
-) -> impl Iterator<Item = &'a PreparedTransfer> + use<'a> {
-    let operations = decoded.prepared.operations()[group.operations.clone()].iter();
-    operations.filter_map(|it| it.as_transfer())
+) -> impl Iterator<Item = (usize, &'a PreparedTransfer)> + use<'a> {
+    let operations = decoded.prepared.operations();
+    let indexes = group.operations.clone();
+    indexes.filter_map(|index| Some((index, operations[index].as_transfer()?)))
 }
 
-/// The keys that a loaded transfer takes if one of `banks` owns its debit account.
-fn keys_of(
-    transfer: &PreparedTransfer,
-    banks: impl IntoIterator<Item = Caller>,
-) -> impl Iterator<Item = Key> {
-    let banks = banks.into_iter().filter(|_| !transfer.closes_hold());
-    let senders = [Caller::Operator].into_iter().chain(banks);
-    senders.map(|sender| Key::transfer(sender, transfer.id))
+/// The key that a loaded transfer takes if `bank` owns its debit account.
+fn bank_key(bank: BankId, transfer: &PreparedTransfer) -> Option<Key> {
+    (!transfer.closes_hold()).then(|| Key::transfer(Caller::Bank(bank), transfer.id))
 }

@@ -347,13 +347,21 @@ pub(super) fn opening(decoded: &Decoded) -> BTreeSet<(AccountId, BankId)> {
 }
 
 /// The banks that may own `account` at some point in a batch that tries to open the accounts `opening`.
-pub(super) fn possible_banks(
+fn possible_banks(
     ledger: &Ledger,
     opening: &BTreeSet<(AccountId, BankId)>,
     account: AccountId,
 ) -> impl Iterator<Item = BankId> {
+    opening_banks(opening, account).chain(ledger.bank_of(account))
+}
+
+/// The banks for which the accounts `opening` have `account`.
+pub(super) fn opening_banks(
+    opening: &BTreeSet<(AccountId, BankId)>,
+    account: AccountId,
+) -> impl Iterator<Item = BankId> {
     let opened = opening.range((account, BankId(0))..=(account, BankId(u32::MAX)));
-    opened.map(|&(_, bank)| bank).chain(ledger.bank_of(account))
+    opened.map(|&(_, bank)| bank)
 }
 
 /// The keys that [`SharedIds::claim`] may need for a batch, if `ledger` is about to apply it.

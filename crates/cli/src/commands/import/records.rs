@@ -3,6 +3,8 @@
 //! The `csv` crate never fails: it makes something of any quote, wherever it stands. That would
 //! change a reference, or swallow the lines that follow, so each record's quotes are checked here.
 
+use rayon::prelude::*;
+
 /// A description of what is wrong with one line.
 pub type Fault = String;
 
@@ -84,7 +86,10 @@ impl<'a> Records<'a> {
         let mut parts = Vec::new();
         while !rest.is_empty() {
             let mut length = rest.floor_char_boundary(size);
-            let mut quotes = rest[..length].matches('"').count();
+            let mut quotes = rest.as_bytes()[..length]
+                .iter()
+                .filter(|&&it| it == b'"')
+                .count();
             for piece in rest[length..].split_inclusive('\n') {
                 length += piece.len();
                 quotes += piece.matches('"').count();
@@ -95,10 +100,15 @@ impl<'a> Records<'a> {
             }
             let part;
             (part, rest) = rest.split_at(length);
-            parts.push(Self::from_line(part, self.delimiter, line));
-            line += mendlog_text::lines(part).count() as u64;
+            parts.push(part);
         }
-        parts
+        let count = |part: &&str| mendlog_text::lines(part).count() as u64;
+        let counts: Vec<u64> = parts.par_iter().map(count).collect();
+        let numbered = parts.into_iter().zip(counts).map(|(part, count)| {
+            line += count;
+            Self::from_line(part, self.delimiter, line - count)
+        });
+        numbered.collect()
     }
 
     /// Reads the next record into the buffer, and returns it as the file has it.

@@ -11,6 +11,7 @@ use ahash::HashSet;
 use futures::stream::{self, StreamExt};
 use mendlog_client::api::LoadingStatus;
 use mendlog_client::{Client, Error as ClientError, MAX_ITEMS, Outcome, Receipt};
+use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::files::with_help_for_postgresql;
@@ -149,10 +150,16 @@ async fn why_not_begun(args: &Args, receipt: Receipt) -> Error {
 /// the first.
 async fn check_accounts_exist(client: &Client, files: &Files) -> Result {
     let listed = HashSet::from_iter(files.accounts.iter().map(|it| it.0.id));
-    let named = files.transfers.iter().flat_map(|it| [it.debit, it.credit]);
-    let mut missing = HashSet::from_iter(named.filter(|it| !listed.contains(it)));
-    for ids in Vec::from_iter(missing.iter().copied()).chunks(MAX_ITEMS) {
-        for state in client.accounts(ids).await? {
+    let named = files.transfers.par_iter();
+    let named = named.flat_map_iter(|it| [it.debit, it.credit]);
+    let mut unlisted: Vec<_> = named.filter(|it| !listed.contains(it)).collect();
+    unlisted.par_sort_unstable();
+    unlisted.dedup();
+    let mut missing = HashSet::from_iter(unlisted.iter().copied());
+    let calls = unlisted.chunks(MAX_ITEMS).map(|ids| client.accounts(ids));
+    let mut answers = stream::iter(calls).buffered(CALLS_AT_ONCE);
+    while let Some(states) = answers.next().await {
+        for state in states? {
             missing.remove(&state.account.id);
         }
     }
