@@ -2653,7 +2653,8 @@ func (x *Open) GetConfirm() string {
 // Loaded transfers run in the order of their request numbers, so many requests can be in flight. Each gets
 // OUTCOME_TOO_OLD if its `created_at` is before that of the last, or in the future. No overdraft limit or cap refuses
 // one. It counts in no cycle and toward no limit, and is in no bank's feed. If it is accepted, the operator and the debit
-// account's bank own its ID for good. If it is refused, it does not use its ID, and the rest of its request gets
+// account's bank own its ID for good, and for a post or a void so does the credit account's.
+// If it is refused, it does not use its ID, and the rest of its request gets
 // OUTCOME_CHAIN_FAILED. The client's later requests then get FAILED_PRECONDITION or OUTCOME_NOT_PERMITTED.
 type BeginLoading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4989,7 +4990,8 @@ type GetTransfersRequest struct {
 	// If either is set, the search is of the entries logged in this range of time, both ends included,
 	// instead of the ID window. Nanoseconds since 1970. Older history is read from the archive, an epoch at
 	// a time, so keep the range short. An ID may have had several owners in turn, and all are given. A
-	// transfer whose date needed an AllowDates counts as logged at every time from its own to that date.
+	// transfer whose date needed an AllowDates counts as logged at every time from its own to that date, and a
+	// loaded one also at its `created_at`.
 	Since *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// Also finds undated IDs from before the ID window, whose entries may have to be read from the archive,

@@ -172,6 +172,26 @@ async fn a_migration_survives_kills_keeps_its_dates_and_pays_nothing_again() {
     assert_eq!(times, Vec::from_iter(due.map(|it| it.to_string())));
     let closing: i64 = (0..=2880).filter(touches).map(payment).map(change).sum();
     assert_eq!(day["closing_balance"], closing);
+    let range = "--since 2024-01-01T00:00:00Z --until 2024-01-01T00:00:59Z";
+    assert_eq!(
+        json(&cluster, "operator", &format!("find {range}"))["transfer"]["id"],
+        id(0).to_string()
+    );
+    run_as(&cluster, "bank-2", &format!("lookup {} {range}", id(0))).assert_ok();
+    let at = json(
+        &cluster,
+        "operator",
+        "export --at 2024-01-03T00:00:00Z --to past --format csv",
+    );
+    let past = format!("past/balances-{}/balances.csv", at["position"]);
+    let past = fs::read_to_string(cluster.root().join(past)).unwrap();
+    assert!(
+        past.lines()
+            .nth(1)
+            .unwrap()
+            .ends_with(&format!(",{closing}")),
+        "{past}"
+    );
 
     let keys = eventually(
         async || match run_as(&cluster, "operator", "receipt keys") {

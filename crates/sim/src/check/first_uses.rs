@@ -217,6 +217,11 @@ impl Asked<'_> {
             self.caller == Caller::Operator
                 || it.sender() == Some(self.caller)
                 || is_sent_for(self.model, it, self.caller)
+                || transfer_of(it).is_some_and(|loaded| {
+                    loaded.loaded
+                        && loaded.kind.closes().is_some()
+                        && self.model.may_see(self.caller, loaded.credit)
+                })
                 || it.sender() == Some(Caller::Operator)
                     && transfer_of(it).is_some_and(debits_caller)
         })

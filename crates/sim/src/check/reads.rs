@@ -447,7 +447,10 @@ fn is_look_up(
         let mut uses = model.uses_among(Owner::Sender(owner), id);
         uses.all(|position| {
             let is_searched = match times {
-                Some(times) => sender.is_some() && times.contains(&at(position).time),
+                Some(times) => {
+                    let own = [at(position).time, shown_time(at(position))];
+                    sender.is_some() && own.iter().any(|it| times.contains(it))
+                }
                 None => include_kept || position > model.window.horizon.position,
             };
             let is_duplicate = at(position)
@@ -647,5 +650,6 @@ fn is_searched_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool 
     let date = judged.and_then(|(operation, _)| operation.as_transfer()?.created_at);
     let is_allowed = date > Some(entry.time + crate::seconds(3600));
     times.contains(&entry.time)
+        || times.contains(&shown_time(entry))
         || is_allowed && entry.time <= *times.end() && date >= Some(*times.start())
 }

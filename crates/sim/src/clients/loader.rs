@@ -226,7 +226,13 @@ impl Loader {
             },
             ..loaded
         };
-        self.write(bank_of(loaded.debit.0), [Operation::Transfer(again)])
+        let is_payees = loaded.kind.closes().is_some() && self.rng.one_in(2);
+        let sender = if is_payees {
+            loaded.credit
+        } else {
+            loaded.debit
+        };
+        self.write(bank_of(sender.0), [Operation::Transfer(again)])
     }
 
     fn read(&mut self) -> Call {
@@ -240,7 +246,13 @@ impl Loader {
             bank_of(transfer.debit.0),
             bank_of(transfer.credit.0),
         ];
-        let query = match self.rng.below(7) {
+        let caller = self.rng.of(&callers);
+        let query = match self.rng.below(8) {
+            5 => Query::TransfersDuring {
+                sender: Some(caller),
+                ids: vec![transfer.id],
+                times: time..=kept.max(time),
+            },
             0 => Query::PositionAt(time),
             1 => Query::FeedStart {
                 time,
@@ -265,7 +277,7 @@ impl Loader {
                 },
             },
         };
-        Call::Read(self.rng.of(&callers), query)
+        Call::Read(caller, query)
     }
 
     /// A request of a client of its own.

@@ -2,8 +2,8 @@
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, Caller, ClientId, Control, Operation, Outcome, Request, RequestId, Transfer,
-    TransferId,
+    Account, AccountId, BankId, Caller, ClientId, Control, Operation, Outcome, Request, RequestId,
+    Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
@@ -162,6 +162,61 @@ fn a_bank_that_sends_a_loaded_payment_again_is_told_that_it_was_paid_at_any_age(
         forget(&mut cluster);
     }
     assert_eq!(cluster.balance(2), 15);
+}
+
+/// Bugs S320 and S321.
+#[test]
+fn either_bank_can_repeat_a_loaded_post_and_find_it_at_its_kept_time() {
+    let (mut cluster, first) = loading(with_window());
+    let payee = Account {
+        bank: BankId(2),
+        ..account(5)
+    };
+    cluster.commit_all([Operation::Account(payee)]);
+    let kind = TransferKind::Post {
+        hold: TransferId(1),
+    };
+    let post = line(
+        2,
+        8,
+        Transfer {
+            kind,
+            ..transfer(1, 5, 70)
+        },
+    );
+    let lines = [line(1, 9, hold(1, 5, 70, 2 * DAY)), post];
+    let posted = cluster.write(&request(first, 1, &lines)).first + 1;
+    cluster.end_loading();
+    for round in 1..=2 {
+        for caller in [1, 2].map(BankId).map(Caller::Bank) {
+            let again = [Transfer {
+                loaded: false,
+                ..post
+            }];
+            let again = request(RequestId { caller, ..first }, round, &again);
+            let call = cluster.call(A, Call::Write(again));
+            cluster.response(call).unwrap();
+            let paid = [(0, FirstUse::Same(posted, Outcome::Accepted))];
+            assert_eq!(cluster.world.history.repeats(call), paid);
+
+            for sender in [None, Some(caller)] {
+                let search = Query::TransfersDuring {
+                    sender,
+                    ids: vec![post.id],
+                    times: days_ago(8)..=days_ago(8),
+                };
+                let Ok(Reply::Read(answer)) = cluster.ask(A, Call::Read(caller, search)) else {
+                    panic!()
+                };
+                let found = answer.found;
+                assert!(
+                    matches!(&found, Found::Transfers(it, _) if it.len() == 1),
+                    "{found:?}"
+                );
+            }
+        }
+        forget(&mut cluster);
+    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Runs requests of [loaded transfers](mendlog_ledger::Loading), and claims their IDs.
 //!
 //! Any other transfer claims its ID before it runs, whatever its outcome. A loaded one claims it
-//! afterwards, and only if it was accepted. It takes the ID among the operator's and, unless it closes a
-//! hold, among those of the debited bank. Both keys are kept for good, so that bank's copy is a
-//! duplicate however late it comes.
+//! afterwards, and only if it was accepted. It takes the ID among the operator's, and among those of each
+//! bank that can have sent it: the debited bank and, if it closes a hold, the credited one. The keys are
+//! kept for good, so a bank's copy is a duplicate however late it comes.
 
 use std::collections::BTreeSet;
 
@@ -41,17 +41,22 @@ impl LoadedIds {
             return Ok(Self::default());
         }
         let operations = decoded.prepared.operations();
-        let (_, banks) = state_machine.with_ledger(|it| it.debited_banks(operations));
+        let groups = decoded.groups.iter().filter(|it| decoded.is_loaded(it));
+        let loaded = groups.flat_map(|it| transfers(decoded, it));
+        let mut keys = Vec::with_capacity(2 * operations.len());
+        let (_, banks) = state_machine.with_ledger(|ledger| {
+            keys.extend(loaded.clone().filter_map(|it| payees_key(ledger, it.1)));
+            ledger.debited_banks(operations)
+        });
         let opening = opening(decoded);
         let mut bank_keys = vec![None; operations.len()];
-        let mut keys = Vec::with_capacity(2 * operations.len());
-        let groups = decoded.groups.iter().filter(|it| decoded.is_loaded(it));
-        for (index, transfer) in groups.flat_map(|it| transfers(decoded, it)) {
-            bank_keys[index] = banks[index].and_then(|it| bank_key(it, transfer));
+        for (index, transfer) in loaded {
+            bank_keys[index] = banks[index].map(|it| bank_key(it, transfer));
             keys.push(Key::transfer(Caller::Operator, transfer.id));
             keys.extend(bank_keys[index]);
-            let opened = opening_banks(&opening, transfer.debit);
-            keys.extend(opened.filter_map(|it| bank_key(it, transfer)));
+            for account in [transfer.debit, transfer.credit] {
+                keys.extend(opening_banks(&opening, account).map(|it| bank_key(it, transfer)));
+            }
         }
         let owners = catalog.look_up_finished(&state_machine.shared.store, &keys)?;
         let owned = keys.into_iter().zip(owners).filter(|it| it.1.is_some());
@@ -73,8 +78,10 @@ impl LoadedIds {
         let mut claims = Vec::with_capacity(2 * group.operations.len());
         for ((index, transfer), nth) in transfers(decoded, group).zip(0..) {
             let own = Key::transfer(Caller::Operator, transfer.id);
-            let opened_since = || bank_key(ledger.bank_of(transfer.debit)?, transfer);
-            let keys = [Some(own), self.bank_keys[index].or_else(opened_since)];
+            let opened_since = || Some(bank_key(ledger.bank_of(transfer.debit)?, transfer));
+            let payers = self.bank_keys[index].or_else(opened_since);
+            let payees = payees_key(ledger, transfer).filter(|&it| Some(it) != payers);
+            let keys = [Some(own), payers, payees];
             claims.extend(
                 keys.into_iter()
                     .flatten()
@@ -113,13 +120,18 @@ impl LoadedIds {
 fn transfers<'a>(
     decoded: &'a Decoded,
     group: &Group,
-) -> impl Iterator<Item = (usize, &'a PreparedTransfer)> + use<'a> {
+) -> impl Iterator<Item = (usize, &'a PreparedTransfer)> + Clone + use<'a> {
     let operations = decoded.prepared.operations();
     let indexes = group.operations.clone();
     indexes.filter_map(|index| Some((index, operations[index].as_transfer()?)))
 }
 
-/// The key that a loaded transfer takes if `bank` owns its debit account.
-fn bank_key(bank: BankId, transfer: &PreparedTransfer) -> Option<Key> {
-    (!transfer.closes_hold()).then(|| Key::transfer(Caller::Bank(bank), transfer.id))
+fn bank_key(bank: BankId, transfer: &PreparedTransfer) -> Key {
+    Key::transfer(Caller::Bank(bank), transfer.id)
+}
+
+/// The key that a loaded post or void takes among the credited bank's IDs.
+fn payees_key(ledger: &Ledger, transfer: &PreparedTransfer) -> Option<Key> {
+    let payee = transfer.closes_hold().then_some(transfer.credit)?;
+    Some(bank_key(ledger.bank_of(payee)?, transfer))
 }

@@ -155,20 +155,41 @@ impl StateMachine {
         ids: &[TransferId],
     ) -> Result<Vec<Position>, Damage> {
         let mut positions = self.read(position, |it| {
-            candidates_in(it, epochs.clone(), sender, ids)
+            candidates_in(it, epochs.clone(), false, sender, ids)
         })?;
         if sender != Some(caller) {
             return Ok(positions);
         }
         for (bank, id) in self.repeats(position, (caller, caller), ids)? {
             positions.extend(self.read(position, |it| {
-                candidates_in(it, epochs.clone(), Some(bank), &[id])
+                candidates_in(it, epochs.clone(), false, Some(bank), &[id])
             })?);
         }
         if caller != Caller::Operator {
             positions.extend(self.sent_before_raise(position, caller, (epochs, false), ids)?);
         }
         Ok(positions)
+    }
+
+    /// The positions of the loaded transfers that may have these IDs and a time in `times`. Their keys are
+    /// kept for good, and the epochs' own times say nothing of them.
+    pub(super) fn loaded_candidates(
+        &self,
+        position: Position,
+        sender: Option<Caller>,
+        ids: &[TransferId],
+        times: &RangeInclusive<Timestamp>,
+    ) -> Result<Vec<Position>, Damage> {
+        self.read(position, |reader| {
+            let last = (reader.loading)().stretches().last().copied();
+            let Some(last) = last.filter(|it| it.latest >= *times.start()) else {
+                return Ok(Vec::new());
+            };
+            let window = reader.catalog.horizon_epochs..u32::MAX;
+            let mut positions = candidates_in(reader, window, true, sender, ids)?;
+            positions.retain(|&it| it <= last.last);
+            Ok(positions)
+        })
     }
 
     /// The entries that a search of `times` finds, given its [candidates](Self::candidates_during).
@@ -180,8 +201,12 @@ impl StateMachine {
         candidates: Vec<Position>,
     ) -> Result<Vec<Entry>, Damage> {
         let mut found = self.visible_at(position, caller, sender, candidates)?;
-        let is_senders =
-            |it: &Entry| sender.is_none() || it.sender() == sender || self.sent_for(it) == sender;
+        let is_senders = |it: &Entry| {
+            sender.is_none()
+                || it.sender() == sender
+                || self.sent_for(it) == sender
+                || is_loaded_closing(it)
+        };
         found.retain(|it| is_during(it, times) && (caller == Caller::Operator || is_senders(it)));
         let lost = found.iter().filter(|it| self.may_have_lost(it));
         let lost = Vec::from_iter(lost.map(|it| it.position));
@@ -207,7 +232,7 @@ impl StateMachine {
         let (position, window) = self.with_ledger(|ledger| ledger.window());
         let horizon = window.horizon;
         let searched = searched_times(window, times);
-        let mut candidates = Vec::new();
+        let mut candidates = self.loaded_candidates(position, sender, ids, times)?;
         for epochs in self.read(position, |it| {
             Ok(epochs_during(it, horizon.epochs, &searched))
         })? {
@@ -302,11 +327,17 @@ fn is_duplicate(entry: &Entry) -> bool {
     matches!(entry.result, Some((_, Outcome::DuplicateId)))
 }
 
+/// Whether an entry is a loaded post or void, whose ID both its banks have.
+fn is_loaded_closing(entry: &Entry) -> bool {
+    matches!(entry.result, Some((Operation::Transfer(it), _)) if it.loaded && it.kind.closes().is_some())
+}
+
 /// Whether a search of `times` covers an entry. Callers search for a transfer from shortly before
 /// its date, so one that was allowed a date far ahead counts as logged at any time up to that date.
+/// A loaded transfer also counts at the time that it has kept.
 fn is_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
     let latest = allowed_date(entry).unwrap_or(entry.time);
-    entry.time <= *times.end() && latest >= *times.start()
+    entry.time <= *times.end() && latest >= *times.start() || times.contains(&entry.shown_time())
 }
 
 /// The times at which the entries that a search of `times` [covers](is_during) can have been logged.
@@ -355,13 +386,14 @@ pub(super) fn epochs_during(
 fn candidates_in(
     reader: &LogReader,
     epochs: Range<u32>,
+    include_kept: bool,
     sender: Option<Caller>,
     ids: &[TransferId],
 ) -> Result<Vec<Position>, Damage> {
     let Some(sender) = sender else {
-        return all_owners(reader, epochs, false, ids.to_vec());
+        return all_owners(reader, epochs, include_kept, ids.to_vec());
     };
-    let positions = owners(reader, epochs, false, sender, ids)?;
+    let positions = owners(reader, epochs, include_kept, sender, ids)?;
     Ok(positions.into_iter().flatten().collect())
 }
 

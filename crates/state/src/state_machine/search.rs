@@ -311,6 +311,7 @@ impl StateMachine {
             Some(window) => candidates(&window, search.ids)?,
             None => Vec::new(),
         };
+        unread.extend(self.loaded_candidates(position, search.sender, search.ids, search.times)?);
         unread.retain(|&it| it > progress.window_read);
         unread.sort_unstable();
         unread.dedup();

@@ -98,10 +98,16 @@ impl Model {
     }
 
     fn load_one(&mut self, transfer: Transfer, position: Position, now: Timestamp) -> Outcome {
-        let debited = self.account(transfer.debit).map(|it| it.account.bank);
-        let bank = debited.filter(|_| transfer.kind.closes().is_none());
-        let bank = bank.map(|it| Owner::Sender(Caller::Bank(it)));
-        let mut owners = [Owner::Sender(Caller::Operator)].into_iter().chain(bank);
+        let parties = [
+            Some(transfer.debit),
+            transfer.kind.closes().map(|_| transfer.credit),
+        ];
+        let banks = parties.into_iter().filter_map(|it| self.account(it?));
+        let banks =
+            BTreeSet::from_iter(banks.map(|it| Owner::Sender(Caller::Bank(it.account.bank))));
+        let mut owners = [Owner::Sender(Caller::Operator)]
+            .into_iter()
+            .chain(banks.iter().copied());
         if owners.any(|it| self.uses_among(it, transfer.id).next().is_some()) {
             return Outcome::DuplicateId;
         }
@@ -115,7 +121,7 @@ impl Model {
             self.loading.accepted.insert(position);
             let owners = self.owners.entry(transfer.id).or_default();
             owners.push((Caller::Operator, position));
-            if let Some(bank) = bank {
+            for bank in banks {
                 self.take_for(bank, transfer.id, position, None);
             }
             self.note_accepted(transfer, position, time);

@@ -209,9 +209,11 @@ pub(super) fn unsent(chain: &[Asked]) -> Vec<Option<FirstUse>> {
     }
     let conflict = |asked: &Asked| {
         let transfer = &asked.transfer;
-        // A post or a void shares its ID with nobody.
-        let is_shared =
-            |it: &Use| it.transfer.debit == transfer.debit && transfer.kind.closes().is_none();
+        // A post or a void shares its ID with nobody, unless it was loaded.
+        let is_shared = |it: &Use| {
+            it.transfer.debit == transfer.debit && transfer.kind.closes().is_none()
+                || it.transfer.loaded
+        };
         let mut decided = asked.uses.iter().filter(|it| it.outcome != Outcome::TooOld);
         let is_used = decided.any(|it| it.sender == Some(asked.caller) || is_shared(it));
         is_used.then(|| asked.conflict())
