@@ -41,6 +41,12 @@ Old overdraft limits are not today's, and rows with one timestamp come in no par
 refused an account beyond its limit that no control had amended, so no replica could restart. That check now passes a ledger that has loaded transfers.
 The simulator also found that a bank could get no receipt for a loaded transfer, which is in no feed, and that a resumed feed's shortcut past old epochs skipped the search among kept times.
 
+## Resuming
+
+The first rule compared the files with the log only from the time of their first line, and took other transfers at that very time for an earlier file's. A later file then needed no flag.
+Testers loaded opening balances twice in three ways: with another `--created-at`, with every amount corrected, and after a spreadsheet had changed a reference ([S341](bugs/S341.md)).
+Each guess that tells a new line from an altered one has such a case, and `import` has 3,500 lines of them. Now the files must have everything that is loaded, unless the operator gives `--after`.
+
 ## Not built
 
 - One ID on several legs of a payment. The operator's key is one for all banks, so the second leg needs another ID.

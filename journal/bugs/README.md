@@ -857,3 +857,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |
 | [S340](S340.md) | `init` without its old directory makes a new CA, and its script locks every bank out | fixed under systemd |
 | [S342](S342.md) | `compare` gives up after two seconds, whatever its deadline | fixed |
+| [S320](S320.md) | A bank that repeats a loaded post is told that it never ran | fixed |
+| [S321](S321.md) | A look-up in a range of time misses a loaded transfer | fixed |
+| [S341](S341.md) | A file with no IDs is loaded twice | fixed |

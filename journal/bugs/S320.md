@@ -1,6 +1,6 @@
 # S320: a bank that repeated a loaded post was told that it never ran
 
-**Fixed,** before any release.
+**Status:** fixed
 
 A loaded post or void took only the operator's key, as the operator's own posts do. But in the old system a bank had sent it. That bank's copy got `HOLD_NOT_OPEN`,
 or after the ID window `TOO_OLD` and `NEVER_RAN`, although money had moved under its ID.

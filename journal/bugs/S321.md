@@ -1,6 +1,6 @@
 # S321: a look-up in a range of time missed a loaded transfer
 
-**Fixed,** before any release.
+**Status:** fixed
 
 `GetTransfers` with `since` and `until` chose epochs, and filtered entries, by blocks' times. A bank that searched around its payment's date found nothing.
 

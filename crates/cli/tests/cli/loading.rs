@@ -234,36 +234,41 @@ async fn a_bad_line_is_named_and_the_load_goes_on_once_it_is_corrected() {
         "accounts.csv",
         "id,bank,currency\n1,1,GBP\n2,2,GBP\n3,2,EUR\n",
     );
-    let load = |lines: &[&str]| {
+    let load_with = |flags: &str, lines: &[&str]| {
         let text = format!("id,from,to,amount,created_at\n{}\n", lines.join("\n"));
         write(&cluster, "t.csv", text.replace("ID", &id(1).to_string()));
-        cluster.run("load accounts.csv t.csv")
+        cluster.run(&format!("load accounts.csv t.csv {flags}"))
     };
+    let load = |lines: &[&str]| load_with("", lines);
     let [first, last] = [",1,2,5,2024-01-01T00:00:00Z", ",2,1,1,2024-01-03T00:00:00Z"];
     let second = "ID,1,2,70,2024-01-02T00:00:00Z";
     load(&[first, "ID,1,9,70,2024-01-02T00:00:00Z", last])
         .assert_fails(2, "line 3 of t.csv: there is no account 9");
     load(&[first, "ID,1,3,70,2024-01-02T00:00:00Z", last])
         .assert_fails(3, "line 3 of t.csv: the accounts' currencies differ");
-    assert!(
-        load(&[first, second, last])
-            .assert_ok()
-            .contains("had loaded 3 and 1")
-    );
+    let said = load(&[first, second, last]).assert_ok();
+    assert!(said.contains("had loaded 3 and 1"), "{said}");
 
-    // What has been loaded cannot be changed, left out or preceded.
-    load(&[first, &second.replace(",70,", ",71,"), last])
-        .assert_fails(2, "line 3 of t.csv differs");
-    load(&[&first.replace(",5,", ",6,"), second, last]).assert_fails(2, "line 2 of t.csv");
-    load(&[first, last]).assert_fails(2, "line 3 of t.csv");
-    load(&[",1,2,9,2023-01-01T00:00:00Z"]).assert_fails(2, "has already loaded");
-    load(&["ID,1,2,70,2024-01-04T00:00:00Z"])
+    // What has been loaded cannot be changed, left out or preceded. Bugs S322 and S341.
+    let changed_ids = second.replace(",70,", ",71,");
+    load(&[first, &changed_ids, last]).assert_fails(2, "line 3 of t.csv differs");
+    load(&[first, last]).assert_fails(2, "line 3 of t.csv differs");
+    for altered in [
+        ",1,2,500,2024-01-01T00:00:00Z",
+        ",1,2,5,2024-02-01T00:00:00Z",
+    ] {
+        load(&[altered]).assert_fails(2, "line 2 of t.csv differs");
+    }
+    let after = &said[said.find("--after").unwrap()..];
+    let add = |line| load_with(after.split('.').next().unwrap(), &[line]);
+    add(",1,2,9,2023-01-01T00:00:00Z")
+        .assert_fails(2, "line 2 of t.csv: it is from before 2024-01-03");
+    add("ID,1,2,70,2024-01-04T00:00:00Z")
         .assert_fails(3, "line 2 of t.csv: the transfer at position");
-    load(&["ID,1,2,8,2024-01-04T00:00:00Z"])
-        .assert_fails(3, "line 2 of t.csv: the ID is already used");
+    add("ID,1,2,8,2024-01-04T00:00:00Z").assert_fails(3, "line 2 of t.csv: the ID is already used");
     // A later file may begin at the very time at which the last one ended.
     for _ in 0..2 {
-        load(&[",2,1,4,2024-01-03T00:00:00Z"]).assert_ok();
+        add(",2,1,4,2024-01-03T00:00:00Z").assert_ok();
     }
 
     write(&cluster, "b.csv", "account,balance\n1,-70\n2,70\n");

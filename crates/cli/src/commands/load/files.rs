@@ -88,8 +88,6 @@ pub struct Files {
     pub accounts: Vec<(Account, Place)>,
     /// In the order of their times, and then in that of the files.
     pub transfers: Vec<Line>,
-    /// Each transfer's ID and index, in order.
-    ids: Vec<(Uuid, usize)>,
 }
 
 impl Files {
@@ -106,7 +104,7 @@ impl Files {
             added.map_err(|it| it.during(path.display()))?;
         }
         files.transfers.par_sort_by_key(|it| it.time);
-        faults.extend(files.index_ids());
+        faults.extend(files.separate_ids());
         faults.extend(files.repeated_accounts());
         files.refuse(faults)?;
         Ok(files)
@@ -127,12 +125,6 @@ impl Files {
     pub fn name(&self, place: Place) -> impl fmt::Display {
         let path = self.paths[place.file as usize].display();
         fmt::from_fn(move |f| write!(f, "{} of {path}", place.line))
-    }
-
-    /// The transfer that has an ID, if one has.
-    pub fn find(&self, id: Uuid) -> Option<&Line> {
-        let nth = self.ids.binary_search_by_key(&id, |it| it.0).ok()?;
-        Some(&self.transfers[self.ids[nth].1])
     }
 
     fn add(
@@ -164,29 +156,29 @@ impl Files {
         Ok(())
     }
 
-    /// Gives identical lines with no ID different ones, and returns the lines that repeat an ID of their own.
-    fn index_ids(&mut self) -> Vec<(Place, Fault)> {
-        let ids = self.transfers.iter().map(|it| it.id).zip(0..);
-        let mut ids = Vec::from_iter(ids);
+    /// Gives a file's identical lines with no ID different ones, and returns the other lines that repeat an ID.
+    fn separate_ids(&mut self) -> Vec<(Place, Fault)> {
+        let mut ids = Vec::from_iter(self.transfers.iter().map(|it| it.id).zip(0..));
         ids.par_sort_unstable();
         let mut faults = Vec::new();
-        for same in ids.chunk_by_mut(|a, b| a.0 == b.0) {
-            let first = same[0].1;
-            for ((id, index), repeat) in same[1..].iter_mut().zip(2..) {
-                let owner = self.transfers[first].place;
-                let line = &mut self.transfers[*index];
-                if line.is_derived {
-                    line.id = derived_id(&line.transfer(), repeat);
-                    *id = line.id;
+        for same in ids.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() > 1) {
+            let first = self.transfers[same[0].1].place;
+            let name = self.name(first).to_string();
+            for (&(_, index), repeat) in same[1..].iter().zip(2..) {
+                let line: &mut Line = &mut self.transfers[index];
+                let fault = if !line.is_derived {
+                    format!("its id is also on line {name}")
+                } else if line.place.file != first.file {
+                    format!(
+                        "it is the same as line {name}, so a file may have been given twice; if both happened, give them ids"
+                    )
                 } else {
-                    let place = line.place;
-                    let fault = format!("its id is also on line {}", self.name(owner));
-                    faults.push((place, fault));
-                }
+                    line.id = derived_id(&line.transfer(), repeat);
+                    continue;
+                };
+                faults.push((line.place, fault));
             }
         }
-        ids.par_sort_unstable();
-        self.ids = ids;
         faults
     }
 
@@ -411,7 +403,10 @@ mod tests {
     #[test]
     fn identical_lines_are_different_transfers_and_the_recipe_for_their_ids_is_fixed() {
         let file = "from,to,amount,created_at\n1,2,5,2024-06-01T10:00:00Z\n";
-        let ids = read(&[file, file], &STRICT).unwrap();
+        let error = read(&[file, file], &STRICT).unwrap_err();
+        assert!(error.contains("given twice"), "{error}");
+        let twice = format!("{file}1,2,5,2024-06-01T10:00:00Z\n");
+        let ids = read(&[&twice], &STRICT).unwrap();
         assert_eq!(
             [0, 1].map(|it| ids[it].id.to_string()),
             [

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 pub use self::files::with_help_for_postgresql;
 use self::files::{Files, Line, Times};
+use self::resume::Loaded;
 use super::account::why_not_opened;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
@@ -41,7 +42,7 @@ The first line of each CSV file names its columns, in any order:
 
 All files are checked first, and their transfers are loaded together, in the order of their times. The load
 stops at a line that the ledger refuses. Correct it, or after any interruption, run the same command again:
-no line is loaded twice. A later run can add transfers that are no earlier than the last.
+no line is loaded twice. To add further transfers in a later run, give the --after that this one prints.
 
 Examples:
   mendlog load accounts.csv transfers.csv holds.csv
@@ -52,6 +53,15 @@ pub struct Args {
     files: Vec<PathBuf>,
     #[command(flatten)]
     times: Times,
+    /// Add these transfers to those that a complete run has loaded, and that the files do not have. That
+    /// run printed the position to give
+    #[arg(
+        long,
+        value_name = "POSITION",
+        default_value_t = 0,
+        hide_default_value = true
+    )]
+    after: u64,
     /// Only check the files' form
     #[arg(long)]
     dry_run: bool,
@@ -67,6 +77,8 @@ struct Summary {
     accounts_earlier: usize,
     transfers: usize,
     transfers_earlier: usize,
+    /// What `--after` must be in a run that adds to this one.
+    after: u64,
 }
 
 /// Runs `mendlog load`.
@@ -93,15 +105,25 @@ pub async fn run(args: Args) -> Result {
         begun => begun?,
     };
     let loaded = async {
-        let first = files.transfers.first().map(|it| it.time);
-        let status = loading_status(&args, position).await;
-        if status.is_none_or(|it| first <= Some(it.latest_time)) {
-            summary.transfers_earlier = resume::loaded_earlier(&client, &files).await?;
+        if args.after >= position {
+            let error = Error::new(format!("the log does not reach --after {}", args.after));
+            return Err(error.exit(Exit::Usage));
         }
+        let status = loading_status(&args, position).await;
+        let mut earlier = Loaded {
+            count: 0,
+            through: args.after,
+        };
+        if status.as_ref().is_none_or(|it| it.transfers > 0) {
+            earlier = resume::loaded_earlier(&client, &files, args.after).await?;
+        }
+        check_is_later(&files, earlier, status.map_or(0, |it| it.latest_time))?;
+        summary.transfers_earlier = earlier.count;
         summary.accounts_earlier = open_accounts(&client, &files).await?;
-        load_transfers(&loader, &files, summary.transfers_earlier).await
+        summary.after = load_transfers(&loader, &files, earlier).await?;
+        Ok(())
     };
-    loaded.await.map_err(|error| match error.code() {
+    loaded.await.map_err(|error: Error| match error.code() {
         Exit::Usage | Exit::Refused => error,
         _ => error.help("run the same command again to finish: no line is loaded twice"),
     })?;
@@ -110,8 +132,12 @@ pub async fn run(args: Args) -> Result {
             (0, 0) => String::new(),
             (accounts, transfers) => format!(" An earlier run had loaded {accounts} and {transfers} of them."),
         };
+        let more = match summary.after {
+            0 => String::new(),
+            after => format!("\nTo load further transfers, give --after {after}."),
+        };
         format!(
-            "Loaded {counts} in {:.1} s.{earlier}\nCheck the balances with `mendlog reconcile`, and then run `mendlog open`.",
+            "Loaded {counts} in {:.1} s.{earlier}{more}\nCheck the balances with `mendlog reconcile`, and then run `mendlog open`.",
             began.elapsed().as_secs_f64()
         )
     })
@@ -144,6 +170,21 @@ async fn why_not_begun(args: &Args, receipt: Receipt) -> Error {
             .help("`mendlog import` makes new payments on an open ledger")
     };
     error.exit(Exit::Refused)
+}
+
+/// Fails if the first line that is still to be loaded is from before `latest`, the last time that has been.
+fn check_is_later(files: &Files, loaded: Loaded, latest: u64) -> Result {
+    let next = files.transfers.get(loaded.count);
+    let fault = |line: &Line| {
+        let latest = output::time(latest);
+        let why = format!(
+            "it is from before {latest}, which the ledger has been loaded through; date it then, and give a hold its expires_at"
+        );
+        (line.place, why)
+    };
+    files.refuse(Vec::from_iter(
+        next.filter(|it| it.time < latest).map(fault),
+    ))
 }
 
 /// Names every line with an account that neither the files nor the ledger has. The ledger would stop at
@@ -193,8 +234,10 @@ async fn open_accounts(client: &Client, files: &Files) -> Result<usize> {
     Ok(earlier)
 }
 
-/// Loads all but the first `done` transfers.
-async fn load_transfers(loader: &Client, files: &Files, done: usize) -> Result {
+/// Loads the rest of the transfers, and returns the position of the last.
+async fn load_transfers(loader: &Client, files: &Files, earlier: Loaded) -> Result<u64> {
+    let done = earlier.count;
+    let mut through = earlier.through;
     let mut progress = Progress::new("transfers", done, files.transfers.len());
     let calls = files.transfers[done..].chunks(TRANSFERS_PER_CALL);
     let calls = calls.map(async |lines| {
@@ -208,16 +251,20 @@ async fn load_transfers(loader: &Client, files: &Files, done: usize) -> Result {
                 let name = files.name(line.place);
                 return Err(refused(format!("line {name}: {}", why_refused(receipt))));
             }
+            through = receipt.position;
         }
         progress.add(lines.len());
     }
-    Ok(())
+    Ok(through)
 }
 
 fn why_refused(receipt: Receipt) -> String {
     match receipt.outcome {
         _ if receipt.earlier => format!("the transfer at position {} has its ID", receipt.position),
-        Outcome::TooOld => "its time is in the future, by the cluster's clock".to_owned(),
+        Outcome::TooOld => {
+            "its time is in the future by the cluster's clock, or before the last that is loaded"
+                .to_owned()
+        }
         Outcome::NotPermitted => "another load has begun, or the ledger has been opened".to_owned(),
         Outcome::HoldNotOpen => {
             "no hold with its hold_id and its accounts was open at its time".to_owned()

@@ -1,9 +1,8 @@
 //! Finds how many of a run's transfers an earlier run has loaded.
 //!
-//! The ledger loads transfers strictly in order, so those are always the first few. They are compared
-//! with the log one by one. So no progress file is needed, and a file that has changed is noticed.
-
-use std::time::{Duration, UNIX_EPOCH};
+//! The ledger loads transfers strictly in order, so those are always the first few. Every loaded transfer is
+//! compared with the files, apart from those that `--after` names. So no progress file is needed, and
+//! nothing has to guess whether a line is new or an altered copy of one that is loaded.
 
 use mendlog_client::{Client, Entry, Transfer};
 
@@ -11,60 +10,55 @@ use super::files::{Files, Line};
 use crate::error::{Error, Exit, Result};
 use crate::output;
 
-/// Returns how many transfers are loaded already. Nothing else may be loading.
-pub async fn loaded_earlier(client: &Client, files: &Files) -> Result<usize> {
-    let Some(first) = files.transfers.first() else {
-        return Ok(0);
+/// How far a load has got.
+#[derive(Clone, Copy)]
+pub struct Loaded {
+    /// How many of the files' transfers the ledger has.
+    pub count: usize,
+    /// The position of the last of them. If there is none, it is the run's `--after`.
+    pub through: u64,
+}
+
+/// Compares the files with what has been loaded after position `after`. Nothing else may be loading.
+pub async fn loaded_earlier(client: &Client, files: &Files, after: u64) -> Result<Loaded> {
+    let mut loaded = Loaded {
+        count: 0,
+        through: after,
     };
-    let just_before = UNIX_EPOCH + Duration::from_nanos(first.time - 1);
-    let mut feed = client.read_log(client.position_at(just_before).await?);
+    let mut feed = client.read_log(after);
     let bar = output::progress("comparing", files.transfers.len() as u64);
-    let mut done = 0;
-    while let Some(entries) = feed.next().await? {
-        for entry in entries.iter().filter(|it| it.loaded_at.is_some()) {
-            let (Some(loaded), Some(line)) = (entry.transfer(), files.transfers.get(done)) else {
-                return Ok(done);
-            };
-            // An earlier file may have ended at the very time at which these begin.
-            let is_earlier_files =
-                done == 0 && entry.time == first.time && files.find(loaded.id).is_none();
-            if *loaded == line.transfer() {
-                done += 1;
-            } else if !is_earlier_files {
-                return Err(difference(files, line, entry, loaded));
+    while loaded.count < files.transfers.len()
+        && let Some(entries) = feed.next().await?
+    {
+        let entries = entries.iter().filter(|it| it.loaded_at.is_some());
+        for (entry, line) in entries.zip(&files.transfers[loaded.count..]) {
+            let transfer = entry.transfer().expect("only a transfer is loaded");
+            if *transfer != line.transfer() {
+                return Err(difference(files, line, entry, transfer));
             }
+            loaded.count += 1;
+            loaded.through = entry.position;
         }
-        bar.set_position(done as u64);
+        bar.set_position(loaded.count as u64);
     }
     bar.finish_and_clear();
-    Ok(done)
+    Ok(loaded)
 }
 
 /// The error for a ledger that has `loaded` where the files have `line`.
 fn difference(files: &Files, line: &Line, entry: &Entry, loaded: &Transfer) -> Error {
-    let name = files.name(line.place);
-    let at = format!(
-        "{}, of {} from {} to {} at {}",
-        loaded.id,
+    Error::new(format!(
+        "no transfer was loaded, because line {} differs from what an earlier run loaded in its place: {} from {} to {} at {}, with ID {} and reference {:?}",
+        files.name(line.place),
         loaded.amount,
         loaded.debit,
         loaded.credit,
-        output::time(entry.time)
-    );
-    let error = if loaded.id == line.id {
-        Error::new(format!(
-            "line {name} differs from what was loaded under its ID: {at}"
-        ))
-    } else {
-        Error::new(format!(
-            "line {name}, dated {}, would come where the ledger has already loaded transfer {at}",
-            output::time(line.time)
-        ))
-    };
-    error
-        .during("no transfer was loaded")
-        .help("what has been loaded cannot change, and nothing can go before it; to resume, give the same files in the same order")
-        .help("to add a line, date it no earlier than the last that is loaded; a hold keeps its expires_at")
-        .help("to replace what has been loaded, begin again with a new cluster")
-        .exit(Exit::Usage)
+        output::time(entry.time),
+        loaded.id,
+        loaded.reference
+    ))
+    .help("to resume, give the same files in the same order, and the same --created-at and --after")
+    .help("if the files have only further transfers, give the --after that the last complete run printed")
+    .help("what has been loaded cannot change; to replace it, begin again with a new cluster")
+    .exit(Exit::Usage)
 }
