@@ -36,9 +36,27 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// Like [`read_buffered`](Self::read_buffered), for consecutive blocks of a table that
+    /// [`write_table`](Self::write_table) has left in the page cache. It is `None` for any other file.
+    fn read_back(&self, _file: FileName, _first_block: u64, _blocks: usize) -> Option<Bytes> {
+        None
+    }
+
     /// Writes consecutive blocks, creating or extending the file as needed. Until the file is
     /// flushed, a crash may keep any subset of the written sectors.
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()>;
+
+    /// Like [`write`](Self::write), for the next blocks of a new table, which may be left in the page
+    /// cache. `will_be_merged` is whether the whole table will soon be read again.
+    fn write_table(
+        &self,
+        file: FileName,
+        first_block: u64,
+        blocks: &[Bytes],
+        _will_be_merged: bool,
+    ) -> io::Result<()> {
+        self.write(file, first_block, blocks)
+    }
 
     /// Makes the file's contents and its directory entry durable. If this fails, the caller must
     /// repeat the writes that it covered.

@@ -392,7 +392,29 @@ impl Store {
     /// Reads many blocks, merging adjacent reads, and returns a result for each. They are not added
     /// to the cache, so a scan does not evict other blocks.
     pub fn read_each(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
-        self.read_each_with(names, |missing| self.check(missing))
+        self.read_each_with(names, |missing| {
+            fill_gaps(missing, self.read_back(missing), |rest| self.check(rest))
+        })
+    }
+
+    /// The blocks that the page cache has kept since they were written, if they have the expected hashes.
+    fn read_back(&self, names: &[BlockRef]) -> Vec<Option<Block>> {
+        let mut found = Vec::with_capacity(names.len());
+        let runs = names.chunk_by(|a, b| is_next(a.address, b.address));
+        for run in runs.flat_map(|run| run.chunks(STRIDE)) {
+            let (file, offset) = self.0.geometry.place(run[0].address);
+            let bytes = matches!(file, FileName::Table(_))
+                .then(|| self.0.disk.read_back(file, offset, run.len()));
+            let bytes = bytes.flatten().unwrap_or_default();
+            // The work is paced as if it had needed the device, since the cache may have lost the blocks.
+            meter::count_read(bytes.len() / BLOCK_SIZE);
+            found.extend(run.iter().enumerate().map(|(nth, &name)| {
+                let block = bytes.get(nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE)?;
+                let block = self.verify(name.address, bytes.slice_ref(block)).ok()?;
+                (block.hash() == name.hash).then_some(block)
+            }));
+        }
+        found
     }
 
     fn read_each_with(
@@ -607,6 +629,19 @@ impl Store {
     pub fn write(&self, blocks: &[Block]) -> io::Result<()> {
         self.set_aside_before_writing(blocks)?;
         self.write_unflushed(blocks)?;
+        self.flush_blocks(blocks)
+    }
+
+    /// Like [`write`](Self::write), for the next blocks of the new table `name`.
+    pub(crate) fn write_table(&self, name: TableName, blocks: &[Block]) -> io::Result<()> {
+        let segments = name.end.saturating_sub(name.first);
+        let will_be_merged = name.kind == TableKind::Snapshot
+            || name.kind == TableKind::Run && segments < self.0.geometry.epoch_segments();
+        meter::count_written(blocks.len());
+        for it in self.plan_write(blocks).extents {
+            self.disk()
+                .write_table(it.file, it.first_block, &it.blocks, will_be_merged)?;
+        }
         self.flush_blocks(blocks)
     }
 

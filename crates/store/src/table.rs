@@ -239,7 +239,7 @@ impl TableWriter {
     /// Writes and flushes the buffered blocks. They stay buffered after a failure, so the call can
     /// be retried.
     pub fn drain(&mut self) -> io::Result<()> {
-        self.store.write(&self.unwritten)?;
+        self.store.write_table(self.name, &self.unwritten)?;
         self.unwritten.clear();
         Ok(())
     }

@@ -138,11 +138,8 @@ fn a_run_that_is_written_through_the_page_cache_is_flushed_and_checked_like_any_
     VolatileStorage::run(|storage| {
         let (_root, path) = new_path();
         let disk = FileDisk::open(&path).unwrap();
-        for _ in 0..100 {
-            disk.read_buffered(run(0), 0);
-        }
         let write_durably = |byte| {
-            disk.write(run(0), 0, &vec![block(byte); 100])
+            disk.write_table(run(0), 0, &vec![block(byte); 100], true)
                 .and_then(|()| disk.flush(run(0)))
         };
         storage.fail_flushes(0);

@@ -60,6 +60,7 @@ pub struct OpenFile {
     inode: u64,
     direct: bool,
     buffered: OnceLock<BufferedFile>,
+    is_written_through: AtomicBool,
     /// Whether the directory has been flushed since this file was opened, so that the file's name
     /// survives a power cut. This starts as false even for an existing file, because the process
     /// that created the file may have died before flushing the directory.
@@ -119,6 +120,7 @@ impl OpenFile {
             inode,
             direct,
             buffered: OnceLock::new(),
+            is_written_through: false.into(),
             name_is_durable: false.into(),
             flushing: Mutex::new(()),
         }))
@@ -192,6 +194,37 @@ impl OpenFile {
         Ok(0)
     }
 
+    /// Writes a table's blocks with `file`, a descriptor that uses the page cache. Like a direct write, it waits
+    /// until the device has each piece, and the blocks are not durable until [`Self::flush`].
+    pub fn write_through(&self, file: &File, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        self.is_written_through.store(true, Ordering::Relaxed);
+        in_pieces(offset(first_block)?, blocks, |start, piece| {
+            let mut slices = Vec::from_iter(piece.iter().map(|block| IoSlice::new(block)));
+            let mut rest = slices.as_mut_slice();
+            let mut end = start;
+            while !rest.is_empty() {
+                let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, end))?;
+                if written == 0 {
+                    return Err(io::ErrorKind::WriteZero.into());
+                }
+                IoSlice::advance_slices(&mut rest, written);
+                end += written as u64;
+            }
+            // This only spaces the writes out. The flush uses another descriptor, which is told of any error too.
+            let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+            // SAFETY: the call takes no pointer.
+            unsafe {
+                libc::sync_file_range(file.as_raw_fd(), start as _, (end - start) as _, flags)
+            };
+            Ok(())
+        })
+    }
+
+    /// Whether some of the file has been written through the page cache since it was opened.
+    pub fn is_written_through(&self) -> bool {
+        self.is_written_through.load(Ordering::Relaxed)
+    }
+
     fn append(
         &self,
         start: u64,
@@ -255,29 +288,6 @@ impl OpenFile {
         }
         Ok(())
     }
-}
-
-/// Writes a table's blocks with a descriptor that uses the page cache. Like a direct write, it waits
-/// until the device has each piece, and the blocks are not durable until [`OpenFile::flush`].
-pub fn write_through_cache(file: &File, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
-    in_pieces(offset(first_block)?, blocks, |start, piece| {
-        let mut slices = Vec::from_iter(piece.iter().map(|block| IoSlice::new(block)));
-        let mut rest = slices.as_mut_slice();
-        let mut end = start;
-        while !rest.is_empty() {
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, rest, end))?;
-            if written == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            IoSlice::advance_slices(&mut rest, written);
-            end += written as u64;
-        }
-        // This only spaces the writes out. The flush uses another descriptor, which is told of any error too.
-        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the call takes no pointer.
-        unsafe { libc::sync_file_range(file.as_raw_fd(), start as _, (end - start) as _, flags) };
-        Ok(())
-    })
 }
 
 /// Calls `write` for each piece of a table's `blocks`, with its offset, when it is this thread's turn.

@@ -1,7 +1,7 @@
 //! [`FileDisk`], the implementation of the store's [`Disk`] trait on a directory of real files.
 //!
 //! Reads and writes use direct I/O where the file system allows it, because a scrub that read the
-//! page cache would not check the device. Only [look-ups](page_cache) use the cache. An
+//! page cache would not check the device. Only [look-ups and merges](page_cache) use it. An
 //! accident or an operator may delete or replace a file while the replica runs, so every call first
 //! checks that the file's name still refers to the open descriptor.
 
@@ -78,6 +78,13 @@ pub struct FileDisk {
     is_own: AtomicBool,
     /// How many files `handles` may hold, unless more are in use.
     max_open: usize,
+}
+
+/// How a write reaches the device.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Direct,
+    PageCache,
 }
 
 /// What a path names, compared with the directory that a [`FileDisk`] has open.
@@ -299,7 +306,42 @@ impl FileDisk {
         drop(evicted);
     }
 
-    fn write_file(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+    fn write_by(
+        &self,
+        route: Route,
+        name: FileName,
+        first_block: u64,
+        blocks: &[Bytes],
+    ) -> io::Result<()> {
+        self.check_writable()?;
+        // Reuse a recycled file only for a table that is written from its start. A table that is
+        // fetched from peers is written out of order, and the blocks that have not arrived yet must
+        // read as zeros, not as the old table's bytes.
+        if let (FileName::Table(table), 0) = (name, first_block) {
+            self.recycled.reuse(&self.directory, table);
+        }
+        if name == FileName::SpareSuperblock {
+            self.is_own.store(true, Relaxed);
+        }
+        let write = || {
+            self.space
+                .observe(self.write_file(route, name, first_block, blocks))
+        };
+        match name {
+            FileName::Table(_) | FileName::Statements { .. } => write(),
+            _ => self
+                .ballast
+                .write_or_release(&self.directory, blocks.len() * BLOCK_SIZE, write),
+        }
+    }
+
+    fn write_file(
+        &self,
+        route: Route,
+        name: FileName,
+        first_block: u64,
+        blocks: &[Bytes],
+    ) -> io::Result<()> {
         let file = self
             .handle(name, Access::Create)?
             .ok_or(io::ErrorKind::NotFound)?;
@@ -307,11 +349,11 @@ impl FileDisk {
         // next flush fails. Record it again afterwards, in case a concurrent flush cleared the
         // first record.
         self.unflushed.record_write(name);
-        let cached = (self.write_through.take(name, blocks.len()))
+        let cached = (route == Route::PageCache)
             .then(|| file.reopen(&self.directory, name, OFlags::WRONLY))
             .flatten();
         let zeros = self.usage.while_busy(|| match cached {
-            Some(cached) => file::write_through_cache(&cached, first_block, blocks).map(|()| 0),
+            Some(cached) => file.write_through(&cached, first_block, blocks).map(|()| 0),
             None => file.write(first_block, blocks),
         })?;
         self.usage.written.add(name, blocks.len() * BLOCK_SIZE);
@@ -369,30 +411,33 @@ impl Disk for FileDisk {
         self.find(name)
             .ok()??
             .buffered(&self.directory, name)?
-            .read(block)
+            .read(block, 1)
+    }
+
+    fn read_back(&self, name: FileName, first_block: u64, blocks: usize) -> Option<Bytes> {
+        let file = self.find(name).ok()?.filter(|it| it.is_written_through())?;
+        let buffered = file.buffered(&self.directory, name)?;
+        unhurried::in_turn(|| buffered.read(first_block, blocks))
     }
 
     fn write(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
-        self.check_writable()?;
-        // Reuse a recycled file only for a table that is written from its start. A table that is
-        // fetched from peers is written out of order, and the blocks that have not arrived yet must
-        // read as zeros, not as the old table's bytes.
-        if let (FileName::Table(table), 0) = (name, first_block) {
-            self.recycled.reuse(&self.directory, table);
-        }
-        if name == FileName::SpareSuperblock {
-            self.is_own.store(true, Relaxed);
-        }
-        let write = || {
-            self.space
-                .observe(self.write_file(name, first_block, blocks))
+        self.write_by(Route::Direct, name, first_block, blocks)
+    }
+
+    fn write_table(
+        &self,
+        name: FileName,
+        first_block: u64,
+        blocks: &[Bytes],
+        will_be_merged: bool,
+    ) -> io::Result<()> {
+        let is_wanted = will_be_merged || self.write_through.take(name, blocks.len());
+        let route = if is_wanted {
+            Route::PageCache
+        } else {
+            Route::Direct
         };
-        match name {
-            FileName::Table(_) | FileName::Statements { .. } => write(),
-            _ => self
-                .ballast
-                .write_or_release(&self.directory, blocks.len() * BLOCK_SIZE, write),
-        }
+        self.write_by(route, name, first_block, blocks)
     }
 
     fn flush(&self, name: FileName) -> io::Result<()> {

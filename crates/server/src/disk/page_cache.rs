@@ -5,8 +5,9 @@
 //! of blocks are too much for the replica's own cache, but fit in the machine's spare memory, which
 //! the page cache uses and releases on demand.
 //!
-//! While look-ups are frequent, new runs and segment indexes are also written through the
-//! cache. Otherwise nearly every block would be read back from the device, one request at a time.
+//! Snapshots and short runs are also written through the cache, so that their merges read nothing from
+//! the device. While look-ups are frequent, so are the other runs and the segment indexes. Otherwise
+//! nearly every block of those would be read back, one request at a time.
 //!
 //! The cache is not trusted. The store checks each block against its expected hash, and reads the
 //! device on any mismatch or error. Scrubs never use the cache.
@@ -53,8 +54,6 @@ const MAX_SAVED_HITS: u32 = 256;
 const CACHED_BLOCKS_PER_READ: u32 = 8;
 /// The most blocks that can be saved up, which is a few segments' worth.
 const MAX_SAVED_BLOCKS: u32 = 16_384;
-/// A shorter write may be a repair, among blocks that are in use, and never goes through the cache.
-const MIN_CACHED_BLOCKS: usize = 16;
 
 static CLUSTER_BUDGET: LazyLock<Mutex<TokenBucket<Instant>>> = LazyLock::new(Mutex::default);
 
@@ -120,10 +119,12 @@ impl BufferedFile {
             .is_some_and(|at| preadv2(&self.file, &mut buffers, at, ReadWriteFlags::NOWAIT).is_ok())
     }
 
-    /// Reads one block. `None` on an error or a short read.
-    pub fn read(&self, block: u64) -> Option<Bytes> {
-        let mut bytes = vec![0; BLOCK_SIZE];
-        self.file.read_exact_at(&mut bytes, offset(block)?).ok()?;
+    /// Reads consecutive blocks. `None` on an error or a short read.
+    pub fn read(&self, first_block: u64, blocks: usize) -> Option<Bytes> {
+        let mut bytes = vec![0; blocks * BLOCK_SIZE];
+        self.file
+            .read_exact_at(&mut bytes, offset(first_block)?)
+            .ok()?;
         Some(bytes.into())
     }
 }
@@ -137,8 +138,8 @@ fn blocks_in(file: &File) -> u64 {
         .map_or(0, |metadata| metadata.len() / BLOCK_SIZE as u64)
 }
 
-/// Decides which writes go through the page cache. The log's never do: the kernel may write back more
-/// than the blocks that changed, and a power cut could then destroy committed ones.
+/// Decides which tables go through the page cache for the sake of look-ups. Repairs and the log never do:
+/// the kernel may write back more than the blocks that changed, and a power cut could then destroy those.
 #[derive(Default)]
 pub struct WriteThrough {
     saved_blocks: AtomicU32,
@@ -156,7 +157,6 @@ impl WriteThrough {
     pub fn take(&self, file: FileName, blocks: usize) -> bool {
         let spend = |saved: u32| saved.checked_sub(blocks.try_into().ok()?);
         matches!(Data::from(file), Data::Runs | Data::SegmentIndexes)
-            && blocks >= MIN_CACHED_BLOCKS
             && (self.saved_blocks.fetch_update(Relaxed, Relaxed, spend)).is_ok()
     }
 }

@@ -168,6 +168,13 @@ impl Disk for FallibleDisk {
         self.page_cache.lock().get(&(file, block)).cloned()
     }
 
+    fn read_back(&self, file: FileName, first: u64, blocks: usize) -> Option<Bytes> {
+        let cached = (first..)
+            .take(blocks)
+            .map(|it| self.read_buffered(file, it));
+        Some(cached.collect::<Option<Vec<_>>>()?.concat().into())
+    }
+
     fn write(&self, file: FileName, first: u64, blocks: &[Bytes]) -> io::Result<()> {
         self.faults
             .lock()

@@ -134,6 +134,25 @@ fn a_tree_with_too_few_hashes_is_damage() {
 }
 
 #[test]
+fn a_merge_takes_only_the_right_blocks_from_the_page_cache_and_a_check_takes_none() {
+    let test_store = TestStore::with_cache(0);
+    let store = &test_store.store;
+    let table = test_store.table(SNAPSHOT, 3);
+    let names = table.names(store, 0..3).unwrap();
+    let leaves = store.read_all(&names).unwrap();
+    let file = FileName::Table(SNAPSHOT);
+    for (index, nth) in [(0, 0), (1, 2), (2, 2)] {
+        let mut page_cache = test_store.disk.page_cache.lock();
+        page_cache.insert((file, index), leaves[nth].bytes().clone());
+    }
+    (test_store.disk.memory).edit(file, |bytes| bytes[..BLOCK_SIZE].fill(0));
+
+    let read = store.read_all(&names).unwrap();
+    assert_eq!(Vec::from_iter(read.iter().map(|it| it.name())), names);
+    assert!(store.check(&names)[0].is_err());
+}
+
+#[test]
 fn the_newest_short_runs_are_read_from_memory_but_checked_on_the_disk() {
     let test_store = TestStore::with_cache(0);
     test_store.store.keep_fresh_runs(640 * BLOCK_SIZE);

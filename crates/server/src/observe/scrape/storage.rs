@@ -127,7 +127,7 @@ pub(super) fn disk_use(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.counters(
         "disk_read_bytes",
-        "Bytes read from the data directory, other than by look-ups through the page cache",
+        "Bytes read from the data directory, other than through the page cache",
         "data",
         usage.read.iter(),
     );
