@@ -103,6 +103,12 @@ impl Placement {
         self.distances.front().map(|&(round_trip, _)| round_trip)
     }
 
+    /// The lowest such round trip of the last few periods, or zero.
+    pub fn lowest_round_trip(&self) -> Duration {
+        let round_trips = self.distances.iter().map(|&(round_trip, _)| round_trip);
+        round_trips.min().unwrap_or_default()
+    }
+
     /// On the primary: the backup to hand over to now, if any, and why.
     pub fn due_successor(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
         let (successor, reason) = self.better_placed(cx, peers)?;

@@ -160,11 +160,18 @@ impl SuperblockWriter {
         (self.attempt.as_ref()).is_none_or(|it| it.overlaps && self.busy && self.overlap.pays())
     }
 
-    /// Notes how long recent appends took, and where the log ends with the batches that are waiting.
-    pub fn observe_log(&mut self, cx: &Context, append_time: Duration, head: Head) {
+    /// Notes how long recent appends took, where the log ends with the batches that are waiting, and the
+    /// round trip to a majority.
+    pub fn observe_log(
+        &mut self,
+        cx: &Context,
+        append_time: Duration,
+        head: Head,
+        round_trip: Duration,
+    ) {
         let unrecorded = head.blocks.saturating_sub(self.state().head.blocks);
         self.overlap
-            .observe_log(&cx.tuning, append_time, unrecorded);
+            .observe_log(&cx.tuning, append_time, unrecorded, round_trip);
     }
 
     /// Like [`poll`](Self::poll), while the primary is waiting for a commit point to be recorded. It is

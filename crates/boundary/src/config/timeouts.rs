@@ -154,6 +154,13 @@ impl Tuning {
         self.gossip_period() * 3
     }
 
+    /// The least time between batches, given the round trip to a majority. It is a quarter of what that
+    /// exceeds a site's by, up to three lingers: zero within a site, and 4 ms between sites 20 ms apart.
+    pub fn distant_batch_gap(&self, round_trip: Duration) -> Duration {
+        let beyond_a_site = round_trip.saturating_sub(self.protocol_timing().far);
+        (beyond_a_site / 4).min(self.linger * 3)
+    }
+
     /// A disk is busy while a write of its log or superblock takes longer than this. The few quicker
     /// writes that a step of a view change needs fit in one timeout.
     pub fn slow_write_time(&self) -> Duration {

@@ -46,9 +46,6 @@ const SATURATED_GAP: f64 = 2.0 / 3.0;
 /// A batch of this many transfers has five blocks or so, and a tenth of that is padding.
 const SEVERAL_BLOCKS: usize = 400;
 
-/// Batches are kept apart by one part in this many of the round trip, beyond one within a site.
-const ROUND_TRIP_PARTS: u32 = 4;
-
 /// How far the primary's own disk has got with writing the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DiskActivity {
@@ -96,12 +93,12 @@ impl BatchTimer {
         if waiting >= SEVERAL_BLOCKS && !is_saturated {
             gap = gap.min(tuning.linger);
         }
-        self.sealed_at + gap.max(distance_gap(tuning, round_trip))
+        self.sealed_at + gap.max(tuning.distant_batch_gap(round_trip))
     }
 
     /// How many transfers make a batch that is sealed at once.
     pub fn full_batch(tuning: &Tuning, round_trip: Duration) -> usize {
-        if distance_gap(tuning, round_trip) > tuning.linger {
+        if tuning.distant_batch_gap(round_trip) > tuning.linger {
             MAX_BATCH_TRANSFERS
         } else {
             FULL_BATCH_TRANSFERS
@@ -137,11 +134,4 @@ impl BatchTimer {
             }
         }
     }
-}
-
-/// The least time between batches, given the lowest recent round trip to a majority. It is zero within
-/// a site, and 4 ms between sites that are 20 ms apart.
-fn distance_gap(tuning: &Tuning, round_trip: Duration) -> Duration {
-    let beyond_a_site = round_trip.saturating_sub(tuning.protocol_timing().far);
-    (beyond_a_site / ROUND_TRIP_PARTS).min(tuning.linger * STALL_FACTOR)
 }

@@ -3,6 +3,7 @@
 //! A superblock that is written beside an append must be written twice, one pair after the other. That
 //! pays only on a disk that is short of bandwidth. There the batches that arrive during a superblock's
 //! turn lengthen the next append, and those that arrive during that append lengthen the one after.
+//! Between distant sites batches are further apart, so appends must be longer before any pile up.
 
 use std::time::Duration;
 
@@ -36,10 +37,17 @@ impl OverlapJudge {
     }
 
     /// Notes how long recent appends took, and by how many blocks the log is beyond the superblock's
-    /// head. A start assumes that those are no more than one write's.
-    pub fn observe_log(&mut self, tuning: &Tuning, append_time: Duration, unrecorded: u64) {
+    /// head. A start assumes that those are no more than one write's. `round_trip` is that to a majority.
+    pub fn observe_log(
+        &mut self,
+        tuning: &Tuning,
+        append_time: Duration,
+        unrecorded: u64,
+        round_trip: Duration,
+    ) {
+        let shortest = SHORTEST_TURN.max(tuning.distant_batch_gap(round_trip));
         let is_long = |pair_time: Duration| {
-            append_time * 100 > pair_time.max(SHORTEST_TURN) * tuning.long_append_percent
+            append_time * 100 > pair_time.max(shortest) * tuning.long_append_percent
         };
         self.pays = unrecorded < MAX_WRITE_BLOCKS as u64 && self.pair_time.is_some_and(is_long);
     }

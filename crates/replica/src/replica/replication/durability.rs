@@ -12,9 +12,11 @@ impl Replication {
     /// Starts the next write of the superblock or the log.
     pub fn poll_disk(&mut self, cx: &mut Context, support: &mut Support) {
         let applied = support.apply.applied().map_or(0, |applied| applied.blocks);
+        let round_trip = support.cluster.placement().lowest_round_trip();
+        let append_time = self.log.usual_write_time();
+        (self.superblock_writer).observe_log(cx, append_time, self.log.head(), round_trip);
         // The superblock and the log usually take turns on the disk. The superblock goes first, since
         // acks are waiting for it.
-        (self.superblock_writer).observe_log(cx, self.log.usual_write_time(), self.log.head());
         let wanted = self.wanted_superblock(cx, support);
         if (self.commit_recorder).is_awaited(self.superblock_writer.state(), &wanted) {
             let acked = self.commit_recorder.commit(&self.log);

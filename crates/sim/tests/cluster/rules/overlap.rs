@@ -42,6 +42,20 @@ fn superblocks_overlap_appends_only_on_a_disk_that_is_short_of_bandwidth() {
     }
 }
 
+#[test]
+fn between_distant_sites_only_appends_that_outlast_the_gap_between_batches_are_overlapped() {
+    for (block_time, delay, expected) in [(500, 0, true), (500, 10, false), (1200, 10, true)] {
+        let mut cluster = with_block_time(0, block_time);
+        for site in [[A, B], [C, D], [E, F]] {
+            let others = cluster.all_but(site);
+            cluster.delay(site, others, millis(delay));
+        }
+        // A replica goes by the lowest round trip of the last second.
+        load(cluster.run_for(millis(1500)), 600);
+        assert_eq!(overlaps(&mut cluster, B), expected, "{block_time} {delay}");
+    }
+}
+
 /// A start that finds an unmarked superblock, and no later one among the spares, takes it for the last.
 #[test]
 fn rule_13_while_superblocks_overlap_appends_each_goes_to_the_spare_file_first() {
