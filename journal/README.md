@@ -69,6 +69,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [where-the-time-goes.md](where-the-time-goes.md) | The main job at full size after each big change, beside the limits |
 | [the-log-goes-first.md](the-log-goes-first.md) | Fewer bytes for each entry, and maintenance that is paced by deadlines and yields within a bound |
 | [a-third-clock.md](a-third-clock.md) | Why a standby's clock cannot save holds a round trip |
+| [the-shared-disk.md](the-shared-disk.md) | A disk with two speeds, a round trip that duplicates cost, and merges that read from the page cache |
 | [the-drivers-turns.md](the-drivers-turns.md) | The driver's cost is for each message and each turn; fewer forwards, and what is left |
 | [pacing-the-chores.md](pacing-the-chores.md) | The tail at a million a second was bursts of flushes, compactions and checkpoints |
 | [short-of-cores.md](short-of-cores.md) | Why the rate collapsed on a busy host, and where an entry's processor time goes |
