@@ -73,7 +73,10 @@ Snapshots and runs that will be merged are now written through the page cache, a
 The reads that are left are of the log, to compare a duplicate with its first use. In the production benchmark on volumes, reads fell from 7 bytes an entry to none, at the same 14.8 µs.
 **So this buys bandwidth on a volume that counts reads and writes together, and no latency on one that has room.**
 
-The first version counted look-ups for each kind of table. But the newest runs are read from the replica's own memory, so the first key tables were written before any such look-up, and it saved only half of the reads.
+The first version counted look-ups for each kind of table. But the newest runs are read from the replica's own memory, so the first key tables were written before any such look-up, and it saved only half of the reads. Its worst p99 on the second machine was 195 ms, against 156 without it.
+
+**The goal of 500 MB/s is not shown to be met.** With the kernel limiting all four replicas to 450 MB/s of writes and 50 of reads, that first version had a worst p99 of 29 s, because its reads reached their limit.
+The final one had 1.4 s. Its p99 was 75 to 121 ms in each of the first 14 seconds. Then the writes reached their limit, and two seconds later the disk itself slowed.
 
 ## Space ahead of the log
 
@@ -103,7 +106,7 @@ The primary did it most, because its appends are timed from before it seals the 
 | The same, never overlapping | 66 | 117 | 5.6, and 21 at p99 |
 
 These are single runs with a switch, and the host took two cores in the third row. They agree with the earlier runs in which overlap lost.
-Between distant sites it now needs appends of one and a half times the gap between batches, which is 6.4 ms here. Beyond that the disk is short of bandwidth, and the simulator shows that it pays.
+Between distant sites it now needs appends of one and a half times the gap between batches, which is 6.4 ms here. Beyond that the disk is short of bandwidth, and the simulator shows that it pays. **That rule itself has not been timed on real processes.**
 
 **The collapse is not explained.** The cluster changed its primary, paused for 4 s and carried 402,000 a second, with no wrong answer. It was that machine's first run to touch tens of gigabytes of memory, and such runs have been the worst before.
 Once feeds and uploads had fallen out of memory, 7 MB/s of reads could not bring them back. A superblock is not written while it is being read back, so a queue of throttled reads can also hold up acks. Neither was shown to be the cause.
