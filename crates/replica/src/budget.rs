@@ -143,6 +143,8 @@ pub(crate) struct Period {
     /// The furthest commit point of a replica that is serving. This replica's own would leap when it
     /// rejoined, which would be mistaken for traffic.
     pub served: Head,
+    /// Whether the primary's gossip has been heard, so that no latency means no traffic.
+    pub hears_primary: bool,
     pub mode: SweepMode,
     /// Whether this replica is catching up, and the cluster serves without it.
     pub is_spare_and_behind: bool,
@@ -360,6 +362,9 @@ impl Budget {
         });
         let extra = extra.filter(|_| period.is_spare_and_behind);
         self.periods += 1;
+        if period.hears_primary && latency.is_none() {
+            self.unheard_until = cx.now;
+        }
         let is_rebuilding = period.mode == SweepMode::Transfer;
         self.limit_catch_up(cx, extra.map(|it| needed + it), is_rebuilding);
     }

@@ -217,6 +217,7 @@ impl Replica {
         let peers = self.support.cluster.peers().gossip(&self.cx);
         let serving = peers.filter(|(_, it)| is_serving(it.role));
         let is_spare = (self.cx.members).is_majority(serving.clone().map(|it| it.0).collect());
+        let hears_primary = serving.clone().any(|(_, it)| it.role == Role::Primary);
         let commits = serving.map(|(_, it)| it.commit);
         let served = commits.chain(is_serving(gossip.role).then_some(gossip.commit));
         let mode = if self.support.apply.checkpoints().gap.is_some() {
@@ -232,6 +233,7 @@ impl Replica {
             latency,
             applied: self.support.apply.applied().unwrap_or(Head::GENESIS),
             served: served.max_by_key(|it| it.blocks).unwrap_or(Head::GENESIS),
+            hears_primary,
             mode,
             is_spare_and_behind: is_spare && is_behind,
         };
