@@ -17,17 +17,18 @@ Every 127 leaves of a table first cost a round trip for the block with their has
 
 | Change | Gain |
 |---|---|
-| A spare replica pulls and replays at 1.7 times the log's growth, and faster only while commits do not slow | On shared disks, the p99 during a return was 41 ms against 71 with no budget, and 30 before it. It was level after 1.4 s against 1.0 |
+| A spare replica pulls and replays at 1.7 times the log's growth, and faster only while commits do not slow | On shared disks, the p99 during a return was 41 ms against 71 with no budget, and 30 before it. It was level after 1.4 s against 1.0. That was the first form of the pacing |
 | A pull's speed is judged beyond the round trip, and may begin inside an attachment | At 80 ms, 18 MiB took under 5 round trips against 9.3. **With attachments, pulling ahead had never worked:** an answer that began inside one was empty |
-| Pulls go to the backups in turn | Each of three serves about a third, where one served all |
+| Pulls go to the backups in turn | Not timed. All three serve some, where one served all |
 | Trees are fetched ahead of leaves, tables in groups, and prompt peers get ten requests | Not separated. On real processes, 200 MB a second on average and 380 at best, where the count above allowed 70 |
 | A rate makes up 8 ms of late polls | Not timed. A step of 32 blocks lasts 1.6 ms at the peak, so one step for each poll could not keep the floor on a busy machine |
 
-**It costs time without a vote.** A site that was away for 8 s used to count again after about 3, and may now take 11. If the cluster comes to need it, the limits end within a gossip period.
+**It costs time without a vote.** A site that was away for 8 s used to count again after about 3, and may now take 11 (counted). If the cluster comes to need it, the limits end within a gossip period.
 
 ## The first measurement
 
 One run each, on 32 quiet EPYC cores with the data in memory. The build had the first form of the pacing, in which the rate doubled every half second and applying ran on background threads.
+**The final form, which the wrong guesses below led to, has not been measured on real machines.** Nor was 0.5.0 run beside it, so the miss of `storm` may be a regression.
 
 | Goal | Measured | Cause of the gap |
 |---|---|---|
@@ -47,6 +48,11 @@ One run each, on 32 quiet EPYC cores with the data in memory. The build had the 
 - **That applying could be background work.** On a full machine a serial step waits for a core at every hand-over, and the replay fell below its floor while still harming payments. Only resolving stayed there.
 - **That a storm has one expensive part.** In a quick profile the driver had 26%, banks' sockets 21, resolving 15, reads 11, background work 10 and applying 8, and no function had over 3.
   Refusing reads would save less than their 11%, since a refusal still costs its HTTP/2 call. So nothing new is refused.
+- **That the limit on a start's first 300 ms was free.** On an idle cluster it slowed a distant backup to one pull in each round trip, which an existing test caught. It now ends once the primary is heard to be idle.
+
+## Not checked
+
+`make flow-control` was not run to its end. About ten of its 200 checks ran, and none of those was seen to fail. With 12 threads, and again with 5, it ran out of 16 GB of memory, and the cause was not traced.
 
 ## Not built
 
