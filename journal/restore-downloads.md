@@ -45,3 +45,28 @@ First at a twelfth of the size, with 16.5 million entries and 0.94 GB kept. Thes
 | Any other's | 1.27 | 1.00 |
 
 A plan reads all the history of a ledger with under 4 GiB of log, which is most of the 0.82 that is left there.
+
+At full size, on a quiet machine of 32 cores with the data in memory, the ledger had 209.5 million entries and each machine kept 5.78 GB. These are three runs of c85a04bb, with `--history recent`. The earlier code was not run at this size.
+
+| | Median | Range | Goal |
+|---|--:|--:|--:|
+| **To the first payment** | **149 s** | 148 to 152 | **72 s: missed** |
+| Reading the plan | 15 s | 15.0 to 15.3 | |
+| Confirming it, until it is published | 46 s | 45.7 to 45.9 | |
+| Copying, until the last machine has finished | 67 s | 66.6 to 67.2 | |
+| Starting | 8 s | 8.2 to 11.5 | |
+| Opening | 13 s | 12.3 to 13.3 | |
+| The first machine's downloads, over what it keeps | 1.05 | | 1.2 |
+| Any other's | 1.00 | | 1.2 |
+
+The link needs 46 s for those bytes. Most of the other 103 s is round trips in a row, which the smaller ledger pays too, and ten of them are the roll call's wait. So the time should not grow a hundredfold at the target, where the link alone needs 77 minutes. That was not measured.
+With one store the default is to copy all history, which is more than twice as much here. A ledger in the standard geometry was not timed.
+
+| What is left | Estimated saving |
+|---|--:|
+| `--confirm` makes the plan again. Confirming at the prompt already avoids that | 15 s |
+| The checks before and after the fence list the store afresh. The first could run during the roll call's wait | 8 s |
+| Each step finds the incarnations and reads the anchors again, on every machine. One reading could serve until the next write | 20 s |
+| The other machines could copy while the first confirms, if a disk could be filled before it has a plan | 30 s |
+
+The gains of the listing, the cache and the overlapped round trips were measured only together.

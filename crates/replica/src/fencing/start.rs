@@ -326,6 +326,12 @@ impl Start {
         let is_running = self.is_running(cx, election, facts);
         let is_primary = cx.members.primary_of(election.id.view) == cx.me;
         let name = start_name(cx, election.id);
+        let is_recorded = facts.anchors.recorded_start == Some(name);
+        // A peer may be the first to compare a store. If the primary did not wait for its own answer, its
+        // record would need the third anchor in that store's place, and that one may hang on puts.
+        let awaits_own_answer = !is_recorded
+            && facts.answers.iter().any(|it| it.1 == Verdict::Asking)
+            && !has_been_formed(cx, SILENT_STORE_WAIT);
         let ruling = gate::decide(&Evidence {
             successor,
             origin: if is_running {
@@ -346,8 +352,8 @@ impl Start {
             machines: facts.machines_of(cx, members.with(cx.me)),
             is_level_5: cx.levels.in_force() < Level::V6,
             has_level_5_move: facts.anchors.has_level_5_move(),
-            may_lead: is_primary && !facts.has_other_wait,
-            is_recorded: facts.anchors.recorded_start == Some(name),
+            may_lead: is_primary && !facts.has_other_wait && !awaits_own_answer,
+            is_recorded,
         });
 
         // A silent store that a majority of the anchors will excuse is no matter for the operator.
