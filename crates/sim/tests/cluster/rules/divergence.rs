@@ -515,6 +515,12 @@ fn rule_17_a_pruned_copy_never_leads_and_accepting_the_real_log_ends_the_wait() 
     forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL)
         .start(ALL)
         .run_for(seconds(10));
+    // A doubt becomes a wait once it is repeated. If the copy stopped before that, the others would serve.
+    let is_doubt = |event: &&Event| event.to_string().contains("logs differ, or are in doubt");
+    cluster.run_until("a candidate repeats its doubt", |it| {
+        let doubts = |replica| it.replica_events(replica).filter(is_doubt).count();
+        ALL.into_iter().any(|replica| doubts(replica) >= 2)
+    });
     cluster.lose(Messages::of("withdrawn"));
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
     cluster.run_for(seconds(3)).accept_log();
