@@ -64,7 +64,7 @@ Every caller is then the operator, with no author, and a bank's retry was paid a
 It then found [S250](bugs/S250.md), and a repeat that would have stayed unknown for ever: nothing said that the archive had a duplicate which had taken a bank's key. After those, 120 runs of 400 steps passed.
 
 The simulator's operator now has TLS in most runs with a small window, and it and the banks repeat each other's requests. The model predicts every outcome at both levels, and the check of finality asks only the owner's IDs.
-That found [S251](bugs/S251.md) at once. A look-up of a shared ID is checked for what it must have and must not show, and not for its exact list.
+That found [S251](bugs/S251.md) at once. A look-up of a shared ID that several entries have taken is checked for what it must have and must not show, and not for its exact list.
 
 ## What is left
 

@@ -36,7 +36,7 @@ pub struct History {
     seen: Position,
     /// The incarnations whose `Restored` entries a plan has logged, which no client's request accounts for.
     recoveries: BTreeSet<u64>,
-    /// The limit of unsettled cycles that the first primary may log among the first two entries.
+    /// The limit of unsettled cycles that the first primary logs among the first two entries.
     first_unsettled_cycles: Option<u64>,
 
     pub(crate) signed_trees: SignedTrees,
@@ -547,7 +547,10 @@ impl Replay<'_> {
                     self.model.note_request(id, entry.time);
                     self.run(Caller::Operator, &[first], coverage).len()
                 }
-                (Some(id), Some(_)) => self.run_request(id, coverage),
+                (Some(id), Some(_)) => {
+                    self.check_first_limit();
+                    self.run_request(id, coverage)
+                }
                 (None, Some((Operation::Control(Control::RecordStore(change)), outcome))) => {
                     if outcome == Outcome::Accepted {
                         self.model.record_store(change);
@@ -593,6 +596,27 @@ impl Replay<'_> {
             }
             self.done += count;
         }
+    }
+
+    /// Checks that a ledger that was founded at level 6 has its configured limit before its first request, unless
+    /// a plan has cut the log before that.
+    fn check_first_limit(&self) {
+        if !self.ran.is_empty()
+            || self.history.first_unsettled_cycles.is_none()
+            || !self.model.was_at_level_6(Position(1))
+        {
+            return;
+        }
+        let mut earlier = self.log[..self.done].iter().filter_map(|it| it.result);
+        ensure!(
+            earlier.any(|it| matches!(
+                it.0,
+                Operation::Control(Control::SetLimit(_) | Control::Restored(_))
+            )),
+            Guarantee::Ledger,
+            "{:?} came before the ledger's limit of unsettled cycles",
+            self.log[self.done]
+        );
     }
 
     /// Replays the request that starts at the next entry, and returns its number of entries.

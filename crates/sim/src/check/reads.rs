@@ -206,7 +206,7 @@ pub(crate) fn is_right(
                 ..
             },
             _,
-        ) if model.is_shared(id) => match found {
+        ) if model.is_contested(id) => match found {
             Found::Receipt(found) => {
                 let of = ReceiptOf::Position(found.0.position);
                 id_of(&found.0) == Some(id)
@@ -419,7 +419,7 @@ fn id_of(entry: &Entry) -> Option<TransferId> {
     Some(entry.result?.0.as_transfer()?.id)
 }
 
-/// Whether `found` is a right answer to `GetTransfers`. For an ID that the operator has sent for a bank, it must have
+/// Whether `found` is a right answer to `GetTransfers`. For a [contested](Model::is_contested) ID, it must have
 /// nothing that the caller may not see, and must have the entry that has decided the ID for the owner in question.
 fn is_look_up(
     model: &Model,
@@ -431,7 +431,7 @@ fn is_look_up(
     found: &[Entry],
 ) -> bool {
     let (shared_ids, other_ids): (Vec<_>, Vec<_>) =
-        ids.iter().partition(|&&it| model.is_shared(it));
+        ids.iter().partition(|&&it| model.is_contested(it));
     let is_shared = |it: &Entry| id_of(it).is_some_and(|id| shared_ids.contains(&id));
     let (shared, others): (Vec<_>, Vec<_>) = found.iter().cloned().partition(is_shared);
     let at = |position: Position| &log[position.0 as usize - 1];
@@ -473,7 +473,7 @@ fn is_look_up(
         && (!is_entitled || shared_ids.iter().all(has_first_use))
 }
 
-/// The expected answer to `GetTransfers`, for IDs that the operator has not sent for a bank.
+/// The expected answer to `GetTransfers`, for IDs that are not contested.
 fn look_up(
     model: &Model,
     log: &[Entry],
@@ -513,7 +513,8 @@ fn look_up(
             let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;
             let is_wanted =
                 only.is_some() || is_accepted_transfer(entry) || is_sent_for(model, entry, caller);
-            if (only.is_none_or(|it| it == sent_by) || stands_in(position))
+            let is_for = |it| it == sent_by || model.took_for(Owner::Sender(it), id, position);
+            if (only.is_none_or(is_for) || stands_in(position))
                 && (caller == Caller::Operator
                     || caller == sent_by
                     || names(entry, was_theirs) && is_wanted)

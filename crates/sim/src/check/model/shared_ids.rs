@@ -52,9 +52,13 @@ impl Model {
         }
     }
 
-    /// Whether the operator has ever sent `id` for another owner.
-    pub(crate) fn is_shared(&self, id: TransferId) -> bool {
-        self.shared.uses.contains_key(&id)
+    /// Whether the operator has sent `id` for another owner, and more than one entry has taken it.
+    pub(crate) fn is_contested(&self, id: TransferId) -> bool {
+        let Some(shared) = self.shared.uses.get(&id) else {
+            return false;
+        };
+        let own = self.owners(id).iter().map(|it| it.1);
+        BTreeSet::from_iter(own.chain(shared.iter().map(|it| it.position))).len() > 1
     }
 
     /// Whether the entry at `position` has taken `id` for `owner`, although the operator sent it.
