@@ -9,3 +9,5 @@
 **Cause.** The keys of [shared IDs](../one-owner.md) were looked up on the applying thread, since they depend on the accounts. Some had just been read by resolving, and the names of the operator's own IDs were no longer needed.
 
 **Change.** Resolving looks them up, in parallel, and reuses what screening has found. Applying searches again only if an account has been opened since.
+
+Seed 7200000000600052 on 95809dc3 then failed in the same way. Where some callers have TLS and others do not, as only in the simulator, applying repeated the whole search of most batches. It now repeats only the search for unshared IDs.

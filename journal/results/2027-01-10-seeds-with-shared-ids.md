@@ -22,6 +22,15 @@ These ran on a busy machine, so nothing here is a timing. No seed lost a payment
 By the gate's rules, the first record must have listed too few machines, which level 5 takes as a sign that the previous release has run the ledger since. That was reasoned from the trace, and not shown. The ledger had no entry, and the message names `mendlog recover`.
 The likely fix is to write a start's record only while a majority's machines are heard.
 
+## On 95809dc3
+
+Two of 120 runs of six replicas failed, from seed 7200000000600000. 200 runs of one replica passed. Seed 2273726954000094 has another history there, and passes.
+
+| Seed | Cause |
+|---|---|
+| 7200000000600052 | [S255](../bugs/S255.md) again |
+| 7200000000600068 | The model did not know that a duplicate which has lost to a bank keeps its own key until the horizon has passed its entry's time |
+
 ## The seeds that were [undiagnosed](2027-01-10-second-tests-of-level-6.md#seeds-that-are-undiagnosed)
 
 Their builds are lost, so none was replayed. The two with `Reloading` have the symptom of [S252](../bugs/S252.md), and the start that waited for an empty anchor is like the seed above.

@@ -79,7 +79,8 @@ impl WindowModel {
 
     /// Records that the entry at `position` must not leave the window before `date` does.
     pub fn rely_on(&mut self, position: Position, date: Timestamp) {
-        self.refusing_dates.insert(position, date);
+        let latest = self.refusing_dates.entry(position).or_insert(date);
+        *latest = date.max(*latest);
     }
 
     /// Whether the entry at `position` cannot leave the window before `date` does.

@@ -21,6 +21,8 @@ use super::loading::LoadedIds;
 use super::resolve::IdSearchResult;
 use super::results::{RequestResult, Results};
 use super::shared_ids::{self, SharedIds};
+use super::spent_names::Among;
+use super::unshared_ids::UnsharedIds;
 use super::{Shared, State};
 use super::{account_table, id_window};
 use crate::applied_batch::AppliedBatch;
@@ -237,11 +239,16 @@ impl Writer {
     /// search becomes invalid when the start of the ID window moves, when the client table is
     /// flushed, or when a state transfer replaces the state machine.
     fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
+        self.is_mostly_current(catalog, search_result)
+            && (search_result.unshared_ids).is_current(self.reader.unshared_through())
+    }
+
+    /// Like [`Self::is_current`], apart from the operator's unshared IDs, which can be searched for by themselves.
+    fn is_mostly_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.shared)
             && search_result.segments >= catalog.written()
             && search_result.horizon == catalog.horizon_epochs
             && search_result.level == catalog.level
-            && (search_result.unshared_ids).is_current(self.reader.unshared_through())
             && search_result.clients_flushed_through == catalog.clients.flushed_through()
     }
 
@@ -256,9 +263,20 @@ impl Writer {
             search_result,
         }: &Resolved,
     ) -> Result<IdSearchResult, Damage> {
-        let usable = self.is_current(catalog, search_result);
-        let mut search_result = if usable {
+        let mut search_result = if self.is_current(catalog, search_result) {
             search_result.clone()
+        } else if self.is_mostly_current(catalog, search_result) {
+            let unshared_ids = UnsharedIds::search(
+                catalog,
+                decoded,
+                self.reader.unshared_through(),
+                |keys| self.reader.look_up_unknown(catalog, Among::InUse, keys),
+                |id| self.reader.first_use_by_a_bank(catalog, id),
+            )?;
+            IdSearchResult {
+                unshared_ids,
+                ..search_result.clone()
+            }
         } else {
             self.reader.search(catalog, decoded)?
         };

@@ -129,8 +129,9 @@ impl Model {
         };
         let lasting = lasts.then_some((Owner::Sender(sender.0), position));
         self.shared.lasting.extend(lasting);
+        self.window.rely_on(position, time);
         let date = self.window.refusing_date(transfer, time, true);
-        if let Some(date) = date.filter(|&it| it <= time || self.level() >= Level::V6) {
+        if let Some(date) = date.filter(|_| self.level() >= Level::V6) {
             self.window.rely_on(position, date);
         }
         let owners = self.owners.entry(transfer.id).or_default();
