@@ -10,4 +10,5 @@
 
 **Change.** Resolving looks them up, in parallel, and reuses what screening has found. Applying searches again only if an account has been opened since.
 
-Seed 7200000000600052 on 95809dc3 then failed in the same way. Where some callers have TLS and others do not, as only in the simulator, applying repeated the whole search of most batches. It now repeats only the search for unshared IDs.
+Seed 7200000000600052 on 95809dc3 then failed in the same way, and showed the worse part. The shared IDs of a *retry* were searched too, although it does not run. That took so long that the primary was replaced, and the retry
+was logged again, for ever. Retries are now left out. And where some callers have TLS and others do not, as only in the simulator, applying repeated the whole search of most batches. It now repeats only the search for unshared IDs.

@@ -29,7 +29,7 @@ Two of 120 runs of six replicas failed, from seed 7200000000600000. 200 runs of 
 | Seed | Cause |
 |---|---|
 | 7200000000600052 | [S255](../bugs/S255.md) again |
-| 7200000000600068 | The model did not know that a duplicate which has lost to a bank keeps its own key until the horizon has passed its entry's time |
+| 7200000000600068, and 2053827990000024 on 35269e5c | The model did not know that an entry keeps its ID until the horizon has passed that entry's own time. The answers were right |
 
 ## The seeds that were [undiagnosed](2027-01-10-second-tests-of-level-6.md#seeds-that-are-undiagnosed)
 

@@ -744,7 +744,7 @@ impl Model {
                 .is_some_and(|it| it <= self.window.horizon.time);
             match self.window.refusing_date(transfer, time, by_date) {
                 Some(date) => {
-                    self.window.rely_on(position, date);
+                    self.window.rely_on(position, date.max(time));
                     if date_in(transfer.id).is_none() {
                         self.forgettable
                             .extend((self.level() < Level::V6).then_some(position));

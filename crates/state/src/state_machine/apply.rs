@@ -72,14 +72,15 @@ impl Writer {
             None,
             "an entry of an unknown kind cannot be applied"
         );
-        let shared_keys = Self::shared_keys(&self.shared.state.read(), batch);
         let (catalog, search_result) = self.reader.with_catalog(|catalog| {
             let mut search_result = self.refresh(catalog, batch)?;
+            let requests = (&*batch.decoded, &search_result.repeated[..]);
+            let shared_keys = Self::shared_keys(&self.shared.state.read(), requests);
             // An account may have been opened since the batch was resolved.
             if !search_result.shared_ids.has_all(&shared_keys) {
                 let names = &mut search_result.names;
                 search_result.shared_ids =
-                    SharedIds::search(&self.reader, catalog, &batch.decoded, &shared_keys, names)?;
+                    SharedIds::search(&self.reader, catalog, requests, &shared_keys, names)?;
             }
             search_result.loaded_ids = LoadedIds::search(&self.reader, catalog, &batch.decoded)?;
             Ok((catalog.clone(), search_result))
@@ -87,8 +88,8 @@ impl Writer {
         Ok(self.execute(&catalog, &batch.decoded, search_result, None))
     }
 
-    fn shared_keys(state: &State, batch: &Resolved) -> Vec<Key> {
-        shared_ids::possible_keys(&state.ledger, state.level, &batch.decoded)
+    fn shared_keys(state: &State, requests: (&Decoded, &[bool])) -> Vec<Key> {
+        shared_ids::possible_keys(&state.ledger, state.level, requests)
     }
 
     /// Claims a committed batch's transfer IDs ahead of its turn, if those of every earlier batch have
@@ -113,13 +114,14 @@ impl Writer {
     /// opening an account can fault in a huge page, which takes milliseconds.
     pub fn try_apply(&self, batch: &Resolved) -> Option<Vec<RequestResult>> {
         let catalog = self.reader.catalog();
+        let requests = (&*batch.decoded, &batch.search_result.repeated[..]);
         let is_quick = batch.unknown_entry().is_none()
             && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
             && batch.decoded.prepared.has_only_transfers()
             && batch.decoded.authored.is_empty()
             && !batch.decoded.prepared.has_loaded()
-            && Self::shared_keys(&*self.shared.state.try_read()?, batch).is_empty();
+            && Self::shared_keys(&*self.shared.state.try_read()?, requests).is_empty();
         if !is_quick {
             return None;
         }
@@ -268,7 +270,7 @@ impl Writer {
         } else if self.is_mostly_current(catalog, search_result) {
             let unshared_ids = UnsharedIds::search(
                 catalog,
-                decoded,
+                (decoded, &search_result.repeated),
                 self.reader.unshared_through(),
                 |keys| self.reader.look_up_unknown(catalog, Among::InUse, keys),
                 |id| self.reader.first_use_by_a_bank(catalog, id),

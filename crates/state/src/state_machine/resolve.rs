@@ -149,9 +149,10 @@ impl StateMachine {
         )?;
         // These depend on the accounts, which seldom change before the batch is applied.
         if !decoded.authored.is_empty() {
-            let (_, keys) = self.with_ledger(|it| possible_keys(it, catalog.level, decoded));
+            let batch = (decoded, &search_result.repeated[..]);
+            let (_, keys) = self.with_ledger(|it| possible_keys(it, catalog.level, batch));
             let names = &mut search_result.names;
-            search_result.shared_ids = SharedIds::search(self, catalog, decoded, &keys, names)?;
+            search_result.shared_ids = SharedIds::search(self, catalog, batch, &keys, names)?;
         }
         Ok(search_result)
     }
@@ -197,7 +198,7 @@ impl StateMachine {
         let unshared_ids = match catalog.level >= Level::V6 {
             true => UnsharedIds::search(
                 catalog,
-                decoded,
+                (decoded, &repeated),
                 self.unshared_through(),
                 look_up,
                 first_use_by_a_bank,

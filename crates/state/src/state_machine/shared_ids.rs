@@ -44,7 +44,7 @@ impl SharedIds {
     pub fn search(
         state_machine: &StateMachine,
         catalog: &Catalog,
-        decoded: &Decoded,
+        (decoded, repeated): (&Decoded, &[bool]),
         keys: &[Key],
         names: &mut Names,
     ) -> Result<Self, Damage> {
@@ -53,7 +53,7 @@ impl SharedIds {
             owners: keys.iter().copied().zip(owners).collect(),
             spent: BTreeMap::new(),
         };
-        shared.search_names(state_machine, catalog, decoded, names)?;
+        shared.search_names(state_machine, catalog, (decoded, repeated), names)?;
         Ok(shared)
     }
 
@@ -75,7 +75,7 @@ impl SharedIds {
         &mut self,
         state_machine: &StateMachine,
         catalog: &Catalog,
-        decoded: &Decoded,
+        (decoded, repeated): (&Decoded, &[bool]),
         names: &mut Names,
     ) -> Result<(), Damage> {
         if catalog.level < Level::V6 {
@@ -85,7 +85,7 @@ impl SharedIds {
         let mut uses = Vec::new();
         state_machine.with_ledger(|ledger| {
             let opening = opening(decoded);
-            for group in authored(decoded) {
+            for group in authored(decoded, repeated) {
                 for (nth, transfer) in sharing(decoded, group) {
                     for bank in possible_banks(ledger, &opening, transfer.debit) {
                         let among = Caller::Bank(bank);
@@ -329,10 +329,18 @@ pub(super) fn is_banks(group: &&Group) -> bool {
         .is_some_and(|it| it.caller != Caller::Operator)
 }
 
-/// The requests of transfers that the operator sent over TLS.
-fn authored(decoded: &Decoded) -> impl Iterator<Item = &Group> {
-    let groups = decoded.groups.iter();
-    groups.filter(|it| decoded.authored.contains(&it.first))
+/// The requests that are not known to be `repeated`. Searching for a retry's IDs could cost several reads each, for nothing.
+pub(super) fn new_groups<'a>(
+    decoded: &'a Decoded,
+    repeated: &[bool],
+) -> impl Iterator<Item = &'a Group> {
+    let groups = decoded.groups.iter().zip(repeated);
+    groups.filter(|it| !it.1).map(|it| it.0)
+}
+
+/// The new requests of transfers that the operator sent over TLS.
+fn authored<'a>(decoded: &'a Decoded, repeated: &[bool]) -> impl Iterator<Item = &'a Group> {
+    new_groups(decoded, repeated).filter(|it| decoded.authored.contains(&it.first))
 }
 
 /// The accounts that a batch tries to open, each with its bank.
@@ -365,7 +373,11 @@ pub(super) fn opening_banks(
 }
 
 /// The keys that [`SharedIds::claim`] may need for a batch, if `ledger` is about to apply it.
-pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) -> Vec<Key> {
+pub(super) fn possible_keys(
+    ledger: &Ledger,
+    level: Level,
+    (decoded, repeated): (&Decoded, &[bool]),
+) -> Vec<Key> {
     // A raise is alone in its batch, so the level cannot change before the last transfer.
     if level < Level::EVIDENCE || decoded.authored.is_empty() && !ledger.has_early_debits() {
         return Vec::new();
@@ -374,7 +386,7 @@ pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) ->
     let mut keys = Vec::new();
     let mut unopened = BTreeSet::new();
     for (_, &PreparedTransfer { id, debit, .. }) in
-        authored(decoded).flat_map(|it| sharing(decoded, it))
+        authored(decoded, repeated).flat_map(|it| sharing(decoded, it))
     {
         keys.push(Key::transfer(Caller::Operator, id));
         for bank in possible_banks(ledger, &opening, debit) {
@@ -387,7 +399,7 @@ pub(super) fn possible_keys(ledger: &Ledger, level: Level, decoded: &Decoded) ->
             keys.extend(Key::of_account(debit, id));
         }
     }
-    let banks = decoded.groups.iter().filter(is_banks);
+    let banks = new_groups(decoded, repeated).filter(is_banks);
     for (_, &PreparedTransfer { id, debit, .. }) in banks.flat_map(|it| sharing(decoded, it)) {
         if ledger.was_debited_early(debit) || unopened.contains(&debit) {
             keys.extend(Key::of_account(debit, id));

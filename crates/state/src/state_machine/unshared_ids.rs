@@ -16,7 +16,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{Caller, Ledger, TransferId};
 use mendlog_store::Damage;
 
-use super::shared_ids::{is_banks, sharing};
+use super::shared_ids::{is_banks, new_groups, sharing};
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::decode::{Decoded, Group};
@@ -77,7 +77,7 @@ impl UnsharedIds {
     /// the finished segments.
     pub fn search<E>(
         catalog: &Catalog,
-        decoded: &Decoded,
+        (decoded, repeated): (&Decoded, &[bool]),
         through: Position,
         look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
         first_use_by_a_bank: impl Fn(TransferId) -> Result<Option<Position>, E>,
@@ -100,7 +100,7 @@ impl UnsharedIds {
                 ..Self::default()
             });
         }
-        let banks = decoded.groups.iter().filter(is_banks);
+        let banks = new_groups(decoded, repeated).filter(is_banks);
         let ids = Vec::from_iter(banks.flat_map(|it| sharing(decoded, it)).map(|it| it.1.id));
         let keys = Vec::from_iter(ids.iter().map(|&it| Key::transfer(Caller::Operator, it)));
         let mut found = look_up(&keys)?;
