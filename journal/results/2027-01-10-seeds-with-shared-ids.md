@@ -31,6 +31,8 @@ Two of 120 runs of six replicas failed, from seed 7200000000600000. 200 runs of 
 | 7200000000600052 | [S255](../bugs/S255.md) again |
 | 7200000000600068, and 2053827990000024 on 35269e5c | The model did not know that an entry keeps its ID until the horizon has passed that entry's own time. The answers were right |
 
+With both mended, 130 runs of six replicas from seed 7400000000600000 passed, and so did 250 of one from seed 7400000000100000. Those are too few to show that S255 is gone.
+
 ## The seeds that were [undiagnosed](2027-01-10-second-tests-of-level-6.md#seeds-that-are-undiagnosed)
 
 Their builds are lost, so none was replayed. The two with `Reloading` have the symptom of [S252](../bugs/S252.md), and the start that waited for an empty anchor is like the seed above.

@@ -7,7 +7,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | Date | Page | Covers |
 |---|---|---|
 | 2027-01-10 | [Copies and second ledgers](2027-01-10-copies-finished.md) | The causes of the failed seeds, the outside scripts, and the size of the code |
-| 2027-01-10 | [Fresh seeds with shared IDs](2027-01-10-seeds-with-shared-ids.md) | 1,140 runs, and the causes of those that failed |
+| 2027-01-10 | [Fresh seeds with shared IDs](2027-01-10-seeds-with-shared-ids.md) | The runs, and the causes of those that failed |
 | 2027-01-10 | [The second tests of level 6](2027-01-10-second-tests-of-level-6.md) | Two independent tests of final duplicates and the shorter formats, and the seeds that are undiagnosed |
 | 2027-01-10 | [A second review of the changed tests](2027-01-10-second-review-of-changed-tests.md) | Which tests and checkers the speed work and the fixes loosened, by reading |
 | 2027-01-10 | [The first tests of level 6](2027-01-10-first-tests-of-level-6.md) | Two independent tests on real processes, and what is not yet run |
