@@ -47,6 +47,21 @@ The first rule compared the files with the log only from the time of their first
 Testers loaded opening balances twice in three ways: with another `--created-at`, with every amount corrected, and after a spreadsheet had changed a reference ([S341](bugs/S341.md)).
 Each guess that tells a new line from an altered one has such a case, and `import` has 3,500 lines of them. Now the files must have everything that is loaded, unless the operator gives `--after`.
 
+## The rate
+
+`benchmarks/migration.py load` at 4cc7dc1d: 2 million transfers between 300,000 accounts, on six replicas with TLS that share one idle 32-core machine. Each command is timed from its start to its exit.
+
+| | Median of 3 | Range |
+|---|---|---|
+| Transfers a second | 529,000 | 507,000 to 544,000 |
+| Accounts a second | 753,000 | 670,000 to 774,000 |
+| Running the finished load again | 3.7 s | 3.5 to 4.2 s |
+| `reconcile` | 1.2 s | 1.1 to 1.2 s |
+
+The log had 4 other entries, and the command used 678 MiB. No rate has been measured across sites.
+
+Applying an ordinary transfer took 300 ns (291 to 328) in the `state_machine` example, against 327 ns (265 to 355) at 8f013c5a, before loading. Other work landed between the two.
+
 ## Not built
 
 - One ID on several legs of a payment. The operator's key is one for all banks, so the second leg needs another ID.
