@@ -39,7 +39,8 @@ pub async fn log_again(client: &Client, early: &[Transfer]) -> Result {
     }
     let count = early.len() as u64;
     let limits = client.limits(None).await?;
-    let has_room = limits.iter().filter(|it| it.bank.is_none()).all(|own| {
+    let own_limits = || limits.iter().filter(|it| it.bank.is_none());
+    let has_room = own_limits().all(|own| {
         let limit = own.get(Limit::UndatedIds);
         limit.is_none_or(|it| own.undated_ids + count <= it)
     });
@@ -47,6 +48,9 @@ pub async fn log_again(client: &Client, early: &[Transfer]) -> Result {
         return Err(Error::new(format!(
             "the operator has no room for {count} more undated IDs; raise `mendlog limits set --default --undated-ids`"
         )));
+    }
+    if own_limits().any(|own| own.get(Limit::IdWithDate) == Some(1)) {
+        clear_id_with_date(client).await?;
     }
     eprintln!(
         "note: logging {count} old transfers again as too old, since their IDs are dated ahead"
@@ -56,6 +60,23 @@ pub async fn log_again(client: &Client, early: &[Transfer]) -> Result {
         let _ = client.submit(transfers.to_vec()).await?;
     }
     Ok(())
+}
+
+/// Turns off the operator's `id-with-date`, under which level 5 would take these IDs only for the
+/// window. The raise clears it anyway, and no bank inherits it.
+async fn clear_id_with_date(client: &Client) -> Result {
+    let clear = Control::SetLimit {
+        bank: None,
+        limit: Limit::IdWithDate,
+        value: None,
+    };
+    match client.apply_controls(vec![clear]).await?.all_accepted() {
+        Ok(_) => Ok(()),
+        Err(refusal) => Err(Error::new(format!(
+            "the operator's `id-with-date` must be turned off first ({refusal}); under the two-person rule, propose \
+             `mendlog limits set --default --id-with-date 0` with release 0.5.0's command"
+        ))),
+    }
 }
 
 /// Raises the ledger to at least `level`, and tells it that the check has been made.

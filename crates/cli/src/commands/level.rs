@@ -76,18 +76,13 @@ pub async fn run(args: Args) -> Result {
             true => Vec::new(),
             false => early_ids::find(&client).await?,
         };
-        early_ids::log_again(&client, &early).await?;
-        Ok::<_, Error>(early)
+        early_ids::log_again(&client, &early).await
     };
-    let early = check.await.map_err(|cause| {
+    check.await.map_err(|cause| {
         cause
             .during("the level was not raised, because the history from below level 4 could not be checked")
             .help("run this again; if that history is lost for good, add --skip-early-ids")
     })?;
     let receipts = early_ids::raise_as_checked(&client, level).await?;
-    // With `id-with-date`, level 5 takes those IDs only for the window.
-    if current < Some(6) {
-        early_ids::log_again(&client, &early).await?;
-    }
     controlling.report(raise, &receipts)
 }

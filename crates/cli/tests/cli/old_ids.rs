@@ -199,9 +199,31 @@ async fn only_the_command_raises_a_ledger_that_has_forgotten_history_from_below_
     })
     .await;
     let before = spent(&cluster).await;
+    let id_with_date = |value| Control::SetLimit {
+        bank: None,
+        limit: mendlog_client::Limit::IdWithDate,
+        value,
+    };
+    let set = client
+        .apply_controls(vec![id_with_date(Some(1))])
+        .await
+        .unwrap();
+    let set = *set.iter().collect::<Vec<_>>().first().unwrap();
+    assert_eq!(set.outcome, Outcome::Accepted);
 
     cluster.run("level raise 6").assert_ok();
 
+    // The old IDs must be kept for good before the raise, since the command may be killed just after it.
+    let incarnation = client.incarnation().await.unwrap();
+    let mut feed = client.read_log(set.position).in_incarnation(incarnation);
+    let since = feed.next().await.unwrap().unwrap();
+    let cleared = since.iter().position(|it| {
+        it.operation == Some(mendlog_client::Operation::Control(id_with_date(None)))
+    });
+    let logged = since
+        .iter()
+        .position(|it| it.outcome == Some(Outcome::TooOld));
+    assert!(cleared.unwrap() < logged.unwrap());
     let listed = fs::read_to_string(cluster.root().join("said/payments.txt")).unwrap();
     let payments = Vec::from_iter(listed.lines().map(parse));
     let early = find(&payments, ["level-3", "operator", "far-ahead"]);
