@@ -13,7 +13,8 @@ layout after another reached the same few enums, and two of them collided. So th
 | Dated IDs | A transfer can say that its ID and its message's original date name it. Other random IDs have one budget for the ledger | It changes outcomes, and what the ID index keeps |
 | Old IDs | IDs that were indexed under older rules are backfilled, or what cannot be checked is refused | It changes outcomes |
 | Restores | A transfer from before a restore's opening is refused unless it names the new incarnation | It changes answers |
-| Later | Compact entries and short runs; a loading phase; unsettled cycles; sweeps | They change bytes or outcomes |
+| Speed | Compact entries, packed batches and key tables | They change bytes |
+| Moving in | A loading phase, unsettled cycles, sweeps and recoveries | They change outcomes |
 
 Returning a repeat's first answer changes only the API, and so works at level 5 too.
 

@@ -66,6 +66,7 @@ It then found [S250](bugs/S250.md), and a repeat that would have stayed unknown 
 The simulator's operator now has TLS in most runs with a small window, and it and the banks repeat each other's requests. The model predicts every outcome at both levels, and the check of finality asks only the owner's IDs.
 That found [S251](bugs/S251.md) at once. A look-up of a shared ID that several entries have taken is checked for what it must have and must not show, and not for its exact list.
 
-## What is left
+## The pass and `id-with-date`
 
-Level 5 forgets a far-ahead ID that the pass logs if both senders have `id-with-date`. The command logs it again after the raise, and fails if it cannot, but running it once more does not repeat that.
+Level 5 forgets a far-ahead ID that the pass logs if both senders have `id-with-date`. The command at first logged it again after the raise, but one that was killed between the two steps never did.
+If there is such an ID, it now turns the operator's setting off before the pass, as the raise would. Under the two-person rule that needs approval, so it stops and says so.

@@ -6,6 +6,8 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-10 | [Production on separate machines](2027-01-10-separate-machines.md) | A million a second with a site down, the loss and return of a site, and 9,000 banks |
+| 2027-01-10 | [The third tests of level 6](2027-01-10-third-tests-of-level-6.md) | Two independent tests of the new features, and a review of the changed tests |
 | 2027-01-10 | [Copies and second ledgers](2027-01-10-copies-finished.md) | The causes of the failed seeds, the outside scripts, and the size of the code |
 | 2027-01-10 | [Fresh seeds with shared IDs](2027-01-10-seeds-with-shared-ids.md) | The runs, and the causes of those that failed |
 | 2027-01-10 | [The second tests of level 6](2027-01-10-second-tests-of-level-6.md) | Two independent tests of final duplicates and the shorter formats, and the seeds that are undiagnosed |
