@@ -47,7 +47,8 @@ It sent 100 to 116 MB a second. The limit for a hold is 41 ms, so the p50 is twi
 
 **After the failover the largest banks waited, and the rest did not.** The new primary took over within 185 ms, and the cluster went on committing about a million a second. But the p99 was over 4 s from the second of the failure, for 40 s.
 The slow requests in the replicas' logs were mostly those of the three largest banks, each with about 9% of the traffic on one connection, and each moved from replica to replica.
-Such a bank sends about 3,800 requests a second and may have 2,048 open, so it cannot work off a backlog once an answer takes 0.55 s. That is calculated, and was not traced.
+Such a bank sends about 3,800 requests a second. My first guess was its limit of 2,048 open calls, but the benchmark uses streams, and each is one call. Its limit on memory, its client's back-off and
+the resending of its whole backlog at each move remain as suspects. None was traced.
 
 **The primary's link was probably full.** It sent 124 to 152 MB a second while the site caught up, and the other replica of its site 160 to 207. Those are as much as a bare connection carried.
 
@@ -58,6 +59,6 @@ The sites were equally far apart, so its own queues are the likely cause. Around
 
 ## What to try next
 
-1. Keep a bank's requests at one replica while that is only as slow as the others, and size its window by the latency.
+1. Trace one large bank through a failover. Its client should probably stay at a replica that is only as slow as the others.
 2. Leave a primary's own load out of its distance.
 3. Move feeds off the primary, whose link and driver are the first to fill.

@@ -11,6 +11,19 @@ Both found bugs in the new features, so neither counts as a clean test. Nothing 
 They made no real power cut, so tables that are written through the page cache have only the project's own test. Nor did they try distant sites, standbys, S3 with `init`, systemd, containers, PostgreSQL itself, or the Java and Python clients.
 Repeating a loaded hold of over 30 days still gets `INVALID_ARGUMENT`, and not its first outcome.
 
+## Other runs, on f7f6749e
+
+| Run | Result |
+|---|---|
+| 600 fresh seeds of six replicas, from 3902114947000000 | **One failed, and is undiagnosed.** In 3902114947000362 a request got no answer in time on slow disks. The last primary had resigned because another replica was "in touch with more of the cluster" |
+| 200 disasters, from 2029332513000000 | Passed |
+| The audit's `scenario all`, `faults` and `payments` | Passed |
+| The 19 planted bugs that are new or were changed, on c5e85502 | All were caught |
+| The outside scripts, without their controls | 14 of 22 passed unchanged, and eight did not run |
+
+Z1 to Z4 did not run because their file system keeps no birth times. They passed with the founding files moved off it, which nobody else has checked. A replica refuses Y1's set-up for the same reason.
+Y9's set-up cannot open an account at level 6, and a copy that was checked independently passes. Y7 and Y8 lacked the gateways' classes, and were not run again.
+
 ## Messages that mislead, and are not yet mended
 
 | Where | What |
