@@ -28,7 +28,7 @@ Every 127 leaves of a table first cost a round trip for the block with their has
 ## The first measurement
 
 One run each, on 32 quiet EPYC cores with the data in memory. The build had the first form of the pacing, in which the rate doubled every half second and applying ran on background threads.
-**The final form, which the wrong guesses below led to, has not been measured on real machines.** Nor was 0.5.0 run beside it, so the miss of `storm` may be a regression.
+The wrong guesses below led to the final form, which has [its own measurement](#the-final-form).
 
 | Goal | Measured | Cause of the gap |
 |---|---|---|
@@ -40,6 +40,21 @@ One run each, on 32 quiet EPYC cores with the data in memory. The build had the 
 | Offered twice the highest rate, keep 90% | Just met in full batches: 90% of 2.59 million. In production, offered 3 million, it answered 0.8 to 1.4 million in each second, with 1.8 cores stolen | |
 | Feeds that have left memory cause no lasting collapse | Met. With all 900 starting 7 s late at a million a second, the worst second's p99 was 248 ms, and the rate held | They gained nothing on the log in 15 s: the backlog's loader rests half of the time, and so reads about 0.9 million entries a second |
 | Blank disks: voting in 9 s and whole in 72, with payments within 100 ms | **Missed,** by calculation from 120 million entries. Payments had 100 ms, but each replica fetched only 200 MB a second, with 3.4 cores stolen. At that rate 200 million entries would vote after about 27 s and be whole after 75 | The budget cut the rate whenever commits took 30% longer. Each 100 MB a second also takes about a core at the receiver, and a third of one at its peers |
+
+## The final form
+
+These are also one run each, of ad26cd17, on 32 EPYC cores with the data in memory. **Every goal for the p99 is still missed.**
+
+| Goal | Measured |
+|---|---|
+| `storm`: 100 ms | **Missed, but no regression.** 4.9 s, at 645,000 a second and 32 µs an entry. Just before it on the same machine, 0.5.0 (24aac7d3) had 13.9 s, at 536,000 and 37 µs. The generator was 188 and 1,425 ms late at p99 |
+| `site-returns`: at most half above the p99 without the fault | **Missed.** 137 ms in the worst ten seconds, and 154 in the worst second, at 763,000 a second. Most seconds had about 70 with four replicas, and the last ten had 85 to 117. 377 calls got `UNAVAILABLE` |
+| The same in production, at a million for 32 s | **Missed, and 994,418 transfers went unanswered.** No answer was wrong. The site voted within 4 s and was whole within 14. The p99 rose from about 75 ms to 3.4 s in six seconds, and did not recover in the 17 s that were left. From 2 to 5 cores were idle, against 10 before. The cause was not traced |
+| The primary's site fails: a pause of 300 ms | Met: 85 ms |
+| The same: no second's p99 above 500 | **Missed.** 815 and 758 ms, and then 120 |
+| Blank disks: voting in 9 s and whole in 72, with payments within 100 ms | **Missed,** with only 100 million entries, at 231,000 a second. The site voted within 19 s and served within 29. It was not whole when the load ended, 37 s after its start, and each replica had fetched 5.7 GB. The worst p99 was 187 ms |
+
+The cores that the host took were 0.1 to 0.2 in the audit's runs, and were not recorded in the others. The host was busy in the last: over the whole run, with the writing of its history, about five cores were waiting for it on average.
 
 ## Wrong guesses
 

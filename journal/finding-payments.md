@@ -32,9 +32,26 @@ from `benchmarks/find.sh`, for the operator, over 9 to 12 million entries, and i
 The first loop ran over `flat_map`, which copied each parsed entry through memory: 16% of the time was in that adapter, and 7% in `memmove`. A loop for each block took the
 replicas' processor time from 143 to 127 ns an entry, in one run each. Decoding is now 46% of it, and hashing 9%.
 
-**The cost to payments is not settled.** At 10,000 payments a second, the p99 was 60 to 73 ms alone and 77 to 108 ms beside searches that ran back to back. At 50,000 it was 170 to 250 ms
+On that machine, at 10,000 payments a second, the p99 was 60 to 73 ms alone and 77 to 108 ms beside searches that ran back to back. At 50,000 it was 170 to 250 ms
 alone, and 158 to 549 ms beside them. Such waits with no search show that the cores were short, and there the searched backups took cores from the others, which they would not on machines
-of their own. It needs a run on a quiet machine. A bank's search was not timed.
+of their own.
+
+**On 32 EPYC cores that ran nothing else, the rate was met, but searches did slow payments.** This is one run of `benchmarks/find.sh` at f7f6749e, which takes each figure three times.
+The log had 20 million entries, and the six replicas shared one disk. The cores that the host took were not recorded, and a bank's search was not timed.
+
+| Search | Million entries a second |
+|---|---|
+| A whole reference | 34; 34; 37 |
+| A part of one | 28; 28; 29 |
+| An account | 32; 29; 30 |
+| An amount | 30; 29; 29 |
+
+| 50,000 payments a second, for 4 s | p50, ms | p99 |
+|---|---|---|
+| Alone | 11.4; 12.6; 9.2 | 21.5; 23.9; 21.6 |
+| Beside searches that ran back to back | 21.1; 18.6; 12.0 | 39.7; 36.1; 31.4 |
+
+The p99 rose by 45 to 85%. The run does not show whether the shared disk or the shared cores caused that.
 
 ## Balances at a moment
 

@@ -145,3 +145,63 @@ Its best run by far was the old build's first, which was also the first run on t
 **Disk bytes stand in the way next.** On volumes each replica wrote 102 to 105 bytes an entry and read 6. At a million entries a second, that is more than the 100 MB that a volume allows.
 The worst p99 there was 178 to 221 ms, against 98 to 142 in memory, and runs of 20 s do not show that the rate would last.
 After that comes the primary's driver. Its thread was 84 to 86% busy, against 48 to 52% on the backups, and no other thread shown was over 43%.
+
+## At f7f6749e
+
+The job ran for 30 s with the data in memory, alternately with 24aac7d3. Each run of f7f6749e was followed by one of 20 s on volumes that write 112 MB a second and read 13.
+**Neither shows that the figures would last for the job's full 140 s.** The volumes are not split as they were above, so those rows do not compare builds.
+
+| Load | Run | Answered a second | p50, ms | Worst p99 | Worst second | Longest pause | µs an entry | Disk bytes an entry | Feeds' lag, p99 | Archive's lag | Cores taken |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 24aac7d3, in memory | 1 | 910,661 | Not finished | | | | | | | | |
+| | 2 | 980,125 | Not finished | | | | | | | | |
+| | 3 | 1,001,145 | 66 | 200 | 224 | 28 | 20.28 | 0 | 295 ms | 18.8 s | 0.0 |
+| f7f6749e, in memory | 1 | 995,781 | 60 | 120 | 195 | 31 | 13.79 | 0 | 111 ms | 0.5 s | 1.2 |
+| | 2 | 994,111 | 58 | 81 | 150 | 28 | 13.39 | 0 | 103 ms | 0.5 s | 0.0 |
+| | 3 | 1,001,292 | 60 | 86 | 159 | 30 | 14.30 | 0 | 106 ms | 0.5 s | 0.4 |
+| f7f6749e, on volumes | 1 | 999,788 | 71 | 206 | 252 | 32 | 14.37 | 96 | 175 ms | 0.6 s | 2.2 |
+| | 2 | 993,888 | 62 | 87 | 133 | 31 | 14.08 | 97 | 110 ms | 0.5 s | 0.1 |
+| | 3 | 995,704 | 66 | 99 | 140 | 31 | 14.81 | 97 | 116 ms | 0.5 s | 0.6 |
+
+The two unfinished runs were not checked, and their rate is that of commits. The other seven were checked, with no request unanswered and no wrong answer.
+**The worst p99 met its goal of 100 ms in four runs of six.** The two misses were the first runs on that machine, and the only ones in which the host took over a core, so either may be the cause.
+
+| | Limit | Measured | Times the limit |
+|---|---|---|---|
+| A hold's wait | 41 ms | 58 to 60 ms, the p50 of the whole load in memory | 1.4 to 1.5 |
+| Processor time for an entry | 4.6 µs | 13.4 to 14.3 µs in memory | 2.9 to 3.1 |
+| Disk traffic for an entry | About 62 bytes | 96 to 97 bytes on volumes, all of them written | 1.5 to 1.6 |
+| The archive's lag | 0.3 s | 0.5 to 0.6 s | 1.7 to 2 |
+
+These are the stages of the runs in memory, counted as in the last section.
+
+| ms, as p50 / p99 | Half, run 1 | Run 2 | Run 3 | The last, run 1 | Run 2 | Run 3 | Which was last |
+|---|---|---|---|---|---|---|---|
+| Flushed | 0.5 / 3.5 | 0.4 / 2.4 | 0.5 / 2.6 | 1.5 / 6.2 | 1.2 / 3.5 | 1.5 / 4.2 | The primary |
+| Acknowledged | 1.0 / 5.1 | 0.8 / 3.6 | 0.9 / 3.9 | 2.0 / 9.0 | 1.7 / 5.1 | 2.1 / 6.2 | The primary |
+| Commit recorded | 2.4 / 9.5 | 2.0 / 6.3 | 2.3 / 7.2 | 27.7 / 47.3 | 27.1 / 39.3 | 27.2 / 44.3 | The primary, just after its site's backup at p50 |
+| Known to be committed | 27.1 / 41.1 | 27.0 / 32.3 | 27.0 / 32.4 | 28.0 / 47.8 | 27.2 / 43.5 | 27.4 / 46.2 | The primary |
+| Applied | 27.6 / 47.2 | 27.1 / 38.3 | 27.2 / 43.9 | 30.4 / 48.6 | 28.0 / 47.6 | 29.3 / 48.1 | The primary |
+| The whole call | 72.8 / 99.5 | 72.8 / 99.5 | 72.9 / 99.5 | 74.8 / 99.5 | 74.7 / 99.5 | 75.0 / 99.5 | The distant site, at p50 |
+
+| ns an entry, in runs 1; 2; 3 | Primary | The three backups |
+|---|---|---|
+| Computing | 3,194; 3,152; 3,353 | 2,598 to 2,643; 2,524 to 2,548; 2,678 to 2,740 |
+| In the kernel | 759; 713; 748 | 654 to 658; 637 to 649; 677 to 704 |
+| Waiting for a core | 832; 837; 828 | 876 to 994; 884 to 1,013; 877 to 974 |
+
+**The replicas were still mostly computing.** That was 60 to 68% of the time that their threads ran or waited to run. The kernel had 15 to 16%, and waiting for a core 17 to 24%.
+
+| ns an entry, in run 1, the median by processor time | Primary | Distant backup |
+|---|--:|--:|
+| The driver | 821 | 456 |
+| Background work | 757 | 759 |
+| Banks' sockets | 692 | 585 |
+| Resolving | 470 | 477 |
+| Applying | 392 | 393 |
+| Sending to other replicas, and receiving from them | 326 and 208 | 112 and 196 |
+| Durable writes, and reads | 95 and 94 | 94 and 95 |
+
+On volumes an append took 2.4 to 3.1 ms at the primary and 1.7 to 2.1 at the backups, and under 10 ms at p99. Not every stage was recorded there, and nor was the time that threads waited for the disk.
+
+**The primary's driver stands in the way next.** It was 82 to 86% busy, against 45 to 53% on the backups, and no other thread was over 42%.
