@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Checks that the open bugs are the same in four places. `make known-bugs` runs it.
+"""Checks that the journal, the tests and the manual agree on which bugs are open. `make known-bugs` runs it.
 
-A bug is open if its page in journal/bugs/ says so. It must then have lines in the README's known issues and in
-docs/limitations.md, and a test that is marked as expected to fail with a stated reason. A fixed bug must have none, and
-nor must one whose page shows it to be a limit of the design.
+A bug is open if its page in journal/bugs/ says so. It must then have a line in docs/limitations.md, and a test that is
+marked as expected to fail with a stated reason. If that line is under "Lost payments and wrong answers", the bug must
+also have a line in the README's known issues. A fixed bug must have none of these, and nor must one whose page shows it
+to be a limit of the design.
 """
 
 import re
@@ -18,6 +19,19 @@ DECLARATIONS = {
     "clients/python/tests/*.py": (rf"def {TEST}", rf'@known_bug\(\s*"[^"].*\s*\)?\s+def {TEST}'),
     "clients/java/src/test/**/*.java": (rf"void {TEST}", rf'void {TEST}\(\)[^{{]*{{\s*KnownBug\.expect\(\s*"[^"]'),
 }
+
+
+def section(page: str, heading: str) -> str:
+    """Returns the text under one of a page's second-level headings, which must exist."""
+    _, found, rest = (ROOT / page).read_text(encoding="utf-8").partition(f"\n## {heading}\n")
+    if not found:
+        sys.exit(f'error: {page} has no section "{heading}"')
+    return rest.partition("\n## ")[0]
+
+
+def bugs_in(text: str) -> set[str]:
+    """Returns the IDs with which a list's items begin."""
+    return set(re.findall(r"^- \*\*([A-Z]\d+)\.\*\*", text, flags=re.M))
 
 
 def problems():
@@ -39,16 +53,14 @@ def problems():
         elif status[1] == "open":
             open_bugs.add(page.stem)
 
-    section = (ROOT / "docs/limitations.md").read_text(encoding="utf-8")
-    listed = set(re.findall(r"^- \*\*([A-Z]\d+)\.\*\*", section, flags=re.M))
+    listed = bugs_in((ROOT / "docs/limitations.md").read_text(encoding="utf-8"))
+    severe = bugs_in(section("docs/limitations.md", "Lost payments and wrong answers"))
+    in_readme = bugs_in(section("README.md", "Known issues"))
 
-    readme = (ROOT / "README.md").read_text(encoding="utf-8")
-    labels = re.findall(r"^- \*\*(.+?)\.\*\*", readme.partition("## Known issues")[2].partition("\n## ")[0], flags=re.M)
-    in_readme = set(re.findall(r"[A-Z]\d+", " ".join(labels)))
-    with_page = {bug for bug in in_readme if (ROOT / f"journal/bugs/{bug}.md").exists()}
-
-    yield from (f"{bug} is open, and is not in the README's known issues" for bug in sorted(open_bugs - in_readme))
-    yield from (f"{bug} is fixed, and is still in the README's known issues" for bug in sorted(with_page - open_bugs))
+    for bug in sorted(severe - in_readme):
+        yield f"{bug} is a loss or a wrong answer, and is not in the README's known issues"
+    for bug in sorted(in_readme - severe):
+        yield f"{bug} is in the README's known issues, but docs/limitations.md does not call it a loss or a wrong answer"
     yield from (f"{bug} is open, and has no test that is expected to fail" for bug in sorted(open_bugs - tested))
     yield from (f"{bug} is open, and is not in docs/limitations.md" for bug in sorted(open_bugs - listed))
     yield from (f"{bug} is a known issue, but journal/bugs/ does not call it open" for bug in sorted((tested | listed) - open_bugs))
