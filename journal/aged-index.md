@@ -4,7 +4,7 @@
 number and size. Its rate in full batches fell from 1.55 million a second to 365,000 with 5.9 billion IDs in the window, 214,000 with 13 billion, and 67,000 with 50 billion.
 Even on a young ledger, the index took 23% of all processor time.
 
-[The design page](../docs/design/id-window.md#looking-an-id-up) has what was built. **Only that was built. The other options' figures are calculated.**
+[The design page](../docs/design/transfer-ids.md#looking-an-id-up) has what was built. **Only that was built. The other options' figures are calculated.**
 
 ## The roofline
 
@@ -88,3 +88,28 @@ Run the example with `cargo run --release -p mendlog-server --features aged-wind
 
 One run missed its goal, and the cause was not found. The review aged its replica in another way, so its figures are not from the same benchmark.
 The young rate includes that day's changes to apply. What this change gains by itself on a young ledger was not measured.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Looking an ID up
+
+Nearly every ID is new, so a look-up must rule it out without the disk, at the same cost however many runs the window has. The code is in `crates/state/src/index/`.
+
+| A run's keys | Are ruled out by | Memory for each |
+|---|---|---|
+| *Timely* version 7 IDs, dated within about a minute of their entries | Each sender's range of dates in the run, and then the run's Bloom filter | 1.3 bytes until the run is half an epoch old. Then the filter stays on disk |
+| Other IDs, and requests | The *directory* of the run's tier | 2.3 bytes |
+| Statements' skip keys, and closings long after their holds | A ribbon filter in each run, which only queries probe | 1.1 to 1.7 bytes |
+| Any key of a run from below level 4 | That run's ribbon filter, which every payment probes | 1.7 bytes |
+
+**Ranges.** A new version 7 ID is later than its sender's range in every run, so it probes none of their filters. An ID with a date from last week or the year 9000 is stored as a random one is, and widens no range.
+Sending an ID that falls within an old run's range costs one read, as a duplicate does. `created_at` plays no part, since a repeat may come with another.
+
+**Directories.** There are four tiers of runs, and the highest has every epoch and every run of kept IDs. A directory divides the key space into buckets, and stores 16 more bits of each key in its bucket,
+run after run. A probe reads where the bucket starts, and then the bucket: about 2 bytes for each run. After a match, each run's own count for that bucket says whose it is, and one leaf of that run is read.
+With 13 billion random IDs, about one new ID in 800 costs such a read.
+
+A directory is rewritten a shard at a time when a run joins it, and loses dropped runs then. It is never saved, but built from the runs' verified blocks.
+A run can be searched only after it has joined, and leaves only when no reader has it. So a directory is never stale.

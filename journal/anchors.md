@@ -51,3 +51,42 @@ An older primary counts any peer that names its view as one that has not moved. 
 - A full or read-only store holds up a cold start, unless there are three anchors.
 - With three anchors and a silent store, a cold start takes five seconds longer. It then does without that store unasked, where 0.5.0 waited. So machines that were all rolled back can miss a payment that only that store has, until it answers.
 - A cluster of one, or any stopped cluster, cannot change a store's URL without a plan.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Anchors
+
+The *anchors* are the archive's stores and, optionally, a third bucket that holds no data. Together they hold one *record*: the incarnation that may start, its last cold start, its members' machines or addresses, and the set of anchors.
+A cold start and a plan each replace the record in a majority of the set. Any two majorities meet, so the later one sees the earlier. With no archive there are no anchors, and a rehearsal touches none.
+
+Each anchor is a sequence of numbered objects that are only ever created, and only its last counts. The anchors are the acceptors of single-value Paxos. A writer appends a promise directly after the object that it has read,
+and then its record directly after that promise. So a stale listing or a late write can make a writer try again, but cannot hide a record.
+
+| An anchor | Then |
+|---|---|
+| Answers a put with a timeout or a conflict | The writer reads the object, and compares it with its own, which has a nonce |
+| Is full, read-only or down | It is no answer |
+| Has a last object that cannot be read | It is no answer. The object before is never used, since the last may be a plan's |
+| Has been emptied | It is no answer, and returns only with a new ID, as a change of the set |
+| Has the right ID at another URL | It is no answer, since it may be a mirror. A cluster that is serving records the URLs that its voters use |
+| Accepts a second create of one key | It is not made an anchor |
+
+The set changes by a *joint* record, which needs a majority of both sets, and then a record of the new set alone. Any writer finishes a change that it finds, and the first set is founded in the same way.
+The primary adds a store once every peer has it and it has agreed with the log. No replica uploads to a store until the log or the anchors name it, so a plan knows of every store that may hold payments.
+The primary also removes a dropped store, replaces an anchor that has lost its records, and rewrites the record once a day.
+An anchor that has an older record than the others is given the newest, as a late put by its writer would be. A start writes only to the two stores if both count, so a third anchor that hangs on puts does not delay it.
+
+`mendlog anchor drop` leaves an anchor out without a majority. A cold start must keep half of the set, a store that the log records, and a majority of the rest, so two ledgers would take two opposite declarations.
+A cluster that is serving may drop any anchor, and so may one whose log records no store, since that could as well start without an archive.
+<br>`crates/archive/src/anchor/`; `crates/replica/src/archive/anchors.rs`.
+
+### Below level 6
+
+The release of level 5 ignores the anchors. A primary of this release founds them as soon as it serves, and the raise to level 6 waits until they are up to date. It is refused while a store fails or holds another log.
+So a power cut during the raise finds records that list every machine. Until the raise:
+
+- a cold start needs every store, and a majority of its machines must be listed in the record. A move that the older release has recorded since makes the record void;
+- another log in a store in use is only an alarm in a running cluster;
+- a replica follows a view that an older peer has cleared. It does not count toward an older primary's cold start, since that would take it for a replica that has not moved.

@@ -48,3 +48,48 @@ It also reads or writes about four lines in sequence. A post adds two buckets of
 
 The mix still costs three or four times as much as full batches. The profile is flat: every line that an entry touches costs about 25 ns.
 With 14 cores shared by four replicas, the thread probably often starts on a core whose cache is cold. Receipts take 0.35 µs an entry on each replica, half of it SHA-256.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Applying the log
+
+One thread decides every outcome, in log order. Work that does not depend on an earlier outcome runs before or after it, on other threads.
+
+| Stage | Threads | Work |
+|---|---|---|
+| Resolve | Up to 8, while the batch is replicated | Decode each transfer into 80 bytes, find its accounts' slots, hash its ID, and look that up in the finished segments |
+| Claim | 1, after the commit | Claim the ID in the open segment. The applying thread does this itself, unless it has a queue |
+| Apply | 1 | Check the rules, change balances and holds, and store the outcome |
+| Receipts | Up to 4 | Encode and hash the entries for the receipt tree |
+| Flush | Background | Sort and write the segment's index, its banks' feeds and its checkpoint |
+
+A batch is decoded once. The later stages share that array (`crates/state/src/applied_batch.rs`), and parse only the unusual entries from their blocks: those that are not transfers, or have an author or an annex.
+
+Each stage is a job, so the simulator runs the same code in a seeded order. A batch of up to 8 blocks may be resolved and applied on the event loop, which saves waking two threads.
+Behind a larger job, the replica queues more, so that the applying thread need not wait for the event loop. They do nothing if an earlier one has stopped at a damaged block.
+A job's answers leave together, so while callers wait it has only about 2 ms of work.
+
+An early claim is a guess that the batch has no repeated request, and no ID whose claim depends on the ledger. Applying checks that guess. After a wrong one it takes back every early claim,
+and claims for itself until the segment ends (`crates/state/src/early_claims.rs`).
+
+### Measuring it
+
+These figures are for a new ledger, on one 32-core virtual machine with one disk.
+
+| Load | Result |
+|---|---|
+| Requests of 8,000 transfers, one replica, with TLS | 4.5 to 4.7 million a second |
+| Posts with 20 million holds open, one replica | 1.8 to 2.1 million a second |
+| 20 million holds due at once, three replicas 20 ms apart | All expire in about 30 s. Other payments' p99 rises from about 40 ms to at most 78 |
+
+The state machine's own benchmark needs no cluster, and prints each stage's processor time for an entry. `crates/state/examples/state_machine/traffic.rs` lists its settings.
+
+```sh
+cargo run --release -p mendlog-state --example state_machine -- named_by_date=1
+cargo build --release --workspace --bin mendlog --example many_holds
+testing/scale/apply.py batches    # full batches on one replica, with TLS
+testing/scale/apply.py posts      # posts with 20 million holds open
+testing/scale/apply.py expiry     # 20 million holds due at once, in three sites 20 ms apart
+```

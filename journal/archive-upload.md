@@ -95,3 +95,82 @@ In a production run of 140 s the archive ended 124 s behind, where two seconds a
 A backlog after an outage does not count, since serial puts clear it unless the log itself is too fast. A failure resets the count that allows the overlap, and the puts that were in flight no longer raise it again.
 The tests in `crates/sim/tests/cluster/archive/overlapping_puts.rs` refuse one put among overlapping ones. No replica's status ever counts an entry beyond the hole, a restore lists what follows it, and a restart fills it. They passed before that one change, so the hole was never passed over.
 In the simulator, with a log of three objects for each put, the lag stays at 0.27 s. With an archive, the cache now grows to hold a second of the log, so the uploader reads nothing back.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Whose bucket it is
+
+Each replica probes each bucket every 3 s. It reads the identity object, and lists the incarnations and the new epoch markers.
+
+| The probe finds | The replica |
+|---|---|
+| No identity | Writes one, but only once it is caught up, so that a disk of another ledger cannot claim the bucket. While half the replicas are fit to upload to a bucket in that place, it writes nothing, and reports its own as `unshared` |
+| An ID that fewer replicas gossip than gossip another in that place | Reports the bucket as `unshared` after 6 s, and deletes nothing |
+| The ID of the replica's other bucket | Writes an object to one and looks for it in the other, since a copy has the same ID too. If it is there, reports the second as `duplicate`, and deletes nothing |
+| Another ledger's identity, or another ledger's keys with no identity | Reports the bucket as `foreign`, and writes nothing |
+| An identity with a new random ID | Forgets what it knew, and lists the bucket again. If the bucket now holds less, it logs `ArchiveStoreEmptied`, and fills the bucket again. If it still has epoch markers, it is incomplete until a sweep has found their history |
+| No keys of its own incarnation, as after `mendlog recover` | Inherits the history up to the newest earlier epoch marker that is one of its own base checkpoints |
+| A `superseded` marker for its incarnation | Stops, because the ledger has been restored elsewhere |
+
+After a minute with no entry and no trouble, the ledger is *idle*. The log's uploader then still probes every 3 s. The other probes and the reads of the stores' anchors come every 90 s,
+audits come once a minute, and a replica's surveys take at least three hours for a round. A new entry ends that at once. So does any change in which replicas are fit to upload, as when the uploader stops, fails or waits a second for a probe.
+<br>`crates/replica/src/archive/idle.rs`.
+
+### The log
+
+Replicas gossip how far each bucket's log goes, and whether they are fit to upload to it. The fit backups are ranked by number,
+with the primary last. The first uploads what has been committed for 400 ms, or a whole part as soon as there is
+one, with up to six objects in flight. Each is put only once the store has taken the one before, so that neither a full store nor a power cut leaves a hole. Only the read-backs overlap. It reads each object back before it counts it, because a restore stops at the first bad block.
+
+That carries 4 MiB in the time of a put, which is half a million entries a second if puts take 150 ms. So the puts overlap too while the log outruns them: three in a row have succeeded, and during each the log grew by three quarters of a part.
+If one then fails, or the uploader dies, there can be a hole among the last six objects until it is uploaded again. The status, and so any wait for the archive, counts only what precedes the hole.
+A restore meanwhile keeps all that precedes it, and lists what follows as given up. A failed put ends the overlap until three later ones have been outrun.
+
+If the log's end stops advancing, each later rank steps in after another 300 ms. A replica that dies drops out of the gossip, and
+one whose upload is overdue says that it is unfit, so usually the order itself changes first. With three uploaders in a row cut off
+from the bucket, the archive stays within 2 s of the log. The 300 ms grows with a replica's own upload times, or else a bucket that
+is slow for everyone would be sent each block six times.
+
+Catching up, after an outage or on a ledger that had no archive, is the same work, paced to leave the disk to payments.
+
+Gossip only decides who uploads. Every 3 s each replica *audits* the bucket: it lists the new log objects, and counts only those whose keys have the hashes of
+its own blocks. Once a minute it goes back to the last epoch marker. A hole is uploaded again, and shows as lag until then. An upload counts only if the
+bucket still has the same ID. Two buckets with one ID, as when one began as a copy, are told apart by their places in `--archive`.
+
+An object that differs from the committed log, or goes beyond every replica's, is read, to rule out a stray key. The bucket is then `forked`.
+If it differs, the replica also leaves a `-forked` object, so that a restore starts from before the fork and sees both logs.
+The bucket is then compared with the log again, and the cluster halts. A cold start uploads nothing until it has been cleared to serve.
+
+### Epochs
+
+1. **Upload.** When an epoch has ended and its log is in the bucket, one replica uploads the epoch's tables and its base checkpoint,
+   and then writes an *epoch marker*. An epoch marker says that this checkpoint and all the history before it are in this bucket.
+2. **Read back.** Two replicas each download all that the epoch marker adds, check it against the hashes in their own checkpoints, and write
+   a statement beside the epoch marker. So each block is checked by a replica that did not upload it. One reader is normally the log's uploader, which only lists
+   the log blocks that it read back as it uploaded them. With step 4, that makes three downloads of each block, or four if its uploader has restarted or is not a reader.
+3. **Log it.** When some replica sees such an epoch marker in all its buckets, the primary logs `Archived`. Applying that only sets a number,
+   which later manifests hold.
+4. **Delete.** Each replica deletes only what the log calls archived and what it sees verified in all of its own buckets.
+   Just before, one of them downloads the epoch from each bucket once more, and uploads whatever is lacking.
+   pruning.md has the rules, and how deleted history is read.
+
+A replica starts an upload or a read-back when too few others say that they are making progress on it, after a wait that depends on its
+rank. An epoch marker whose hash differs from the replica's own base checkpoint counts for nothing,
+and so does one beyond every peer's checkpoint. Neither a marker nor a statement is written if the bucket's ID has changed since the pass began.
+
+Not every base checkpoint is uploaded. One is skipped if its files cannot be had, as when the archive was added later, or if the
+bucket is more than four epochs behind. Its history is then covered by the next epoch marker, and a restore to that time replays from an earlier
+one. An epoch's merged index run is made after the epoch has ended, and is archived with the first epoch marker that lists it.
+
+### The real stores
+
+| | |
+|---|---|
+| S3 | `object_store` signs and parses, over the hyper and rustls that the server already has. An error response is cut down to its status and code, since a 403 quotes the access key. Only `NoSuchKey` means that an object is absent |
+| A directory | A put flushes a temporary file, renames it without replacing, and flushes the directories. A root that has vanished is an outage, and is not made again |
+
+Each call has a timeout of 10 s, and more for large objects, and is not retried. Each store has its own thread, at a lower priority
+than the rest of the replica, and nothing waits for it at a start or a shutdown.
+<br>`server/src/archive/`.

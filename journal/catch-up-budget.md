@@ -62,3 +62,21 @@ time that the replica came back. Against that, the budget is just within twice, 
 
 **What is still weak.** A replica that has just started learns what is usual from five reports, while it is already fetching at the floor. If those
 happen to be slow, it is too bold until quicker ones come.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Catching up
+
+A replica that is behind takes what payments leave, as long as a majority serves without it. If the cluster needs it, or nothing is being committed, it has no limit.
+
+| Work | Its lowest speed | Beyond that |
+|---|---|---|
+| Pulling the log, and applying it | 1.7 times the log's growth, plus 8 MB a second. So it is level within twice its time away | It speeds up until commits take 30% longer: quickly to 64 MB a second, and then by about a tenth each second. IDs are resolved on background threads |
+| Loading a checkpoint | Three threads | One more every 400 ms, until commits take 30% longer |
+| State transfer | 64 MB a second, or 200 bytes for each new entry if that is more | It speeds up until commits take half as long again |
+
+The peers with the most to spare supply the most. Four pulls are in flight, to the backups in turn, and one that answers late is left out.
+In a state transfer each peer has two requests outstanding, and up to ten while it answers within 40 ms and a round trip (`crates/replication/src/repair/depths.rs`).
+The tables' Merkle trees are fetched ahead of their leaves, so that no request waits for the hashes that it names.

@@ -145,3 +145,43 @@ Against that echo, with four threads and before the change to the stream above:
 
 The first version of "longest pause" let a request that timed out end a pause, so a dead cluster could never show one
 longer than the deadline. Its own test caught that.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### When it leaves a replica
+
+A client uses one replica at a time. It leaves after an error, or after 200 ms without an answer. That timeout grows:
+
+| When | By | Because |
+|---|---|---|
+| The request is large | 50 µs for each item | Large requests take longer |
+| Answers have been slow, or the last attempt timed out | In proportion to recent answers; by half again after each timeout | A slow cluster should not also get duplicates |
+| The call is a write, and the replica still answers status calls | 400 ms | The replica forwards writes to a new primary, so only the old primary's clients need to move |
+| That status shows a primary and no trouble | Up to 2 s in all | A write can be queued for 1.5 s, and a copy would join the same queues |
+
+It then sends its unanswered requests to the next replica: at most 32 at first, and more as answers arrive. Requests that no
+caller is waiting for are dropped. If the next replica has not answered a status call in 50 ms, the client also tries the one
+after, and uses whichever answers first. A slow read is left running while the next replica is tried, and the first answer wins.
+
+A feed that has had no message for half a second makes a linearizable read at its replica. If that fails, the replica is
+frozen or partitioned, and the feed moves.
+
+### Connections
+
+The client keeps its connection to a replica that it has left. It dials again only if that connection breaks or cannot carry
+a status call in 3 s, and never sooner than 50 ms after a failed dial.
+
+Once its first replica has answered three linearizable reads in a row, over about 30 s (`return_after`), the client returns
+there and closes its other connections.
+
+### Overload
+
+On `RESOURCE_EXHAUSTED` it pauses for 10 to 250 ms, and halves its window of requests in flight. A bank's share and its rate
+limits are the same at every replica, so the client moves only after 3 s of nothing but refusals.
+
+A queued payment that has used over half its deadline is not sent if the time left is less than two recent answers took.
+
+`resolve` puts the client's own transfers back on its stream, ahead of new ones. Other writes are separate calls, of which
+32 run at once.

@@ -70,3 +70,67 @@ peer is in touch, and has not belied it. It lapses after 2 s in any case, since 
 
 **What is left.** A primary that wakes so may stamp a hold before it has read its peers' gossip, or found them silent. That takes 0.4 s, or at worst 2. Only a round trip after each hold's arrival would be proof against that, and it would double the wait of three payments in ten.
 The other way is the deadline that is corrected later, in the table above. Neither is built; [the promise](../docs/guarantees.md#time) now names the case. And a hold that comes just as the readings are dropped waits 0.8 s, to be sent again.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Two bounds
+
+The primary stamps each batch with a time, and logs an expiry for each hold whose deadline has passed. Replicas apply only
+those logged times, so they all agree. A hold expires early in real time if it is stamped too early, or if it is found due too
+soon. No single estimate of the time is safe against both, so the primary keeps a lower and an upper bound.
+
+Two clocks of six may be wrong (two of five, or one of three). So at least one of any three is right, and:
+
+- **The lower bound is the third fastest clock.** A hold expires when this bound reaches its deadline.
+- **The upper bound is the third slowest clock.** A batch is stamped with the later of the two bounds, and never with a time
+  before the log's last.
+- **If the bounds are more than 2 s apart, the time is *in doubt*.** A request that contains a hold waits, and gets `UNAVAILABLE`
+  once the doubt has lasted a second in total. Other requests are stamped with the lower bound. So the log's time is never
+  more than 2 s ahead of a right clock.
+- **The log is evidence too.** A clock that is more than 3 s behind the log's last time must be wrong. It is left out of the
+  lower bound, unless three clocks are that far behind.
+
+### Reading a peer's clock
+
+Replicas exchange clock samples in their gossip, and each sample echoes the last one received. So a peer's clock is also known
+only as an interval. It reads at least what its sample said, and at most what it read when our echoed sample arrived. The
+upper value is advanced by our monotonic clock, allowing for a drift of one part in a thousand. The lower is not, since a gain of that one clock would make every peer seem fast. Network delay can therefore widen
+the bounds, but cannot move them past the true time.
+
+- A sample counts only while its peer is reachable, and the ping that it echoes is under sixteen timeouts (2 s) old. An older one may be from when that clock was
+  wrong, and other clocks may be wrong now. Instead a replica remembers the lower bound itself, which stays true, and advances it by its monotonic clock.
+- A machine's monotonic clock can be wrong together with its wall clock. So that memory counts only as a reading of the replica's own clock, and two peers' clocks must confirm it.
+  A replica with a slow clock can get that from two right ones. If its bound is over a second above what the clocks now give, it tells its peers.
+- If our wall clock jumps against our monotonic clock, the machine may have been suspended. The upper readings are discarded.
+- If both clocks stood still, nothing shows it. So an upper reading is used for at most sixteen timeouts, and only while its
+  peer is reachable and has sent no sample that contradicts it.
+
+### Restarts
+
+A replica notes its lower bound on its disk when it begins to serve, every 5 s while a hold is open, and otherwise every ten minutes, with the kernel's boot ID and uptime
+(`crates/cluster/src/time_note.rs`). The next process starts with that bound as its memory. If it runs on the same kernel and with the same offsets of its
+time namespace, it adds the uptime that has passed, less the allowance for drift. A memory that is above the upper bound is dropped.
+So after three clocks were fast, correct them and run the cluster for ten minutes: until then, a note can count as a wrong clock.
+
+### Exact bounds
+
+By the log's own times, a hold never expires early, whatever the clocks do. In real time:
+
+| Situation | What holds |
+|---|---|
+| At most two clocks are wrong at a time, through any restarts and partitions. A clock is right once it has been within 250 ms for seventeen timeouts (2.2 s) | A hold is early by no more than the right clocks differ, plus 50 ms |
+| Five or six replicas are reachable, and at most two clocks are wrong or have an unconfirmed step | The time is never in doubt |
+| Only four are reachable, and two of them are wrong in the same direction by about 2 s or more | The time may be in doubt, because nothing need show which two are wrong. Requests with holds get `UNAVAILABLE`, and the rest are served. That includes dates up to an hour ahead of the log's time, and from level 3 up to a day. If the two are slow, expiries and the log's times lag by a thousandth of the time since the clocks agreed, plus the time that those two were down if both their machines have rebooted, and at most by their error |
+| A replica is suspended with both its clocks stopped | It counts as one wrong clock. No hold expires early, and no late post is accepted |
+| A machine's monotonic clock gains more than a thousandth | It counts as one wrong clock. No hold expires early, even if it is the primary's |
+| Three or more clocks step forward by over 60 s while their machines stay up | No hold expires early. With four or more, the time is in doubt until the operator corrects them, or confirms them with `mendlog accept-time`. The same follows if five virtual machines are paused together for that long with all their clocks stopped, and then have their time set |
+| Three or more clocks are over a day fast, at a start or later | Nothing expires, until the operator corrects them or accepts the leap |
+| Three or more clocks are wrong in any other way | Holds can expire early, and later holds wait until real time has caught up with the log's time. The status then has a warning |
+| Writes are refused | Nothing expires, because an expiry is a write |
+
+While the time is in doubt the primary logs `ClocksDisagree`. Starting a fifth replica, or correcting one clock, ends it.
+
+A refusal ends its stream, and the Rust client merges calls and retries refused requests first. So payments can be delayed by
+holds that go through the same `Client`. A bank that must keep paying through such a period should use a separate `Client` for holds.

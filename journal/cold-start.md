@@ -61,3 +61,35 @@ Fourteen predicates were combined differently for writes, reads, retries and rec
 - **Below level 4 the decision was first logged as `AcceptArchiveLoss`,** which only a client may send. That would have tripped an assertion. It is now an `Archived` entry for no epochs.
 - **B73's own scenario still waits.** If every `Clearance` message is lost until fewer than three served processes are left, nothing tells that from a cold start.
 - **A plain copy of a cluster waits for the real store,** even if it is given one of its own, because its log records the real one. Three review scripts make such a copy, and need a waiver in their set-up.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Comparing a store with the log
+
+In a cold start, each replica compares each store in its settings with the view's log, including the tail that the view has just committed. It does so again every few seconds while the cluster waits.
+
+| The store | Then |
+|---|---|
+| Holds nothing that the log lacks, or is empty and not in the log | It counts as an anchor, if it is one |
+| Is down, is recorded and empty, holds another ledger, has lost its identity, or lists other entries that cannot be read | It is silent |
+| Does not list an object that the replica has just written | It is silent until it does |
+| Holds an entry that the log lacks, after the last archived epoch | The cluster halts |
+| Holds the log of another incarnation, of this generation or a later one, unless that adds only its plan to this log | The cluster halts |
+| Has an earlier incarnation's entries that the log lacks, and that no plan in the log and no `mendlog open` gave up | The cluster halts, unless such a plan knew of that incarnation and declared that store gone, or the ledger is closed. `mendlog open` then lists them |
+| Has a `superseded` object for this incarnation | The replica marks its disk, and exits |
+
+In a running cluster, each process compares a store before its first upload there, and again if the store loses objects or an audit finds another log in it.
+If the store contradicts the log, the clearance is *revoked*: every process forgets that it has served, and the primary resigns. The next view is a cold start, which waits for the finder to look again, and halts.
+A revocation names the cold start whose clearance it ends, so one from a replica that has missed a later cold start ends nothing.
+An earlier incarnation's entries that turn up in a store which the open ledger has compared are only a warning until the next cold start.
+<br>`crates/replica/src/archive/start_check.rs`; `crates/replica/src/archive/comparison.rs`; `crates/replica/src/fencing/revocations.rs`.
+
+### The halt
+
+Every replica that hears of a contradiction records the length of the log in its superblock. The halt applies to any log that is no longer, even if the store has
+since gone, been dropped or been left out of the settings. The right disks have a longer log, and are compared with the stores afresh.
+
+Only a plan ends the halt, since going on would use positions twice in one incarnation. The status names `mendlog recover --branch` with the disks' last block.
+If an earlier release has logged `AcceptDisks`, cold starts still ignore other logs' blocks that are stamped before that entry.

@@ -63,3 +63,24 @@ from the start of the cycle. Closed cycles have their totals, and the feed betwe
 The annotations were first encoded in a step of their own, before the table was written. That added a job to every segment, which shifted the
 simulator's timing, and three scripted tests failed. One of those, a sample of `FileFaults`, also fails for other case numbers without that job:
 it asks a replica whose superblock is unreadable. The annotations are now encoded in the table's first step, with the bank index.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Enquiries
+
+| Read | How | Costs |
+|---|---|---|
+| A bank's accounts | A linked list for each bank, beside the accounts (`crates/ledger/src/bank_accounts.rs`) | 4 bytes an account, and no disk |
+| A bank's open holds | The expiry queues, which are already by bank and deadline | Nothing more |
+| The open holds in a bank's favour | An index that a replica builds when the bank asks, and lets drain when it stops asking (`crates/ledger/src/incoming_holds.rs`) | For the first page, a search of all holds in short turns. Then about 50 bytes for each of that bank's holds |
+| A payment's returns | A key in the index for each, by the payment and the sum returned before it (`crates/state/src/state_machine/returns.rs`) | A look-up and an entry for each return |
+| The entry that closed a hold | An *annotation* in the hold's segment, or else a key in the index (`crates/state/src/state_machine/holds.rs`) | The hold's entry, one or two leaves, and the closing entry |
+| What a sweep moved | An annotation in its own segment. The log has only `up_to`, so `LogReader::fill_sweeps` completes every entry that is read | One or two leaves, shared by neighbouring sweeps |
+| A running balance | The account's balance for the first page. For any other, the annotation at the nearest skip key (`crates/state/src/statement.rs`) | One or two leaves. A page with no skip key on it also reads up to 64 transfers beside it |
+| Transfers by account, reference or amount | No index. Each entry is tested as it lies in its block, and a bank's blocks are found through the bank index (`crates/state/src/log_search.rs`) | Up to 262,144 entries a call |
+| The position at a time | A binary search of epochs, segments and then log blocks | About 14 log blocks |
+
+A page of a list is copied under the ledger's lock, which is why it has at most 1,000 items. A statement's `since` takes no search: the
+walk stops at the start of that time's segment, which the catalog knows.

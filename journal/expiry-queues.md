@@ -49,3 +49,18 @@ After them, quick runs of 4 million on a very busy machine took 4.5 and 7.3 s wi
 
 It was later timed in turns on 14 cores of a shared machine, with the data in memory. Four million took 6.2 and 5.6 s with it, and 5.3 and 5.1 without. So the log's writes are not the limit, and the patch stays out.
 What is left is the primary's applying and searching, which exclude each other.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Expiries
+
+Each bank's holds wait in a queue, in chunks of 32 that are ordered by deadline. A hold's place in its chunk is recorded, so closing it needs no search.
+
+The primary logs up to 2,000 expiries in a batch, taking from the overdue banks in turn. It normally looks for more once those have been applied.
+During a backlog it goes on from where it stopped, and has several such batches in flight:
+
+- A batch that is applied within twice the quickest one's time, plus 10 ms, allows one more. A slower batch allows one fewer.
+- Expiries never exceed 1.3 million a second.
+- Only one batch is in flight while applying is near a stall.

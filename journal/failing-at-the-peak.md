@@ -13,7 +13,7 @@ Every 127 leaves of a table first cost a round trip for the block with their has
 
 ## What was built
 
-[The design](../docs/design/flow-control.md#catching-up) has the rules. The gains are in simulated time. **None was timed by itself on real machines.**
+[The design](../docs/design/write-path.md#catching-up) has the rules. The gains are in simulated time. **None was timed by itself on real machines.**
 
 | Change | Gain |
 |---|---|

@@ -13,7 +13,7 @@ processes. The rest was the timeout. A killed primary with 20 million accounts w
 |---|---|
 | Lower the timeout | Not tried. Some twenty other waits are multiples of it, and 50 ms is too little for sites 50 ms apart |
 | Faster heartbeats, or a phi-accrual detector | Not built. Under load the gaps are about 2 ms, but traffic can stop at any moment, so a wait below the heartbeat needs more heartbeats from an idle cluster |
-| **A second, shorter wait that only starts a pre-vote** | Two heartbeats, or four round trips, lengthened by false alarms. See [the design](../docs/design/failure-detection.md) |
+| **A second, shorter wait that only starts a pre-vote** | Two heartbeats, or four round trips, lengthened by false alarms. See [the design](../docs/design/protocol.md#failure-detection) |
 
 Four round trips is what a view change costs. Waiting as long as the remedy costs is never worse than twice the best choice.
 
@@ -73,3 +73,42 @@ What is left is one round trip and a peer's read.
 
 The machine was too busy to measure `rot`'s ratio. Note that the audit itself flushes each of the 600 sectors that it damages, on
 the disk that the replicas share, and a run without damage has none of those flushes.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### How long a silent primary is given
+
+| Condition | Wait |
+|---|---|
+| Its connection has closed, or it has resigned | None |
+| The cluster is steady | 50 ms: two heartbeats, or a third of the timeout if that is more |
+| A majority is more than 12 ms from the primary | Four round trips, which is what a view change costs, up to the timeout |
+| Two false alarms in the last 33 s | Twice the shorter of the two longest, up to the timeout |
+| The view is less than a second old, as this replica has seen it | The timeout |
+| This replica has just been stalled itself | The wait starts again, up to the timeout |
+| Most links keep stalling for longer than the timeout | Up to eight timeouts. Replicas log `TimeoutRaised` |
+| Several views in the last 33 s have lasted under a second | One timeout after two or three, and one more for each later one, up to eight |
+
+A wait shorter than the timeout is the *suspicion timeout*, and any wait beyond it is the *extra timeout*. Every batch counts
+as a heartbeat. A *false alarm* is a silence that lasted over one and a half heartbeats and then ended within the timeout,
+whether or not it caused a view change. Each replica gossips the wait that it wants, and all use the longest wait that at least
+three ask for. The primary's request alone is enough when it rests on what only a primary can measure: the round trip to a
+majority, and silences of a majority.
+
+### What a suspicion does
+
+A backup that suspects its primary takes part in a pre-vote, and does nothing else. It keeps following the primary until it
+promises a later view or the whole timeout has passed. So if the primary is heard before four replicas agree, the suspicion
+costs nothing.
+
+A primary that hears no majority for the suspicion timeout does not resign. It marks its heartbeats `isolated`, and the backups
+begin a pre-vote. If the fault is only that the primary cannot receive, the pre-vote succeeds at once. If every link has become
+slow, an ordinary heartbeat arrives first and cancels it. The primary resigns by itself only after the whole timeout.
+
+### Who campaigns
+
+Replicas campaign in turn, one heartbeat apart, beginning after the last primary. A successor that the primary has named goes six heartbeats before the rest. One that is unfit to lead waits six timeouts
+more. One that is loading its state machine after a start still votes, but does not campaign until it has finished, or has made
+no progress for a second. Its log is checked in steps of 2 MiB, so that a slow disk still shows progress. So after a cold start the first replica to finish loading leads, and one view change is enough.

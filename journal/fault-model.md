@@ -55,3 +55,35 @@ So the second history needs the new cluster to be stopped or cut off from that a
 | The objects' times of creation in the store | A restored backup may have new ones, but a volume's snapshot or a store's own rollback keeps them |
 | Each replica remembers the last record's number | The backup has that very record, since the old cluster wrote none after it |
 | A start needs all three anchors | It would close the case of three, but a start with a site and its store down must need no operator |
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Limits of a cold start
+
+- A watermark lacks the last 50 ms and one flush before a crash. A backup's also lacks what the primary has yet to tell it, for up to a heartbeat, even at a clean stop. It goes back with a snapshot of the whole machine. If its block is pruned or damaged, only lengths are compared.
+- A store cannot show payments that never reached it. With a healthy archive, those are the last second or two.
+- Disks from before the log first recorded a store do not know that there are anchors. If every store is also unmounted, they pass for new ones.
+- A backup of an anchor at the anchor's own URL answers for it.
+- Without founding files there are no machine IDs, so a copy of the cluster at the same addresses on another network can start with the real stores. It halts, or halts the real cluster, once their logs differ.
+- A copy that goes on writing to a store after its entries were given up, or whose clocks were ahead, halts the next cold start too.
+- One replica must reach a majority of the anchors by itself.
+
+### Limits of foundings and forked logs
+
+- **Four disks of another ledger are a working cluster,** unless the replicas have founding files. They serve that ledger. The other two stop, unchanged.
+- **Formatting all six founds a new cluster.** No disk is left to object.
+- **Three foreign disks can recruit an empty replica** that has no founding file. That gives them no quorum, but the replica must be emptied again.
+- **A copy's disk can hold up a cold start,** unless four real disks have committed something that it lacks. Three replicas that have not restarted refuse it.
+- **A copy that never started cold under this release can win a cold start of an idle cluster,** if it also ran at the same addresses and with the same CA.
+  That is a clone of running machines, or a copy that ran an earlier release or had `--max-level` below 4. The same goes for a copy's disk that has lost its notes, or real disks that have lost theirs.
+- **Two processes that both hear the cluster under one replica number both count.** That takes a copied directory, and peers
+  that disagree about its address. A copy that no peer's `--peers` names hears nothing, and its messages are dropped.
+  - With six replicas, commits, view changes and reads stay safe with one such clone, if no disk is old or empty.
+  - With two clones, or with three or five replicas, no protocol can be safe, because two disjoint majorities can form.
+  - A machine that is cloned with its memory has the same boot ID, and cannot be told from the original.
+- **A forked replica with a later view can cost one view change** each time it is started.
+- **A replica whose log ends in history that every peer has pruned needs the archive to rejoin if no peer has kept that hash.** That takes a
+  disk that is older than when it was last heard, or peers that have all lost their notes, been rebuilt since, or pruned with a release before level 3. It rejoins at once if its directory is moved aside.
+  If payments need it meanwhile, they wait.

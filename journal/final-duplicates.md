@@ -77,3 +77,24 @@ The test of whether a request's undated IDs fit still counts its repeats. It is 
 
 A retry that changes its date, and that the ledger first sees after the window, is still a new payment. Nothing bounded can tell it from one.
 A check that finds a use which has left the window reports it, and spends nothing, since logging that transfer would pay it.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Final duplicates
+
+A sender that is told of a conflict or an earlier refusal may pay under a new ID, so from level 6 a duplicate never runs later. That is arranged among the IDs of its one owner, whoever sent it.
+The ID's first use sees to it if that is kept for good, or if its epoch ends after the duplicate's date. Otherwise the duplicate *spends its name*.
+
+| The duplicate | Takes a key of | For | Which then refuses |
+|---|---|---|---|
+| Has a date in its ID, or is named by its date | Its ID and that date | The window. If the date is too far ahead, as in the next row | That ID with that date, named by it or not |
+| Has a random ID, and is not named by its date | Its ID and no date | Good. It counts as one of its sender's undated IDs | That ID, whatever its date and flag |
+| Finds no key of its ID among its owner's, because an old hold or the operator's own key refused it | The ID itself, instead | As above | That ID |
+
+If the sender has no room, the entry's record is marked instead. So is that of a transfer that is too old, and has no room to keep its ID.
+
+Every answer that would free its sender passes through `first_outcomes/promise.rs`. It becomes `PROVISIONAL` if the record is marked, or if the transfer has not been logged and its owner's IDs refuse it only for now. The commands then log it.
+
+The ledger keeps each sender's latest spent date, the range of those that were far ahead, and whether it has spent a name with no date. The catalog copies those when the horizon moves, and only transfers within them look a name up.

@@ -3,7 +3,7 @@
 **The problem.** mendlog served single transfers and full batches, but not a mix. With 2% of requests holding 300 transfers and
 sites 10 ms apart, it served 207,000 a second at best, and a backlog never drained. The primary allowed one large batch in flight
 while any small request had been seen, so 300 transfers cost a whole round trip. About 25 other mechanisms had each been added for
-one benchmark, and none shared throughput by bank. [docs/design/flow-control.md](../docs/design/flow-control.md) describes what
+one benchmark, and none shared throughput by bank. [docs/design/write-path.md](../docs/design/write-path.md#flow-control) describes what
 replaced them. Figures marked *quiet* are single runs on a 32-core virtual machine that ran nothing else. The closing runs are in
 [results/](results/2027-01-02-flow-control.md).
 
@@ -104,3 +104,57 @@ It now has a fixed deadline, longer by the round trips and reads that its calls 
 **A deadlock of my own making.** In 300,000 seeds, one primary stopped sealing for good. It had replaced its state with a peer's checkpoint, which skipped the
 batches that filled its window, and their room was only freed when a later batch was applied. The window now frees whatever lies behind the applied position.
 The same run found an older one: a replica that had lost a derived block waited for the newest checkpoint, which its log could not reach until it counted.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### The congestion window
+
+One controller sizes both the admission limit and the replication window (`crates/replica/src/request/congestion.rs`).
+It holds as many transfers as its path delivers in a target time, whether a link, a disk or the state machine is the bottleneck.
+
+- **Each delivery measures the rate:** the transfers delivered while it was on its way, divided by its latency.
+- **A prompt delivery widens the window** toward that rate times the target. The window can quadruple in a round trip.
+- **A late delivery narrows it,** by at most half in a round trip. A lull does not narrow it.
+- **A new view starts gently.** The primary begins with what it saw committed in 50 ms, if that was within the last second.
+  Each replica keeps a quarter of its admission limit. Both begin with at least 1,000 transfers.
+
+| Window | Target |
+|---|---|
+| Admission | The unloaded latency + 500 ms |
+| Replication, up to 16,000 transfers | The unloaded latency + 250 ms |
+| Replication, beyond that | Three round trips to a majority + four flushes + 30 ms + ten times the heartbeats' lateness |
+
+The unloaded latency is the lowest since the path was last almost empty. A delay that is not a queue, such as a slow flush, therefore does not keep the window small.
+While the cluster waits for a disk that takes over a timeout for a superblock, three such writes are added to each target, and to the time after which a batch is overdue.
+Lateness is how much longer than the lowest round trip heartbeats have lately taken, up to 12 ms and to twice the time that a committed batch takes to be applied. It keeps the rate up on machines that are short of processor time, where every thread waits to be woken.
+
+### The replication window
+
+Nothing can overtake a request once it is sealed, so the primary seals only what keeps links, disks and the state machine
+busy. One bank's large requests have a shorter target than the whole window, of two round trips + three flushes + 10 ms,
+and small requests have a reserve of their own.
+A bank with no backlog may also use that reserve when other banks' small requests have filled the window.
+So one bank's flood adds about two full requests and a round trip to a payment's wait, and an overload by many adds the window.
+Where links and flushes are quick and applying is the limit, a flood may get only one full request at a time while small requests are in flight.
+
+When the disks are the bottleneck, the window would become a queue in front of them. So while small requests are in flight, large
+requests also wait whenever too many transfers are neither flushed by the primary nor committed: those of a round trip + three flushes + 10 ms + five times the lateness, and usually at least 12,000.
+A large batch never joins a log write that already has a small batch, and large batches are written one at a time while a small one waits for its commit record.
+
+Applying stops while three finished segments are unflushed, to bound memory. On a full disk it goes 32 MiB further, so that reads go on.
+A flood that outran the flushes would stop every bank.
+So once the next segment to end would cause that, and is three quarters full, each bank may send only another sixteenth of a segment,
+and never much more than it leaves, so the shares shrink as more banks flood.
+Its requests then wait apart, and other banks use the rest. A bank's expiries may take a quarter of the room that they leave. The banks that have passed that then take turns in 64 expiries a batch, and the others' holds expire as usual.
+Once half of the room has gone, only banks that have had under 2,000 expiries get any. The last 32nd is kept for payments.
+
+A request that repeats old transfer IDs costs a read of the index for each, before any later batch can be applied. The primary estimates
+those reads from a sample of the IDs, and charges them to a rate of the bank's own. If there are 256 or more, it
+makes them before it queues the request, and reuses the results (`crates/replica/src/request/screening.rs`). The backups make them as usual.
+
+A primary that is too slow even for the smallest window would answer every call after its deadline, and retries would keep it so.
+If a batch goes unapplied for a whole call timeout, the primary therefore seals no more requests until the window is empty.
+A new primary does the same for the batches that it inherits. The window then falls to one transfer, and grows back only as batches
+are applied promptly.

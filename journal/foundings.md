@@ -5,7 +5,7 @@ a cluster, loaded it, kept one disk, founded it again and put that disk back. It
 the wrong ledger. After one restart of the primary it led, and the other five overwrote their logs. Four replicas that
 were formatted by mistake also founded a second ledger beside the two survivors.
 
-[docs/design/foundings.md](../docs/design/foundings.md) says how it works now. These were the choices.
+[docs/design/start-up.md](../docs/design/start-up.md) says how it works now. These were the choices.
 
 ## Where the identity comes from
 
@@ -45,3 +45,33 @@ directory. So it exits once a majority has contradicted it for 2 s, and its peer
   all five real ones. Only a replica that a majority contradicts gives advice now, and only about itself.
 - **That the ledger ID in a block's header was checked everywhere.** Splicing took a sound block of another founding for the
   parent of a damaged one, and gave up. That stalled 5 of the first 4,000 fresh seeds that drew foreign blocks.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Joining later
+
+Any other replica that is not a member **counts as empty**, whether its disk is blank, formatted by mistake, or rolled
+back to its formatting. It joins a founding when three peers that have echoed its boot ID are members of it. No two foundings can have three among
+five peers, and fewer than three could not confirm it anyway (rule 11). Until then it writes nothing.
+
+So up to three formatted replicas rebuild beside three that kept running. With four or five, the survivors may lack an
+acknowledged entry, so nothing is served and nothing is changed until enough disks are back.
+
+A replica that has lost its superblock but still has log blocks samples those blocks. It joins only a founding whose ledger ID
+is on one of them.
+
+### Joining
+
+A replica starts as *joining*, and writes nothing meanwhile. A member starts to run when two peers of its own founding
+have answered, which usually takes one round trip. If it hears of no other founding either, it runs after four grace
+periods (2 s), so that it can load its state while its peers are down. Until two peers answer, it joins a view change, or it is asked to scrub,
+it writes only what loading needs: a repaired block, or a table without which its replay would stall.
+
+Messages from another founding are dropped, and do not make their sender count as reachable. A replica stops when four peers have
+belonged to one other founding for 2 s, and the process exits with an error. With fewer it waits, and its status says why.
+
+The peer links cannot tell foundings apart, so a listener keeps up to three connections from each replica number. A stray
+process then does not displace the real peer's link.
+<br>`crates/cluster/src/founder.rs`; `crates/replica/src/replica/life_cycle.rs`; `crates/server/src/net/peers/listen.rs`.

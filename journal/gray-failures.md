@@ -76,3 +76,23 @@ successor must now have all the primary's links too, or it would hand the lead s
 
 The third short view used to add a second timeout. So three stalls delayed the next failover, which an older test forbids. It had passed only because the wait began at the last heartbeat,
 and failed by 3 ms once the schedule moved. The timeout now grows from the fourth short view, as it does from the fourth stall.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Who leads
+
+A replica's *distance* is its round trip to the nearest majority: the median of the last ten gossip periods. It is timed on the thread that runs
+commits, so a replica that is starved of processor time is distant too. Three times the longest that the thread ran late in the period is added, since a commit waits for a processor many times.
+The primary's own lateness counts only if it leaves the primary 2.5 times as distant as most backups. The primary hands over to a fit backup in four cases. Unless the operator asks, that backup must have all the links that the primary has.
+
+| Reason | Condition |
+|---|---|
+| `partly_cut_off` | For a second, the backup has had working links to two replicas that the primary has not. So a site that is cut off only from the primary is fed by the third |
+| `distant` | For a second, the primary's distance has been over 1.5 times the backup's, plus a heartbeat |
+| `preference` | For ten seconds, the backup has had `--prefer-primary`, the primary has not, and the backup's distance has been within 1.5 times the primary's, plus half a heartbeat |
+| `hand_over` | The operator has run `mendlog hand-over` |
+
+Under overload, whoever leads may look starved. So the first three wait until the view has lasted a *tenure*. That is one second at first, and doubles,
+up to nine minutes, whenever a view ends within four tenures.

@@ -29,7 +29,7 @@ The trimmer also has the priority of other live work, so that it is less often p
 **Chores.** A quiet ledger writes chapters at 8 MB/s, so one step can put the next off for 128 ms. A new ledger's chapters are
 small, and a flood fills two in that time, which stops applying. A chapter that applying waits for is no longer paced.
 
-**The window** was given a separate allowance for each bank at the same time ([flow control](../docs/design/flow-control.md)).
+**The window** was given a separate allowance for each bank at the same time ([flow control](../docs/design/write-path.md#flow-control)).
 
 | Honest p99, ms | Before, in several runs | After all three, in one run |
 |---|---|---|

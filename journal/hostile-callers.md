@@ -52,3 +52,85 @@ those that nobody has thought of, and cost an honest bank nothing while the thre
   pool, while the whole replica had 185 MiB resident. With the first six of a bank at their usual size, they are charged 215 MiB.
 - **Unread requests must not slow down reading.** They counted toward the point at which a stream stops being read, so a bank
   with full windows would have been held to one request at a time.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Connection limits
+
+**Before a caller is known** (`net/handshakes.rs`). Each port has a queue of fixed size for connections that have not
+authenticated, and each of those has five seconds.
+
+- TLS handshakes on the client and peer ports run on the `handshakes` thread, which does nothing else. The `--http` port
+  has the `monitor` thread. A socket is registered again with the thread that will serve it (`net/security/socket.rs`).
+- Handshakes get half of their thread's processor time. Accepting and closing sockets is not throttled, because the
+  kernel's backlog is first come, first served, and a full one would lock everybody out.
+- That time is shared round-robin at three levels: between the ports; between sources that have authenticated before and
+  those that have not; and between source addresses.
+- A full queue evicts from the largest group of connections that share a source address and a stage (silent, queued or started).
+
+**Once it is known** (`rpc/connections.rs`). A bank has one set of counters for all its connections: how many there are,
+how many calls are open, how fast it connects, and how fast it sends frames that carry no request. The HTTP/2 library
+does not report those frames, so `rpc/frames.rs` reads their headers as they pass.
+
+**When the replica is full,** the newcomer is refused, and no other caller's connection is closed. The last quarter of the places is for banks that have
+no connection, and the last 64th is for the operator. Up to 16 refused connections at a time are kept for half a second, so that their first call can be told why (`rpc/turn_away.rs`).
+
+**Threads** (`rpc/placement.rs`). There is a client thread for every two cores, up to eight. The first connections share two of them, since a thread that is woken for
+less work costs more for each call. Another comes into use for every 96 connections.
+
+Counters cannot cover every way to waste time, such as a message that is slow to decode. So a bank's connections
+also share a time slice (`rpc/time_slice.rs`): when all its tasks on a thread have run for 200 µs together, they yield
+to the thread's other tasks. So each busy bank delays another's call by about one slice at each step, however many tasks it has.
+
+### The memory quota
+
+All of a bank's connections draw on one quota (`quota.rs`).
+
+| What | Charged | In `rpc/` |
+|---|---|---|
+| A connection's TLS and HTTP buffers | 64 KiB for each of the first six, and 192 KiB for any more | `connections.rs` |
+| What is queued while its socket is not read | 512 KiB | `stall.rs` |
+| Buffers that HPACK's table keeps alive | 32 KiB for each pseudo-header beyond eight, or less if they arrived so close together that they share buffers | `frames.rs` |
+| An open call of any kind, even with no body | 12 KiB, and six times its headers | `connections.rs` |
+| Data within HTTP/2's window that a call has not read | Its size, once it has been copied out of the connection's buffer | `http2.rs` |
+| A body that is arriving or has been decoded | Twice its size as JSON, and four times as protobuf | `request_body.rs` |
+| A stream of transfers | The message that is arriving, and 32 KiB while a frame is half read | `grpc_stream.rs` |
+| A request that the core has, or the answer that a read will have | Its size, and 512 bytes | `dispatch.rs` |
+| An answer or a page of a feed, until it is written | Its size, and 1 KiB | `response_body.rs` |
+| Headers or trailers that carry an error's text, or end an answer with no body, until they are written | The text, which is cut to 512 bytes, and 1 KiB | `response_body.rs` |
+
+Nothing is compressed, in either direction. Decoding is bounded too: a message's lists may have twice the items
+that a valid request can, and JSON is counted before it is parsed. An error may quote a method's name or a JSON string, so a string must have under 2 KiB, and a name over 256 bytes is not quoted.
+
+The banks' pool has 512 KiB for each bank that has connected, up to an eighth of the machine's memory, and always at least 512 MiB. The quota shrinks as it fills:
+
+| Pool in use | A bank may hold |
+|---|---|
+| Under five eighths | 64 MiB |
+| Under seven eighths | 12 MiB, which is enough for the largest request |
+| Not all | 1 MiB |
+
+The last quarter of each quota is reserved for small calls. A bank that nears its quota meets three responses, mildest first:
+
+1. **Back-pressure.** A stream that has requests under way is not read while its bank holds half its quota, or
+   the pool is nearly full.
+2. **Refusal.** A call or a connection that does not fit is refused.
+3. **Disconnection.** Answers and window data exist before they can be refused, so they may overdraw the quota. A bank
+   that reaches 96 MiB loses its connections, and cannot connect for two seconds. Whenever the pool is over three quarters full, so do
+   the banks that hold most, if they hold over 4 MiB.
+   Without that, a few dozen banks could fill the pool and keep it.
+
+Refusal alone would let a connection that is never read keep its bank's quota for ever. So a connection whose socket has
+accepted nothing for five seconds is closed if its bank is short of memory: its streams are held back, or it has been
+refused since the socket stopped. After a minute it is closed in any case (`rpc/stall.rs`). Any progress restarts both
+timers, so a slow reader stays connected. A stream that is merely given no HTTP/2 window, such as a paused feed, is not
+a stalled connection. It keeps what it holds until the third response applies.
+
+### What is not counted
+
+- The kernel's receive buffers. They fill only while a connection is not being read, and `net.ipv4.tcp_mem` bounds them.
+- One message being decoded or encoded on each thread.
+- A bank's first six connections are charged for usual use. With every buffer full, they hold under 1 MiB more in all.
+- Memory that the allocator has not given back. The attack benchmark measures resident memory, which includes it.

@@ -8,7 +8,7 @@ Three scripts each made bd276b04 pay a line twice, with exit code 0 (G1 and G2):
 2. A spreadsheet turned the reference `000417` into `417`, which changed the derived ID.
 3. `--new` looked for eight sampled lines for ten seconds, and missed one old line in twenty.
 
-Any fix also had to recognise every file that bd276b04 had paid. [The design page](../docs/design/import.md) has the result.
+Any fix also had to recognise every file that bd276b04 had paid. [The design page](../docs/design/transfer-ids.md#imports) has the result.
 The options that lost were reasoned about, and not built.
 
 ## The IDs stay as they are
@@ -85,3 +85,53 @@ That is 14 candidates for 16 digits, and 150,000, or 75 calls, for 20. Refusing 
 ## Later fixes
 
 [G11](bugs/G11.md) replaced the operator's marker for each bank, by letting banks look up the name's own. [G10](bugs/G10.md) was closed by a claim for each line that gives its ID. [The review](results/2027-01-08-imports-files-and-clocks.md) lists what else was tried.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Markers and claims
+
+Both are voids of holds that cannot exist, so the ledger refuses them and only their IDs matter. They are logged before the first line.
+A restore can undo them. So a run asks for the log's incarnation on each new connection, before it sends anything there, and stops if that has changed.
+
+| Entry | Its ID is made from | Sent by | Dated | It tells a reader |
+|---|---|---|---|---|
+| The name's marker | The name | Whoever imports | No | When this sender first used the name. Any bank may look up the operator's |
+| A trial of the date | Nothing: it is new | A run with a name | Yes | Only its sender: whether the ledger takes its clock's date, and its own client ID |
+| A run's marker | The name and the client ID | A run with a name, if a line gives its own ID | No | That this client's entries are the name's |
+| A count of repeats | The identical lines' contents, and how many such counts came before | A run with identical lines | Yes | By its amount, how many of them a run meant to send. A restore keeps it |
+| A claim | The highest ID among the lines that debit one bank | Whoever imports, with TLS | As that line is | Who may send those lines |
+| A claim on a line | The ID that the line gives, and its debit account | Whoever imports, with TLS | As that line is | Who may send it, from whichever file |
+
+From level 4 the ledger keeps an undated ID for good. So a name with no marker is new, and one look-up on the replica's disk proves it.
+A marker from before the raise may have been forgotten, so that history is searched for it in the archive. Lines with derived IDs are always
+dated, so they do not count against the limit on undated IDs.
+
+Releases before level 3 logged no marker. Their runs lie in the history from below level 4, which a ledger that was founded at level 4 lacks.
+The import searches that history for every line if that fits in the deadline, and otherwise for the first. It then reads its statements, as below,
+which show a paid line whether or not it has been altered.
+
+The operator and a bank each log their claim and then read the other's. Reads are linearizable, so at least the later one sees both, and it stops.
+A claim is never taken over, because nothing can show that its owner has no request on the way.
+A line is not sent with a later date than its claim has, since the ledger would forget the claim first.
+
+### Altered lines
+
+If the file has lines that have not run, the import reads the statements of their debit accounts: from the name's first run on, and from below level 4.
+For an account of over 15 digits, it also reads those of the accounts that a spreadsheet would have saved as that number.
+It keeps the entries that resemble a new line and are not in the file. For each, it derives the IDs that the name would give to the entry's contents.
+If the entry has one of them, the name paid it, and the import stops. This needs no record beyond the payments, so it covers every release's runs.
+
+An entry with an ID of its own is the name's if its client logged the name's marker or a run's marker. A bank is not shown the operator's client IDs,
+so if the operator has used the name, the bank counts each similar payment of the operator's whose ID is not derived.
+
+### Turns
+
+That check proves nothing while another version of the file may still send lines. So a run with a name logs a *turn* before its first line, and the turn's end
+after its last. Both are dated markers, one for each bank that the file debits. A turn's ID is made from the name, the bank and the first unused of 500 slots,
+and its hold's ID is the XOR of the lines' IDs, or of their hashes if they are given, which names the version. An end's ID is made from its turn's position.
+
+A run reads both senders' turns and ends before the check, and their turns again after logging its own. It goes on only if the earliest turn that had not ended
+before the check is of its own version. A run that resumes a file shares that file's turn, and ends it. `--take-over` ends other versions' turns up to a position,
+and only in the incarnation that it names, so leaving it in a script does no harm.

@@ -10,7 +10,7 @@ had found none. The simulator rationed failed reads to three, and never destroye
 | A power cut destroys the record and a block in flight on three | An acknowledged entry may be damaged | Down for good |
 | One sector of a peer's record | The directory is the peer's | The replica does not start |
 
-[docs/design/start.md](../docs/design/start.md) says what a start does now. This is why.
+[docs/design/start-up.md](../docs/design/start-up.md#reading-the-disk) says what a start does now. This is why.
 
 ## Failed reads
 
@@ -80,3 +80,100 @@ the right ones and a higher sequence number. A random ID for each directory cove
 One seed in 300,000 would not start on its own disk. Reads of four slots failed, so the record had a single slot in sight, and the first blocks
 of its log were another founding's. The start took the record for a stray and read the slots again without it. Those reads succeeded, so nothing
 showed that it had discarded its own intact copies. A start now waits and tries again if the second reading can read more than the first.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Whose directory it is
+
+Each of the superblock's 48 sectors carries a random directory ID. The ID in the most intact sectors owns the directory. Sectors
+with any other ID are damage, whether they came from a peer or from an earlier use of the disk.
+
+If the owner's superblock names another replica or cluster, startup is refused and nothing is changed. So a peer's whole
+`superblock` file, which has 32 of the sectors, is refused just as its whole directory would be.
+
+A few slots are weaker evidence, since misdirected writes can fill them. So each directory also has a *mark*, a file whose name
+gives its ID, which no fault in a sector can forge. A superblock in three slots or fewer is damage if the mark names another ID,
+and is the directory's own if the mark names its ID.
+
+A directory that only an earlier release has written has no mark. Another replica's copies are then
+taken for misdirected writes if they fill one slot, or two while the file `superblock` exists, or three while this replica has a slot of its own.
+
+The log is evidence too, because every block names its ledger. A superblock that has three slots or fewer is believed only if
+an intact block of the log names the same ledger, or the mark names its ID and the log names no other. One with more is damage if the log and the other superblock file agree on another
+ledger. A lone replica has no peer to contradict it, so it also disbelieves a superblock that records no entries beside a log of
+another ledger. A superblock that names no founding, as `format` writes it, counts as lost if there is a log beside it.
+
+If unreadable slots could change the result, as they could when only one slot is readable, startup waits. It waits ten seconds if the directory seems to be its own, and
+otherwise until the slots can be read.
+
+### Failed reads
+
+A failed read gives no information. It is never taken for zeros, or for an absent file.
+
+| What fails | The replica |
+|---|---|
+| Opening a file that startup needs, or listing the directory. Anything but a regular file counts as one that cannot be opened | Waits indefinitely |
+| Reads that do not matter, because another copy or the log gives the same information | Starts, and rewrites those slots |
+| Reads of a note with no other intact copy, or of a pair of side records that could raise its commit point | Waits ten seconds, and then takes them for damaged |
+| Reads of both copies of the `wait` note | Waits ten seconds, and until a peer has caught up, or so many are up with their logs that one took part in any wait. If too many have that fault for good, start every replica, and then delete those `wait-*` files |
+| Reads without which it is unsure of its head | Waits ten seconds, and until a peer has a log at least as good as its own could have been, or its peers are a trusted set. It then starts as unsure |
+| Reads without which it is empty | Waits ten seconds, and until its peers are a trusted set without it (rule 3). It then starts as empty |
+
+While fewer than a majority of the replicas are up with their logs, it waits five seconds more for each lower-numbered one that is not, so that they give up one at a time.
+
+The longest attempt counts for a second at most, since the process may have been paused. While it waits, it refuses calls, answers gossip only with `Opening`, and reads the disk again every 100 ms. Before it gives up on any sector, it writes
+zeros to an unused block and reads everything once more. That tells a few bad sectors from a disk that is out of order. A read can
+also return wrong bytes with no error, so a doubtful disk is read until two passes agree.
+
+A cluster of one replica has no peers, so it waits indefinitely for an unreadable superblock.
+
+### A lost head
+
+The next superblock would have gone to a known pair of slots. If both still hold an older one, there was no next one. If only one
+does, it may have missed the write, so the stamp must agree, or else the newest superblock may be lost. A copy that a misdirected write has left in another
+slot, between the slots or in the log near its head is a true version, and is used if it is the newest.
+
+Suppose that the newest superblock may be lost, and can only have recorded that the log grew. Startup then lists the log files, and
+reads all of them from the last known head to their ends. Missing files and blank stretches do not stop the scan. It looks for
+an end mark, or a block of an abandoned view, since the log would have overwritten either had it grown further.
+
+| It finds | It reports |
+|---|---|
+| A last batch from its log view, and a mark just after it | That head, even if blocks before it are missing |
+| Bad or blank blocks, or half a batch, between that batch and a mark | That head, and a ceiling: how far the log may really have gone |
+| No mark beyond the last block, whether zeros, damage or the end of a file are there | That it is empty |
+
+A block counts as intact here if it can be rebuilt from its own bytes. What lies beyond the mark is ignored.
+
+None of this is needed if the last known superblock had promised a view above its log view, because the replica cannot have
+acknowledged anything since.
+
+Without the stamp, one destroyed slot beside a torn log write would look the same as a lost superblock write beside damage to an
+acknowledged batch. If the stamp is destroyed too, or an earlier release wrote the disk last, the replica assumes the worse.
+
+`crates/sim/tests/start_enumeration/` tries every combination of one and two faults on a replica's last writes, and
+`make enumeration` every combination of three. A replica may forget only if its disk is an old one,
+and holds no copy of a later superblock.
+
+### What an empty replica reports
+
+Three or five replicas can form a view from a bare majority and an empty replica, once the operator accepts its log (rule 3). If one of that majority is old, the
+empty replica's blocks may be the only copy of an acknowledged entry. So at those sizes an empty replica reads the end of its log
+files, and finds the intact block that ends a batch with the highest view and index. It goes on over any blocks after it that can be rebuilt from their own bytes. It reports the last batch's view and head, although
+it still counts as empty, and promises no view up to that one. The candidate fetches the log by hash, like any other.
+If the replica has since skipped to a checkpoint beyond that head, it reports its commit point as the head instead.
+The overflow area is read too. A batch whose last hash cannot be worked out is reported by the likeliest one. If that is wrong, the report is set aside (rule 8).
+When the empty replica is a candidate, it works the hash out if its blocks follow a voter's log in the same view. Otherwise a cold start waits, unless another replica has that log, it is known to be committed, or the other four of five have their superblocks. `mendlog recover` can use every disk to find the hash.
+
+This is safe because a view has one log, which includes all that earlier views committed. The report is one that an old disk could
+have made. If blocks beyond that one cannot be read, the replica first waits ten seconds, as for its superblock.
+
+### An old superblock
+
+A superblock that was restored from a backup looks valid, but the log beside it may go much further. So every startup follows the
+hash chain from the stored head for as long as it is unbroken, and takes the last whole batch. If a later view ordered that batch,
+that view becomes the log view. If the log went further than a crash could explain, the newest checkpoint on that chain becomes the
+commit point. Promises that the superblock has forgotten, and blocks beyond a break in the chain, cannot be recovered this way, and
+make it an old disk.

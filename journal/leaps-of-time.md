@@ -33,3 +33,24 @@ The rule does not bear on [E19](bugs/E19.md), whose error is in the other direct
 the hold expires once a fifth replica or a corrected clock settles it. What it lacked was a reason in the status, which it now has. No command ends it, because "the clocks are right" does not say which two.
 
 The rule adds one step there. If the two slow clocks hid over a day, the fifth replica brings a leap, and the operator must accept it.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Leaps
+
+The lower bound never moves over a day past the last time that the cluster knew: that of the log, of a replica's note, or at which a replica last served
+(`crates/cluster/src/clock/leap.rs`). Clocks that say more put the time in doubt, and the lower bound stands still. No hold is placed or expires, and the ID window's time does not advance.
+A running cluster serves the rest, as in any doubt. A cold start serves nothing, since it cannot tell how old its timestamps would be.
+
+Correcting the clocks ends the wait, and so does `mendlog accept-time`, which `mendlog dev` gives itself. No replica notes a leap, so a restart does not end it.
+A replica that was merely away learns the last known time from its peers.
+
+### Large steps
+
+One bad time source can step every clock at once, and the log's time never goes back. So a replica whose wall clock has stepped forward
+by more than 60 s against its monotonic clock does not vouch for the step. It gives its time from before the step as its lower reading, and its
+actual clock as its upper one. Its status has a warning. The monotonic clock is `CLOCK_BOOTTIME`, so a machine's own suspension is no step. The doubt ends when the clock is set back, when two peers vouch for a time as late (or one, in a cluster of under five),
+or when the operator runs `mendlog accept-time`. A new process compares its wall clock with its note and the uptime, and doubts a step in the same way.
+After a reboot, or with no note, it cannot tell. If the lower bound is over 60 s above the upper one, too many clocks are wrong, and the time is in doubt.

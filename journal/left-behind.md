@@ -44,7 +44,7 @@ Each refused call would have been answered within its 4 s.
 | Never refuse | No. On a stalled line, a caller that does not hedge would wait 4 s instead of 300 ms |
 | Forward reads to a peer | Not tried. It needs new messages, and would load the peers just when all are short of time |
 | Hold only the retries and old reads that the lab judges | No. Payments would still be refused for no reason |
-| **Refuse quickly only if the lag's cause shows, and otherwise after 2 s** | Chosen. [The design](../docs/design/failure-detection.md#a-replica-that-is-left-behind) has the rules |
+| **Refuse quickly only if the lag's cause shows, and otherwise after 2 s** | Chosen. [The design](../docs/design/protocol.md#a-replica-that-is-left-behind) has the rules |
 
 The first version brought 133 down to 58, and had four mistakes:
 
@@ -68,3 +68,26 @@ just before the packet came ([W271](bugs/W271.md)). A first run with `blur` alon
 
 With forty blurs of the primary in 260 s, *history* broke 63 times before, and never after. These are single runs, made side by side on six cores. The settings were `TLS=1 ARCHIVE=1 RATE=3000 SEED=1`,
 no random faults, and in `FIRST` eight of `yield` and forty of `blur`.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### A replica that is left behind
+
+A backup *lags* if its peers are still applying, and gossiped a position 150 ms ago that it has yet to reach. Every replica on a busy machine does that now and then, so its calls wait.
+It refuses them at once, and says why in its status, only in these cases. Time in which its own process was stalled does not count.
+
+| It refuses | If |
+|---|---|
+| Every call | Its log lags two peers, and has for 2 s, or nothing has come from a primary that feeds them for 250 ms, or it has no state machine loaded |
+| Every call | Its log has kept arriving a gossip period after two serving peers', for seven rounds running |
+| Every call | It has had no primary for 250 ms while two peers have had one, or has heard too few replicas for 430 ms |
+| Reads | Its state machine lags three peers, and has for 2 s, or has applied nothing for 620 ms plus 0.2 ms for each waiting entry |
+
+The 250 ms of silence do not apply if, in the last 520 ms, the round trip to the primary was over twice that to the nearest majority, plus 25 ms. The poor links are then the primary's, and its line to each
+replica stalls in turn until a lost packet is sent again. A standby judges the backup that feeds it in the same way.
+
+After a start, or after a refusal for a lag, any lag is refused until the backup has drawn level with the primary.
+One that is behind only in applying still serves writes, since the primary answers them. It leaves retries to the primary too.
+If all the backups are slow, or no replica has a primary, none refuses, since its callers would gain nothing by moving.

@@ -1,7 +1,7 @@
 # Loading another system's history with its times
 
 **The problem.** Two million transfers from PostgreSQL took 96 s through `import`. They lost their dates, counted in the first cycle, reached the banks' feeds as
-new payments, and 44% of the log was refused bookkeeping. Holds of over 30 days could not be moved at all. [The design page](../docs/design/loading.md) has the result.
+new payments, and 44% of the log was refused bookkeeping. Holds of over 30 days could not be moved at all. [The design page](../docs/design/transfer-ids.md#loading) has the result.
 
 ## Where the old time lives
 

@@ -72,3 +72,88 @@ The exception for a bare majority beside a damaged block depends on that.
 
 The audit's `scenario all` passed twice. 390 seeds of `simulate_wrong_disks` passed. A cluster under load was rolled from the released binary, back and forward again,
 started cold in mixed fours, and raised: every payment was kept, and the slowest during the rolling restarts took 0.15 s (debug build, busy machine). The cost of a cold start's two extra flushes was not measured.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Lineages
+
+In a cold start, a copy that extends an idle cluster's log has the same blocks as the last holder of entries that old disks have lost. But the
+copy has been through a cold start of its own. So each cold start has a *name*: its view and the candidate's boot ID. A *lineage* is a set of names.
+
+| Who | Has these names |
+|---|---|
+| A view | Those of the report that it chose. A cold start leaves out any that three witnesses lack, and adds its own. Otherwise a copy's harmless disk would give its name to the real disks, and a second one could then bring in a payment |
+| A replica | It adds a view's names to a note before it stores that view's blocks, and drops the others once it has installed the view. A view with no new name waits for no write |
+
+No view starts from a log whose holder has a name that three witnesses lack, unless the log's last block is from an earlier view than that name.
+Three old disks can look the same, so the start waits, and does not leave that log out.
+
+Each name also has a *roll* of the replicas that are known to have flushed it. A name is *disowned* if a witness on its roll has never seen it. That proves that some
+disk is wrong, so the choice then trusts no rank to drop a log. This matters only beyond the bounds, where it turns some wrong starts into waits.
+
+A replica does not lack a name that it may have missed: one from before its log view, if its note is lost or an earlier release has led or run on its disk since,
+or one older than the last 200. A recovery or a restore begins a new lineage.
+<br>`crates/vsr/src/lineage.rs`; `crates/replica/src/fencing/lineage.rs`.
+
+### Environments
+
+Lineages do not expose a copy that was cloned with its memory, that ran an earlier release, or whose disks are half of those in a start. What
+is not copied with the disks is the *environment*: a digest of `--peers` and of the key of the CA that issued the replica's certificate, taken at each start. Once a replica is
+anchored in a view, it notes its environment before it stores anything, and from then on notes those that its peers have flushed. A peer that
+sees that its own is unknown repeats it at once, and a replica that is being rebuilt does not count until it has noted those of the peers in touch. After a change, the superblocks that
+follow record it too, and overrule a note from before it.
+
+A replica has *moved* if it starts in another environment than its note says. Each replica in touch, itself included, then has an opinion of that last one:
+
+| Opinion | If it |
+|---|---|
+| Knows it | Has noted that replica in it, or last ran in it, or runs in it now |
+| Denies it | Has noted that replica in another, or has not moved itself |
+| None | Has no note, or runs an earlier release |
+
+The replica is *doubted* if at least as many deny as know. A candidate also doubts a voter until it has said where it ran. Unless three caught-up
+replicas settle the choice (rule 8), the best log is chosen from those that are not doubted. If a doubted one outranks it, differs from it, and goes beyond
+what the others know to be committed, no view forms until the operator decides. It is not simply left out, because it may be the real cluster's.
+
+`mendlog recover` and `restore --salvage` compare the notes in the same way, and refuse a log whose end is only on doubted disks.
+
+One change of addresses or of the CA, rolling or all at once, is known to every disk. After two changes, a new view may wait for a disk that has seen
+the first. Nothing is lost either way, and the status says what to do.
+<br>`crates/replica/src/fencing/environment.rs`; `latest` in `crates/vsr/src/choose.rs`.
+
+### Choosing a log
+
+One pure function, `choose` in `crates/vsr/src/choose.rs`, takes the reports and what hashes have shown of them. It returns a log, a log to fetch
+and compare first, or a doubt. A report's *rank* is its (log view, length). In a cold start:
+
+1. A witness *supports* a log if it does not outrank that log, and the log includes its commit point. An inclusion that is unknown is assumed.
+2. A log *stands* if three witnesses support it and no caught-up one objects, or if all who object are doubted.
+   A peer whose committed log has forked from the candidate's gives no promise, but is still a witness. An empty replica's log may stand, but it supports none.
+3. The longest standing log is chosen, unless there is one of the doubts below.
+
+**Why that loses nothing.** Any three right witnesses include one of the four that acknowledged an entry. So the highest-ranking right witness has
+every acknowledged entry, the other two support it, and its log stands. This assumes nothing about the wrong disks.
+
+**Why right disks do not wait.** A primary orders nothing until four replicas have installed its view. So at most two disks are behind the last
+such view, and their logs cannot stand. Every other log is a prefix of that view's, and every other disk has its names.
+
+| Doubt | No view forms if | It takes |
+|---|---|---|
+| `Conflict` | The longest standing log is not shown to include every standing log, every voter's commit point and the highest-ranking log. If its holder has a disowned name, it must be the highest-ranking log, and include every reported log that four commit points do not contradict | A wrong disk |
+| `LacksCommit` | The highest-ranking log is shorter than a voter's commit point. A log that three lower-ranking voters contradict in that way is ignored instead | A copy's disk |
+| `UnknownStart` | The log has entries from after a cold start that three witnesses lack (rule 19). Or a voter has committed entries that three sound voters lack, and that no watermark reaches | A wrong disk, or one that has lost writes |
+| `OtherEnvironment` | Only doubted disks hold the log, or a doubted one outranks it and may have more | A copy's disk, or two changes of addresses |
+| `BareMajority` | Three or five replicas have all reported, and all but a bare majority are empty, or end in a block that is intact nowhere (rule 3) | An empty disk, or damage |
+| `LostTail` | Too few replicas count, because a standing log is set aside or a replica is unsure, and only a later view's report covers it. That view might be a copy's. An unsure replica counts beside a report from its own view that reaches its ceiling, or if all but two witnesses have later views | Damage, beside a view that four replicas never installed |
+
+A doubt that two attempts share is a *wait*, and every replica's status shows it. It ends when more replicas or other disks settle it, or when
+the operator runs `mendlog accept-log`. That starts one view from the highest-ranking voter's log, with its whole
+lineage, which is safe beside old disks. It is not offered while commit points contradict that log, since only a copy causes that.
+
+A witness that goes down during a wait is still heard, by its last report, until it reports again. Otherwise a restart of the last right holder would
+end the wait. Its report is dropped only if four replicas have a later view without its commit point, which also makes it stop (rule 17). Each replica keeps the reports in a note until a view starts, and passes them to its peers. So in a cold start
+from which any replica is absent, the candidate chooses only once every voter has told it of any wait.
+
+`testing/log-choice/` runs `choose` on the disks of a model cluster, its snapshots and a copy of it.

@@ -80,3 +80,48 @@ At first each `Open` waited up to a second for the check. The client took that f
   for kept, and the planner excused every new hole. **A caller must never ignore a hole,** since it is the one place where the checker assumes anything.
 - 8 others were my oracle's mistake: a recovered cluster records a store only once that works, and until then the store holds nothing new.
 - 1 of 220 later seeds named a copy's recovered log, which recorded one store. The other store was left out and was not named as unread, although the real log records it. The oracle exempts that case.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### What is read
+
+**The kept log** is followed back from its head, by parent hashes, to a checkpoint. That checkpoint's segment indexes give any earlier hash on demand.
+If an index is lost, the log itself is followed there too. A kept block vouches for every block before it.
+<br>`kept.rs`.
+
+**Of a disk,** it reads the log after the newest checkpoint, the overflow area, and the copies in `repair-` and `recovery-` files.
+If that checkpoint is not kept, it bisects the checkpoint's segments, and also reads the one in which the logs part.
+<br>`disk_losses.rs`.
+
+**Of a store,** it finds the incarnations by their keys, lists every log key of each with up to 128 calls at once, and reads every epoch marker.
+A key has the hash of its object's last block, so a kept object need not be downloaded.
+
+| The object is | And is accounted for by |
+|---|---|
+| Anywhere but in old history | Its key's hash, which is compared with the kept log's |
+| In old history, and another object has a block in the place of its last one, or none has the next block | One read of the next block, whose parent it must be. Failing that, its key's hash |
+| Otherwise in old history | The object that has the next block |
+
+History is *old* once the replicas have read it back from that store, together with 64 GiB more. It then held one whole log, so a second log's objects lie on top of that one's.
+The listing hides a second log only if the store has also lost the first one's objects at exactly those blocks. `mendlog archive verify` reads every block, and reports that as damage.
+
+A year at 60,000 transfers a second has about 120 million keys. By calculation, that takes 160,000 listings, at most two million reads of one block, and
+1 GB of indexes: about ten minutes for each store, at 150 ms for a listing and 20 ms for a read. The time grows in proportion to the keys.
+<br>`store_losses.rs`.
+
+### The record
+
+From level 4, `GaveUp` entries follow each `Restored` entry. Each has the token, and the last hash and the positions of one loss in a store.
+A later check calls a loss *recorded* only if it ends with exactly that hash, so a log that has grown since is noticed. Each plan lists again what
+earlier ones gave up, so only the present incarnation's entries count. One request records at most 64 losses, so the plan's stored list counts too.
+Entries that turn up once the ledger is open are recorded in the same way, and an object in each store says at which position.
+A loss needs no record if it is only the entries that a plan added to the kept log, and no store has that plan's origin.
+
+Below level 4 the log has no such entry, and the record is the list that the plan stored in the archive. An earlier release stored none. After its restore,
+a loss counts as recorded if its store calls its incarnation superseded. That notices a store that was left out, but not a late upload.
+
+A replica also halts for no branch that an earlier plan in its log recorded, or that is in a store which such a plan declared gone, if it knew of the branch's incarnation. That store is known by its URL, or by the ID that the log
+recorded for that URL. The ID does not count for a store that has the plan's list, since that is a copy which the plan read.
+<br>`record.rs`; `record/excuses.rs`.

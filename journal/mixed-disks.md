@@ -58,3 +58,64 @@ These were taken up later: see [two processes under one number](duplicate-proces
   had not yet run out of patience. With small files it failed.
 - I expected a replica that hears nobody to be able to halt writes by reporting a lost entry. It reports one only while it is
   in touch with a majority.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Forked logs
+
+Blocks are chained, so one hash compares two logs up to that block. These checks keep a fork from doing harm:
+
+| Where logs meet | The check |
+|---|---|
+| Following a view | The view's log must be shown to continue ours: by a batch that chains to it, or by a head from the primary that has our hash. Until then the replica is not *anchored*, and does not truncate, commit, acknowledge or answer reads |
+| Acks | One whose hash differs from ours at that length is dropped |
+| A view change | The chosen log must chain to the candidate's commit point, and have the hash of every voter's, and of every standing log. A voter is not one of the four while the candidate's hash at its commit point is damaged, or is pruned and neither kept nor read from the archive |
+| Pulls | A replica serves batches only once it has been anchored since it started |
+| Skipping to a checkpoint | The peer must have been anchored, and must just have confirmed the hash of our commit point. If no peer can, the replica waits, and its status says so |
+| Replacing a checkpoint that differs from the peers' | The replacement must have the same head |
+
+A further check detects the fork. Gossip, `Heartbeat`, `Prepare`, `PreVoteOk` and `DoViewChange` name their sender's commit point. Whichever
+replica has the longer committed log looks up its own hash there, reading its history if need be, and replies to gossip
+with it. A peer that differs is ignored until it has another disk, except that its report still counts in a cold start. A replica stops if it differs
+from four peers, or from three of which one is caught up. Three that have all restarted may all have a copy's disks, and only this replica then keeps them from starting a view. Nothing is compared until its sender has echoed our boot ID, since a copy of the cluster that has been given the
+real one's addresses can send to it, though it receives nothing. Only hashes from a verified block or the superblock are compared, so damage is never
+taken for a fork.
+
+No hash differs if the copy's log only extends the real one, or if the copy has pruned the history in which the real log ends. The
+replica on such a disk stops when its peers' gossip shows one of these:
+
+| The peers | Why that cannot be so of a real disk |
+|---|---|
+| Three are caught up, and their logs are shorter than the commit point that the disk had at startup | One of any three acknowledged those entries, and has forgotten nothing |
+| Four have installed a later view without those entries, and no peer has a later log with them | A view starts with every committed entry |
+| All five are in an epoch that the disk has pruned, and the archive answers that it has no such epoch | Only archived epochs are pruned |
+
+`crates/replication/src/log/mod.rs`: `Ancestry`; `crates/replica/src/fencing/divergence.rs`.
+
+### Hashes that outlast pruning
+
+Pruning would leave only the archive to compare logs with. So a replica with an archive keeps two kinds of hash in notes:
+
+| Hashes | Noted | So that, with the archive down |
+|---|---|---|
+| Of 4,096 blocks on each side of every peer's last known commit point | Before they are pruned. The commit point is noted too, once it differs from the replica's own | A replica that was away is confirmed, and rejoins |
+| Of the first block of each of the last 1,024 views | When it is committed | A copy's disk is found out, since a copy begins with a view of its own |
+
+A replica that has not been anchored, and has pruned a peer's commit point, sends that peer the last such block or end of an epoch
+before that point. If the peer has another hash there, it ignores the replica. A match proves nothing.
+
+A copy that extends the real log keeps the same hashes as the real replicas. So until it is anchored, a replica confirms a peer by a kept
+hash only if the archive does not say that it lacks the epoch, and another replica is past its floor, and no more are short of it than past it.
+<br>`crates/replica/src/fencing/parting.rs`; `Divergence::kept_hash`.
+
+### An unknown log
+
+A disk that has lost its superblock has no commit point to compare, so it rejoins as empty. Its log may be another cluster's, and hold the last copy of
+a payment. So before the replica overwrites an intact block of that log with a different one, it flushes the old block to a file `aside-ID-log-N`, at the offset
+that it had in `log-N`. It does the same before it deletes blocks that the cluster has pruned, since it cannot compare those. If there is no room, it waits.
+A note records how far the unknown log reaches, until the replica's own log has passed it.
+
+A replica that has lost only its own superblock sets aside only uncommitted blocks, and history that its peers pruned first. No replica deletes the files.
+<br>`crates/store/src/set_aside.rs`; `crates/replica/src/fencing/unknown_log.rs`.

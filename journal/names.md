@@ -134,3 +134,18 @@ so two more new readers did.
 
 The last draw meets the aim, but that was the seventh reader, and the six draws before it all missed. The last four draws together
 had 188 clear comments of 200, which puts the true rate nearer 94% than 96%. At 94%, a fresh draw reaches 48 about four times in ten.
+
+## The design pages
+
+On 10 January 2027 the 28 design pages, of about 57,000 words, became twelve of about 26,000. Readers had found the old ones compressed, with each rule buried among its exceptions.
+The new pages keep the rules and their reasons. The thresholds and corner cases moved to this journal, each under "The details at level 6" on its subject's page.
+
+| Old pages | Are now in |
+|---|---|
+| members, failure-detection | protocol |
+| start, cold-start, foundings, machines | start-up |
+| apply, flow-control, caller-limits, reads, feeds, client | write-path |
+| id-window, import, loading | transfer-ids |
+| pruning | archive |
+| disaster-recovery, checker | recovery |
+| simulator | testing |

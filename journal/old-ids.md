@@ -46,3 +46,17 @@ Outcomes should follow from the entries alone anyway. Such a batch is now search
 
 [S60](bugs/S60.md) was one kind of version 7 ID from below level 4, which the commands now log again. A ledger from which TLS is *removed* has only one sender again, whose repeat of a bank's payment is not checked.
 Until the raise to level 6, all three bugs remain as they were in 0.5.0. Deleting the approvals' search made that level worse, so it is back ([S62](bugs/S62.md)).
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### IDs from before level 6
+
+`ID_UNVERIFIABLE` is decided with the limits, and claims no ID either. A transfer with `id_checked` is exempt, since its sender has searched the archive.
+
+- **Forgotten IDs.** The raise records when each sender first used a random ID that a lower level forgets. Once the horizon has passed that time, its undated IDs are refused. So are the operator's for that bank, and everyone's if the sender is the operator.
+- **Unshared IDs.** The ledger keeps the last position at which the operator may have used an ID without taking a bank's key: the raise, or its last transfer without TLS. If there is one, resolving also looks up the operator's key
+  of each bank's ID. A match up to that position is refused, unless it is from level 5 or later and some bank's key of the ID is no later. That excuse does not hold for a bank whose repeat key is also from up to that position, since level 5 gave the operator's second leg no other key.
+- **Version 7 IDs from below level 4** may have been forgotten before their dates. The commands read that history, log each such ID again as too old, and then log a raise to level 6 under a client ID that begins with the bytes `early-id`.
+  The primary refuses any other raise to level 6. A plan's raise does not count, so until that word the ledger refuses every version 7 ID (`crates/ledger/src/ledger/early_ids.rs`).

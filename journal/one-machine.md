@@ -2,7 +2,7 @@
 
 **The problem.** A copy of a replica's files could serve as the real ledger. So every rule about cold starts had to guess whose evidence it had, and each fix left a case:
 [K3](bugs/K3.md), [K20](bugs/K20.md), [A30](bugs/A30.md), [W200](bugs/W200.md) and [W281](bugs/W281.md). The runbook for a lost site even made two machines for one seat on purpose.
-The decision is to take that permission away. [The design page](../docs/design/machines.md) has the rules. The options below were weighed by reading, unless a test is named.
+The decision is to take that permission away. [The design page](../docs/design/start-up.md#machines) has the rules. The options below were weighed by reading, unless a test is named.
 
 ## What a machine is
 
@@ -50,3 +50,45 @@ No default and no runbook leads to either: TLS always has a founding file, and t
 - A new machine uses up one of 128 numbers, and banks need the proof of its key.
 - Three surviving machines of six can no longer rebuild a fourth. That takes a plan.
 - A new cluster with founding files has one more entry at the start of its log.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### The table of machines
+
+Each process tells the other members its ID, at once and then ten times a second. The primary logs the ID of each member that has none, in a `Machines` entry.
+An entry holds until the member is removed or the incarnation ends.
+
+| A member gets its entry | When |
+|---|---|
+| At a founding, at the raise to level 6, and in a new incarnation | As soon as every voter in touch has an ID, and they are enough for a cold start. A replica that has heard every seat lists them at once, so one that then goes down is not left out |
+| As a standby, or in a seat that the first entry lacked | When it first calls the primary. It does not count until then |
+
+A replica keeps the table in its superblock, so a copy stops before it has sent or written anything. Until there is a table it keeps its own entry there, from the write that first needs level 6. Entries never change, so a replica with an old or empty disk
+takes them from any peer whose table lists both their machines. A plan may also write them.
+
+| If | Then |
+|---|---|
+| A message is from a process that has not given its member's ID | It is dropped before any owner sees it |
+| A replica's own table has another machine for it | It stops |
+| Three peers that hear it have another machine for it, or four if its own table lists it | It stops. With fewer it waits, and its status says why |
+| A replica has no founding file, and the cluster has a table | It stops in the same ways |
+| A replica has a founding file, and its disk has an empty table | It stops. A plan leaves that on a disk that it writes away from its machine, if the first start will need no anchor |
+
+`crates/replica/src/members/machines.rs`.
+
+### Peer names
+
+A snapshot of a whole state volume keeps the birth times, and so the ID. What a staging copy changes is its `--peers`. So a member records its own `HOST:PORT`
+in the file `.name-N` whenever it serves, and tells its peers if it has been started under another. A cold start needs three voters whose names
+are unchanged, or a plan. Names can change in a rolling restart, and the addresses behind them at any time.
+
+A member with no state directory has no such file. If the cluster has an archive, the anchors' record has a digest of that member's own peer and client addresses instead, and a cold start needs three members
+that match it. The start's own record then moves the others that took part. Those are a majority, so the processes that they left behind are too few for another start. A serving primary records any change within a few seconds.
+<br>`crates/cli/src/commands/start/name_file.rs`; `StartFacts::machines_of` in `crates/replica/src/fencing/cold_start.rs`.
+
+### Limits
+
+- An image of a machine that runs under the same name is the same machine to every replica. So is the old host of a state volume that has been attached to two.
+- A copy that was made at level 5 is stopped only by the archive, or by peers that have the table.

@@ -70,3 +70,40 @@ That found [S251](bugs/S251.md) at once. A look-up of a shared ID that several e
 
 Level 5 forgets a far-ahead ID that the pass logs if both senders have `id-with-date`. The command at first logged it again after the raise, but one that was killed between the two steps never did.
 If there is such an ID, it now turns the operator's setting off before the pass, as the raise would. Under the two-person rule that needs approval, so it stops and says so.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### A bank and the operator
+
+Each transfer's ID has one *owner*, whose IDs decide whether it is a repeat (`Ledger::id_owner`).
+
+| The transfer is | Its owner is |
+|---|---|
+| A bank's | That bank |
+| The operator's, with an author, from level 5 | The debit account's bank |
+| The same, from an account that is not open | That account. From level 6 it keeps the ID for good, under no limit, unless a date in the ID will refuse it |
+| The operator's post or void, or anything with no author | The operator |
+
+Without TLS a request has no author. But from level 6, if banks have used the ledger, the primary gives it one with the serial number 0. So a bank's retry is not paid again after TLS has been turned off.
+
+The operator's transfer for another owner also claims the operator's own key. That leads its look-ups, and refuses its use of one ID for two banks. From level 6 no promise rests on that key, since such a duplicate takes its owner's key too.
+The owner depends on the accounts, so its key is looked up again before the batch is applied if the account has been opened since, and is claimed in the request's turn. The operator's repeat is explained by a search of its own IDs and its owner's. Only the operator's limits and share of the window are charged.
+
+Two kinds of the operator's transfers have no bank's key, so a transfer that closes no hold makes a second look-up:
+
+| The operator's transfer | Takes | Which transfers look for it |
+|---|---|---|
+| Is from before the raise | Its ID at every bank, since its key names no account. Level 6 refuses it instead | Every bank's, on a ledger that was raised |
+| Debited an account that was not open | Its ID on that account | Those from such an account. The ledger keeps their set |
+
+A transfer that loses to the other sender is a duplicate, but takes its own sender's key for the window, even at the limit of undated IDs, and from the next transfer of its request on. A bank's random ID that loses on an account that was not open keeps it for good, under no limit, and at level 5 so does the operator's undated one. A look-up shows the earlier entries in its place, at any age (`crates/state/src/state_machine/lookup/shared.rs`):
+
+- **The operator** leaves a *repeat key* of the ID and the debited bank, if its own key and that bank's do not have the same owner, or the transfer's date is before the window. It owns nothing, counts toward no limit, and is kept for good.
+  The operator's look-up or search of its own IDs is also that of each bank with such a key. If only some of those uses are remembered, the replica reads the others from the archive, the operator's own included.
+  A key does not count if it came from repeating the operator's own transfer from before the raise, which keeps its own outcome.
+- **A bank** is shown what the operator sent from its accounts. If none of that is in use, the replica searches the epochs that may have forgotten a use by either.
+  If there is none, the ID was taken between other banks. The bank is then shown its own duplicate, and the clients report a conflict.
+
+The operator's outcome may give away the payee's standing. So the outcome's record also has what the debited bank would have been told, and that bank's look-up shows this.

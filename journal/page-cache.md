@@ -52,3 +52,32 @@ waited 62 times before and once after.
 - With no spare memory, a busy file's clusters are evicted before they are used, and each miss costs the device about twice
   what it did. With the files evicted several times a second, 3,000 statements a second made 14,000 requests and read 880 MB a second.
 - The simulated disk has no page cache, so random seeds take only the fallback. The store's tests give it wrong pages.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Where a block is looked for
+
+| | Holds | Size |
+|---|---|---|
+| 1. The block cache | The newest log blocks; tables' leaves; tables' Merkle trees and block maps. Each has its own part, so none evicts another | `--cache`, 48 MiB: two thirds, a sixth and a sixth. With an archive, the first part grows under heavy load by up to 64 MiB |
+| 2. Recent runs | The newest runs of the ID index, as they were written | 16 bytes an account |
+| 3. The kernel's page cache | Whatever these reads have fetched. New snapshots and runs that will be merged. While these reads are frequent, also other new runs and segment indexes, at eight blocks for each read | The machine's spare memory |
+| 4. The device, with `O_DIRECT` | Everything | |
+
+The page cache is never trusted. Each block from it is hashed and compared with the hash that the reader expects. After a
+mismatch or an error the device is read, and only that read can report damage. Merges use it only for tables that this process wrote there. The log's writes, scrubs, repairs and
+replays bypass it. A replica needs none of it to be correct, and it is not part of the replica's resident memory.
+
+### Fewer requests, and fewer waits
+
+- **Scans read a busy file in clusters** of 64 KiB, so recent history is fetched about once, in a sixteenth of the requests.
+  A file that is seldom read for its size, such as an old log file or a long run, is read a block at a time
+  (`crates/server/src/disk/page_cache.rs`). Look-ups and checks of IDs read single blocks, and so do scans while the disk is strained.
+  All files share 1,024 clusters a second, and each earns one more for every hit in the page cache. So in a storm, clusters go on only where they save work.
+- **Independent blocks are asked for eight at a time:** the log blocks of a page, and the index leaves of a batch
+  (`Store::read_scattered`).
+- **In a cold part of a segment,** the tree, the outcome and the block map are asked for together, since their addresses follow
+  from the position. A statement's outcomes are still read one after another, because each holds the link to the next.
+- **A query reads a leaf once** for all its neighboring entries, whatever the caches hold.

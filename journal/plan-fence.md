@@ -46,3 +46,34 @@ Such a plan now takes each seat once, in the stores.
 
 `random/plans.rs` confirms plans with too few replicas gone, starts the cluster between a plan and its confirmation, cuts a confirmation short at any put, and runs a rival's whole confirmation between any two puts.
 Disasters seal most of the machines that they recover. The roll call at addresses is tested only on real processes.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### One ledger
+
+A confirmed plan takes these steps, in this order. The first three change nothing that a cluster depends on, so a mistaken plan cannot stop a healthy one.
+
+1. **Roll call.** It writes a request to each store, which a running replica's next probe answers, and asks at every known address. Any sign of the old cluster is a refusal, which no flag overrides.
+2. **Check the sources.** The checker runs again. A loss or an earlier cluster that is not on the confirmed list is a refusal.
+3. **Account for the old replicas.** A majority of each cluster in the census must be sealed or declared gone. Three of six are not enough, since the other three could go on beside a replica that starts on an empty disk.
+   Silence shows nothing, and nor does the lock of a directory, which its replica may have left for a copy.
+4. **Store the plan,** with its nonce and the start that its token covers. The fence changes what the same sources give, so a later run must find this plan and not make another.
+5. **Fence.** It writes the new incarnation to a majority of the anchors, unless they record another start or another plan since the token's. Every cold start writes to a majority too, so the old cluster cannot have started since step 3, and never will.
+   The record also lists the clusters that the plan replaces, so that a plan after an abandoned one asks about them again.
+6. **Check the sources again,** since an upload may have been on its way.
+
+The new cluster's anchors are the stores that it keeps, and the third anchor if those are two. An anchor that gives no answer is left out only if it is declared gone. A plan that reads no store writes no fence.
+
+Until a plan has been published, an interrupted run is resumed only with every disk that it read, unchanged. The checker also runs before a published plan marks a store that it has not yet marked.
+
+Publishing writes the plan and a `superseded` object for every earlier incarnation to each store. A restore first uploads what only the disks have, and writes the new origin last.
+
+- An old replica stops when it sees its `superseded` object, and first flushes a file `superseded-N` to its own directory. A plan writes the same file to each salvaged directory. `start` and `recover` refuse such a directory.
+- A cluster that was made without the archive has no such object. So a replica also looks for that of its *lineage*, the last incarnation in its log that was made with the archive.
+- Two plans from different stores do not know of each other. So a replica also stops if a store lists another cluster that has started, is not superseded, and is of its lineage's generation or a later one.
+- Publishing fails if another incarnation is as new, before or after. Of two plans at once, at least one fails.
+
+A running majority that reaches neither a store nor the operator cannot be stopped. That would take a lease, and a running cluster never waits for a store.
+<br>`confirm.rs`, `register.rs`, `fence.rs`, `publish.rs`; `cli/src/commands/restore/old_cluster.rs`; `replica/src/archive/succession.rs`.

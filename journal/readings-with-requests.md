@@ -33,3 +33,23 @@ It also failed the old gate at first, which used a reading for as long as the re
 site takes at most 3 ms more than a plain payment, even with one slow and one fast clock. It used to take a round trip more. Through the primary's site it still does, and now a post does too.
 
 On real processes in that layout, the carried bound [took p99 from 75 to 57 ms](results/2027-01-08-holds-and-reads.md), and left p50 at 50.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### A primary that has just been suspended
+
+Until it hears its peers, such a primary would stamp too early. So a request that places an ordinary hold, or posts any hold, needs clocks that were read *after it reached the cluster*
+(`crates/replica/src/request/hold_gate.rs`). A request that waits for them delays no other.
+
+The request needs the upper bounds of three replicas, the primary among them, and is stamped no earlier than they allow. A replica's bound is too low only if that replica has just been suspended too.
+The frontend's bound travels with the request, and the primary asks for the rest. Below level 4, or if the bounds disagree, it uses three wall clocks that it reads after it has the request.
+
+| The request enters at | It waits for |
+|---|---|
+| Another site | A round trip to the primary's neighbour, or to the next site if that replica is down |
+| The primary's site, if that has only two replicas | A round trip to the next site |
+| Any replica of a cluster in one site | A round trip within the site |
+
+A standby's clock cannot be the third. A whole site can be suspended together, and that is only two of the voters.

@@ -109,3 +109,56 @@ The quiet machine's 0.8 µs was for all threads. These runs were too noisy to sh
 `benchmarks/overload.py floods`, at a load of 180 to 260 from other work, so only the comparison means anything. While 2,600 to 2,800 receipts a second were
 served, a small bank's p99 in a typical second went from 15 to 145 ms in one run, and from 8 to 59 ms in another. A flood of look-ups of one ID, run just after,
 took it from 22 to 58 ms. This has yet to be measured on a quiet machine.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### The tree
+
+The tree has one leaf for each position, with the entry's time, request, operation and outcome. It is a function of the log, like
+every table. It begins with the entry that raises the ledger to level 2. In a ledger that is founded at level 2, it begins with the
+batch of the operator's first request, before which no bank has an account.
+
+**Earlier entries have no receipts,** and `GetReceipt` answers `FAILED_PRECONDITION` for them. To cover them, every replica would have
+to read the whole history, much of which may be only in the archive.
+
+`apply` puts each batch and its outcomes in a queue. Up to four background tasks hash the queue 128 blocks at a time, and sooner when there is
+something to sign. Their results join the tree in order. They read nothing from the disk, so damage cannot stop them. A segment is flushed only once it has been hashed. Applying
+waits while the queue holds 32 MiB of log, so a load beyond what four cores can hash is slowed to that rate.
+
+| Kept | Where | Size |
+|---|---|---|
+| Nodes over 64 entries or more | The index of the segment that holds the node's last entry | 1 byte an entry |
+| The *frontier*, or right edge, at the start of each segment | The same | Under 1.5 KiB a segment |
+| The frontier at a checkpoint | The manifest | The same |
+| Lower nodes and leaves | Nowhere. A proof recomputes them from up to 64 entries | |
+
+Memory holds only the frontier and the nodes of unflushed segments. The tree has no files of its own, so restart, state transfer, repair,
+recomputing, scrubbing, archiving, pruning and restore treat it as they treat outcomes. A replica whose tree differs has a different
+manifest, and rebuilds.
+
+A proof takes the siblings on its left from the entry's own segment, so a recent entry needs nothing from the archive. Each sibling on
+its right is in the signed frontier or in one later segment.
+
+### Signing
+
+Replicas sign the same sizes without a leader, because the choice depends on the log:
+
+| The tree is signed after | So that |
+|---|---|
+| The first batch of each second of the log's time | A busy log is signed once a second |
+| The last batch, when no other is applied for 200 ms | The last payment before a lull gets a receipt. Every replica ends at that batch |
+| Every 256 blocks, while the log's time stands still | A log that is ahead of the clocks is still signed |
+
+1. Each replica sends its root for that size to all the others.
+2. When four replicas, counting itself, have reported its root, a replica signs the root and sends the signature.
+3. A replica serves the checkpoint once it has all six signatures, or 50 ms after it has four. It adds any that arrive later, and prefers
+   a checkpoint that has more. So a bank that lacks one replica's new key can still verify its receipts.
+
+Each replica repeats its newest message every second. Signatures are not stored: a restarted replica signs its tree again.
+
+**No replica signs two roots for one origin and size.** It signs only applied entries, which are committed, and only while it may answer
+reads. Round 1 keeps a replica with faulty memory from signing a root that it would later correct. The origin includes the
+incarnation, which changes with every restore and recovery. The exception is a copy of four or more disks that is
+started elsewhere with the same keys, since that is a working cluster of the same origin.

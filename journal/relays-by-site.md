@@ -69,3 +69,19 @@ with the line's queue full. Nobody had noticed, because [one lag of 75 ms](left-
 
 With a site down and 40 Mbit/s, the p50 went from 124 ms to 54, and the p99 from 248 to 99 (one quick run each). The price is one more hop within the site, for 5 s after any lag.
 On starved cores that was all the time. Its effect on `mixed` was not timed by itself.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Narrow and lossy lines
+
+Replicas that are within 3 ms of each other count as one site. The primary sends a large batch to one backup at each other site, which relays it to
+its neighbours. So the batch crosses each line once, and the primary sends three copies in a cluster of three sites. In a cluster at one site it sends one.
+Small batches go directly to every backup, which saves a hop. They are relayed too until 5 s after a site was last more than about 50 ms behind, which halves the load on its line.
+A site's backups take turns, unless one has lately trailed its neighbour in receiving blocks or answering heartbeats. So one bad link does not slow the whole site.
+
+A batch that is merely queued must not be fetched again, since the copy would lengthen the queue. A backup therefore waits up to 750 ms for a neighbour
+that still hears the primary and has skipped nothing, and a large pull that goes unanswered is repeated at doubling intervals.
+A backup that is far behind pulls from its neighbour first. One that is silent, and that the others commit without, is sent no batches.
+Heartbeats and acks have a connection of their own.

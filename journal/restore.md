@@ -56,3 +56,33 @@ The scripted scenarios passed when they were first run. Restores in random runs 
 
 With Ceph at 150,000 transfers a second, eight restores lost at most 0.41 s, and five that were given three disks lost nothing:
 [results](results/2027-01-02-restore.md).
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Writing the disks
+
+Each disk first gets the file `recovery-N` with the plan, so that an interrupted run can be resumed. It ends with the superblock of a replica whose view started from the kept log,
+so the first start is an ordinary cold start.
+
+**In place,** the members are those of the latest roster in the superblocks or the kept log. Each disk must be as it was surveyed. Every block beyond its commit point that is not kept is copied to that file. A *holder*, whose commit point is within the log that the plan has read, gets the rest of that log and the entry, and any history that it lacks and a salvaged disk has.
+Any other disk gets a ceiling that includes the entry, so no view forms without a holder. Until a view forms, a new survey reads the old superblock from the file, so a better plan can replace this one.
+If the archive shows that the new cluster has run, a further disk counts as empty, since it may be a snapshot.
+
+**A new disk** gets the checkpoint and the log after it, 32 objects at a time. If a table has no intact copy, the disk leaves that table's epoch to the archive, or else starts from an earlier checkpoint (`crates/offline/src/restore/copy.rs`).
+
+| A disk that has | Is |
+|---|---|
+| Nothing | Claimed, unless the archive or another of the disks shows that the new cluster has formed a view. It would then be an old disk |
+| This plan's file, unfinished | Resumed, on the same condition. Started as it is, it counts as empty |
+| That file, finished, and a superblock | Left alone |
+| Anything else | Refused, before anything is written to any disk or store |
+
+The new cluster cannot start without a record in the anchors, and each run reads a majority of them. A disk that was being filled when it started counts as empty.
+A cluster whose log records no store can start unseen. So each of its directories first takes its seat, by an object in the stores, and a directory of another machine for that seat is refused.
+A directory of such a plan that is written away from its machine is marked, and no replica with a founding file starts on it.
+Each machine also records in its state directory that it has installed the plan, and its second disk then counts as empty. With no state directory, so does a disk that comes after enough for a start.
+
+A plan that runs with a replica's own settings binds that disk to the machine. The new cluster's first start records the rest.
+<br>`marker.rs`, `in_place.rs`, `install.rs`, `seats.rs`.

@@ -3,7 +3,7 @@
 **The problem.** An ordinary disk gives a replica 125 bytes for each entry at the target, and the log takes 40 to 60. With random IDs the index wrote 24 for a segment's run. Each of its three merges then
 read 20 and wrote 22. That is 66 on a new ledger, which has reached one merge, and 150 on an old one. Segment indexes took 17 more.
 
-[The design page](../docs/design/id-window.md#key-tables-and-hints) has what was built. **The other options' figures are counted, not measured.**
+[The design page](../docs/design/transfer-ids.md#key-tables-and-hints) has what was built. **The other options' figures are counted, not measured.**
 
 **A test's limit was raised for this.** `a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_may_use` took 231 round trips with one more table for each segment, against a limit of 230.
 The limit is now 250, and half of the jobs take 300 or more. An independent review counts that as a loosening.
@@ -123,3 +123,26 @@ The aim was 100 ns an entry for both indexes. On that machine they take about 48
 - **That the directory of outcomes would always be cached.** With no cache a statement read it again for each line, which a test of fairness caught. A reader now keeps the last one.
 - **That collisions could be made as common as we liked.** With hints of four bits, every look-up read every key table, and a simulated cluster with slow disks never finished its clients' work.
   Random seeds now use 12 or 14 bits, and only scripted tests use six.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Key tables and hints
+
+From the first epoch that begins at level 6, a whole key is written only once, in its segment's *key table*. Compaction merges *hints*, which have 51 bits of a key and the number of its segment.
+
+
+| Bytes for each key | Written | Read | Stays on the disk |
+|---|--:|--:|--:|
+| The key table | 17.4 | | 17.4 |
+| The first merge, which is from memory | 7 | | |
+| Each of the other two | 7 | 4.4 | 7 |
+
+**A hint decides nothing.** A look-up that finds one reads a leaf of that key table, and compares the whole key. So a duplicate whose run has been merged costs two reads, and a collision costs one more. A sender that
+searches for IDs with the same hint gains only reads that it could also cause with duplicates. A quarter of the simulator's seeds cut hints to 12 or 14 bits, so that they often collide.
+
+**Key tables are part of the checkpoint, and not of the history.** They stay for the ID window however much log is pruned, and are repaired, transferred and restored as runs are. The archive has each one with its epoch, for late retries.
+The runs of kept IDs have whole keys, which are copied from the key tables.
+
+A key table has no summary on the disk. A restart reads those that are not merged yet, about a dozen at most, and builds their summaries and hints again.

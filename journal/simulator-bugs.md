@@ -410,7 +410,7 @@ The test is `blocks_with_no_header_left_are_spliced_from_the_last_block_in_the_a
 
 Seed 7000018100140, at d8a18c0. The simulator's check was wrong. One block of an old segment index was damaged on all six disks, and the log before it was pruned, so it could be neither copied from a peer
 nor recomputed from local files. One bucket refused every call, and the other hung for three replicas. The simulator asked one of those three to scrub, to mend its superblock, and required an answer in 120 s without ending the outage.
-The replica did what [the design](../docs/design/pruning.md) says: it reported that it was waiting for the archive, and went on committing. A scrub has no deadline, and does not end during such a wait.
+The replica did what [the design](../docs/design/archive.md#pruning) says: it reported that it was waiting for the archive, and went on committing. A scrub has no deadline, and does not end during such a wait.
 The backups were one commit behind in the report only because payments were still going on.
 
 The wait for catch-up, just before that scrub, already healed the buckets in this situation. The scrub now does too, after 10 s, and only if that replica's status says that it is waiting for the archive, and not for a block of a segment index that a peer could supply. The limit is still 120 s.

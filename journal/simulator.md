@@ -190,3 +190,135 @@ a commit, and a backup answered a write. Of 3,000 seeds, 1,655 did, and 658 had 
 The durability checker asked only that four confirmed replicas had flushed a block. But blocks are flushed before the record, and a restart ignores those beyond the record's head. So it passed
 a commit on two acks whenever two more replicas happened to have the blocks. It now decodes each record as it is flushed, and asks for four that cover the commit in one view.
 Two planted bugs name the random seeds as their test: a backup that commits on two acks, and acks that do not wait for the record.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### One run
+
+A seed draws its own configuration: sizes, timeouts, latencies, clients, and a *subset* of the faults. The sizes are often tiny,
+such as a log file of one block, a segment of two, or no cache, so that every boundary is crossed often. One seed in five uses
+the server's default timeouts.
+
+Half of the seeds spread their replicas over three sites.
+
+One disaster in four also has an operator who slips (`slips.rs`): plans are made from disks and stores that are left out, blank, old or a copy's, and none may give up a payment in silence.
+One seed in four also starts a cluster with as many wrong disks as the guarantees allow (`wrong_disks.rs`): old ones, and those of a copy that started cold. A test also runs that story with a copy that is made while a batch is in flight.
+An operator then does what the status says. In every other run the operator accepts the latest log, and the run fails if the cluster has waited with no cause.
+The operator accepts the time too, and the run fails if that was needed although a quorum of clocks was always right.
+
+One seed in eight also runs a second, short story (`crates/sim/src/random/forks.rs`). A copy of the cluster changes views, commits
+and prunes on its own, and one of its disks is given to a real replica, with or without a restart and an outage of the archive.
+Some seeds also cut the power at the first acknowledgment since the copy was made. Scripted tests leave an entry that has its acks,
+and that no disk knows to be committed, with `commit_and_crash` or `hide_commits_from`. `with_commit_records` runs such tests again with the commit recorded and answered.
+
+Another seed in eight runs its cluster a second time, with a statement index.
+
+Fresh seeds are from 10^15 up. In three of four such seeds, the machines keep watermarks, on system disks that no fault touches. One in four also runs a cluster
+that uses every feature at once (`members.rs`): changes of members, proposals, denials, limits, settlement, firm holds and attachments. All of it then restarts. Others of those seeds first load an older history among the faults.
+
+Each seed then runs one to three rounds of these phases:
+
+1. **A fault phase,** in which only safety is checked. It is of one of two kinds:
+   - *Random faults,* for about three seconds. Some are targeted: at the primary, at a burst of writes, or at a replica that
+     has just started a view, taken a checkpoint or found damage.
+   - *Quorum stress,* which attacks the view change. In each of 8 to 24 steps only a bare quorum is connected, and it overlaps
+     the last one as little as possible. A step ends just as a promise is sent, a view starts or a write commits. Replicas
+     then crash together, and disks are wiped or rolled back.
+2. **A liveness phase.** The simulator picks a *core* of four replicas (sometimes more) whose disks are not empty. It ends
+   transient faults among those only, and restores only the bytes without which some entry would have no intact copy in the
+   core. The other replicas stay down, paused, partitioned, slow or full. All other damage stays, and one disk of the core
+   may be old. At an odd size the core has one more replica (rule 3), and the stores are healed for a replica that stopped in
+   history that has been pruned (rule 17). Within 30 s the core must serve a write and a read, and then do so again.
+   In one phase of four it must then serve with slow flushes on some of its disks, sometimes across a view change.
+3. **Sometimes a special scenario,** for a case that the guarantees cover only when nothing else is wrong:
+   - An entry is destroyed on every disk. Writes must get `DATA_LOSS` and a status must say so, across restarts too. The cluster
+     must resume when the bytes are restored on one running replica.
+   - Three disks of a bare quorum are rolled back together, with the other replicas running or after a power cut.
+   - A majority is formatted, with the rest up, down or partitioned. No second ledger may be founded, and the first must be
+     complete when the disks are back.
+   - Every disk fills. Writes must get `RESOURCE_EXHAUSTED`, reads must continue, and freeing space must be enough to resume.
+     (A reserve smaller than one burst of writes may let a write through. If too many disks have then used half their reserve,
+     the read is not required.) If the write is accepted, and a quorum of disks had room during the call or the ten heartbeats
+     before it, the disks are filled again. The third such attempt fails the run.
+
+In four seeds of eleven, the operator and the banks also run the scheme: controls, caps, cycles, returns and their reads.
+In those runs, one more bank makes a fixed series of calls that meets the rarest refusals: a closed account, and its limits on accounts
+and returns.
+
+In three seeds of seven, the operator also keeps changing the banks' limits, often to values that they reach. One
+seed in four ends by setting two clocks wrong in the same way and silencing two right ones, usually after a power cut.
+
+A third of the seeds have an archive of one or two buckets, and half of those prune their disks at once or after two seconds. The
+buckets' faults go on through the liveness phases, because payments must not depend on them. If a cold start waits for a bucket, the simulated operator mends it, or drops it as an anchor. With three anchors it does nothing for one fault.
+Before a special scenario, they are ended
+if a replica's catch-up or scrub has gone on for 10 s, history has been pruned, and a replica has reported that it waits for the archive.
+For a scrub, the scrubbing replica itself must be waiting at that moment, and not for a block of a segment index that a peer could supply.
+
+Half of the seeds that have an archive then lose every disk, once or twice, in the midst of more faults. They are
+restored from buckets that may still be faulty, to any target, with any old disks, and with crashes during the restore.
+If a stale listing hid a bucket's last block from every plan so far, the restored cluster may halt. It is then recovered to its own log, and goes on to the final checks.
+
+Finally every replica is started, every client's retries must be answered, and all replicas must converge. Every bucket must then come to hold the whole log.
+
+### Faults
+
+| Kind | Faults |
+|---|---|
+| Corruption | Flipped bits, garbled sectors, zeroed blocks and unreadable sectors: in the log, in every kind of table and in the superblock; on one replica, on several, or on every copy of one block. Missing, truncated and overlong files. A log file missing from the middle, together with the superblock's file. Superblock sectors from a peer or from an earlier founding. New tables written over recycled files |
+| Disk operations | Lost writes. Misdirected writes, onto the superblock too. Misdirected and garbled reads. Failed reads, writes and flushes. Outages on any number of disks, at startup too: hundreds of failed reads in a row, files that cannot be opened, a directory that cannot be listed. Slow, stalled and full disks. One lane of jobs that hangs |
+| Crashes | A kill leaves unflushed writes in the page cache. A power cut keeps, drops, reorders or tears them at 512 bytes, or leaves them unreadable or garbled, on any number of disks. It may undo unflushed file creations and removals. Either can fall between any two disk operations of a job, on one replica or on all |
+| Lost state | Wiped disks, rolled-back disks, a rolled-back superblock or log alone, lost superblock writes, superblock writes that land on other slots, a superblock destroyed in all its copies, and an erased end of the log beside a damaged superblock |
+| Foundings | Crashes, partitions and wiped disks while the cluster is being founded, in a third of the seeds. Disks that are formatted by mistake. Whole disks, files and blocks from an earlier founding under the same name. |
+| Network | Loss, delay, duplication, reordering and corruption. Messages of one kind held back, and others replayed long afterwards. A primary isolated with uncommitted writes, whose every copy is sometimes then damaged. Partitions, including one-way and partial ones. Flapping and slow links |
+| The archive | Buckets that hang for some replicas, are unreachable, refuse the key or are full. Lost, garbled and unacknowledged puts, garbled gets, false 404s and stale listings. Another ledger's bucket. In the first of two buckets, objects that are lost or corrupted, or all of them |
+| Upgrades | In a third of the seeds from 1,000 up: founding with mixed offers of a level, restarts that offer a lower level or the newest, and raises of the level at any moment, even during a rollback. Two disasters in seven begin at the previous level, and are migrated |
+| Time | Pauses, with or without the clock stopping. Clocks that drift, and that jump either way by up to a day |
+| Clients | Valid and invalid accounts, payments, holds, posts, voids and chains, from the operator and from banks. Look-ups, statements and pages of the log. In a third of the seeds, feed subscribers that fall behind and change replicas. Retries through any replica: concurrent with the original, after a lost reply, long after the answer, and with different contents. One seed in a hundred sends 10,000 entries at once |
+
+Corruption is not limited, because the worst that it may cause is a refusal. Five seeds in six undo just enough of it to leave
+each entry one intact copy, so that the run gets further.
+
+Lost state stays within the guarantees: one old disk at a time (outside the special scenario), at least
+four disks that are not empty, and no replacement of a disk that holds the last copy of a committed block. A superblock that a
+power cut destroyed counts toward those limits only if the disk's superblock or log has other damage too. At most three reads in
+a row return wrong bytes without an error.
+
+### What is checked
+
+The checkers are always on, in scripted tests too.
+
+| Guarantee | During the run | At the end |
+|---|---|---|
+| Durable | Every head that any replica takes for committed lies on one chain. Four caught-up replicas have flushed its blocks and, in one view, a superblock that covers it. Every view starts with all that earlier views committed. A commit point that a replica is the first to show at its start is on its disk. The log is never written beside a superblock that promises end marks. No replica discards a healthy disk | Every acknowledged request is in the log at its position |
+| Ordered | No answer is older than anything that any client had seen when the call began. No write gets a position before that | Every read equals the model at its position, which is never inside a request. Time never runs backward |
+| Once | Every retry gets the first receipt | No request ran twice. Every `ALREADY_EXISTS` was justified. No transfer whose refusal was final was paid later, or would be |
+| Verified | No corrupted message is accepted. A lost entry stops writes | Every entry is one that a client sent, or an expiry that was due. `inspect` points to an entry's own bytes, and `verify` notices one flipped bit in them |
+| Convergent | State hashes at one position are equal. `verify` finds nothing after a plain crash | There is one state hash. After a scrub, every committed block is on every disk byte for byte, and `verify` agrees, after a power cut too |
+| Wary | No replica counts until it holds all that was committed before it started. No view is started twice | |
+| The archive | Only committed blocks are uploaded, and nothing by or to another ledger. When `Archived` commits, every bucket that has not been damaged since really holds those epochs, read back by two replicas | Every bucket alone has the whole log and, if epochs are short, every table of the newest base checkpoint |
+| Receipts | No origin gets two signed roots for one size, and nothing uncommitted is signed | Every signed root is that of a tree built from the whole log. Every proof passes the clients' verifier, and shows its caller only what it may see |
+| Ledger rules and time | | Every outcome equals the model's, and no hold is overdue. Until a third clock has been wrong, no hold expires early in real time, and the log's time is never over 2 s ahead |
+| Levels | No process holds data of a level that it does not offer. A raise is logged only if all have offered it, and written only after the superblock requires it. No release stops without cause | |
+| Liveness | Each call gets one reply, in time. The core serves in each liveness phase | Every client is served |
+
+The model (`crates/sim/src/check/model.rs`) is written from `ledger.proto`, and shares no logic with `crates/ledger`. A panic
+anywhere in a replica also fails the seed.
+
+### PAR's experiments
+
+Each case stops the cluster, damages it, starts it and sends it one payment, once. A replica that cannot read its superblock waits
+for its disk before it takes part, so the payment goes to another. With three replicas the others must wait for it, for ten seconds, and so does the payment. If one of three replicas has lost its superblock, or the only copy of an uncommitted last block, the case
+must also wait until the operator has run `accept-log`. If the waiting replica has the only copy of an entry, the payment
+may get `DATA_LOSS` meanwhile, and a retry must then succeed with no help.
+
+| Experiment | What a case does |
+|---|---|
+| Every pattern | Flips a bit in the chosen copies of each entry. When the entries share a block, often no replica has it intact, and it is spliced |
+| Damaged, unreadable blocks | Writes four batches of up to 200 payments. Each block is then garbled, zeroed or made unreadable on up to two replicas |
+| Crashed and lagging | Runs up to four rounds with one replica down. Half of them end with the primary dying while it has the only copy of an entry. Damages those entries, and committed blocks on all but one holder |
+| Damaged snapshots | Leaves replicas at different checkpoints, and garbles half the blocks of all snapshots and manifests. A block with no copy left is recomputed |
+| File metadata faults | Makes each file missing, unreadable, short or long on up to two replicas, and the superblock's files on up to one |
+
+`make test` runs every pattern of the first and fourth rows, and a sample of the others except the third.

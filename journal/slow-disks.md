@@ -53,3 +53,21 @@ The first five rows are from before that change. With it, and 350 ms, all of 5,0
 
 **The limit.** A batch takes three flushes, and may wait for the three of the batch before it. So single calls begin to time out at about 650 ms a flush, and sooner when a checkpoint makes the superblock take four flushes, which probably explains the six at 600 ms.
 Those payments still commit, and a retry gets the answer. The simulator shows that at 2 s a flush.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Slow disks
+
+A view change cannot help if the next primary would need the same slow disk. A disk is *busy* while a write of its log or superblock has taken over a heartbeat, and for twice as long as that write
+afterwards. Its replica tells the others. If no replica has links to a majority without a busy disk, the cluster waits for the disk (`crates/cluster/src/slow_disks.rs`):
+
+- The primary does not resign for lack of progress, for its own late log, or for the latency that the disk explains.
+- A candidate does not give up. In a cold start that needs more reports than a majority's, it waits for any voter whose disk is busy.
+
+Full and empty replicas do not count toward such a majority. A write that has hung or failed for 8 s is waited for only if no view could form without that disk, so that reads go on.
+If the fault is elsewhere, the disks fall idle and the usual timeouts run. The wait for a silent primary never depends on disks.
+
+A spare replica may be useless for a reason that nobody can see. So a replica whose last attempt to lead has failed waits for any peer whose disk is busy, and otherwise four times as long as usual, until batches commit promptly. One that has resigned for slow batches
+does not do so again for nine minutes, if they stay slow under other primaries.

@@ -49,3 +49,20 @@ Those runs say little: by calculation it cannot keep up beyond 250,000 transfers
 
 One seed in eight runs its cluster a second time with the index on, with 1 MiB, 8 MiB or 1 GiB of room, and with its files among those that get damaged. A second run leaves every seed's first as it was.
 With links taken from the wrong side of a transfer, 6 of 12 such runs failed.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### The statement index
+
+With `--statement-index`, a replica keeps a second copy of its newest history, in which each accepted transfer is filed under both its accounts
+(`crates/state/src/statement_index/`). Each finished segment is sorted into a file, and eight files are merged into one, up to an epoch. The first key of every 16 KiB page stays in memory,
+so one read gives all of an account's lines in a file. So does a bit for each entry, which saves a look-up the read of its outcome.
+
+The index is a cache. It is in no checkpoint or archive, peers never ask for it, and nothing waits for it.
+
+- **It cannot change an answer.** A statement still follows the links from the account's newest transfer, and reads the log for any line that the index lacks. Notes and transfers with attachments are always read there.
+- **Each page is verified** by its own hash, its number, and a seal that depends on the whole log up to the file's end. A file that fails a read is removed and built again. Scrubs and `verify` leave it out.
+- **The newest history comes first.** When the index reaches its size, its oldest file goes. It also takes at most half of the space that would be free without it, so it is gone before the disk fills.
+- **Building gives way to payments,** as scans do. It moves about 1,200 bytes for each transfer, at up to 320 MB/s on one thread. Above about 250,000 transfers a second it falls behind, and catches up later (calculated).

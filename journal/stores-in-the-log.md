@@ -99,3 +99,45 @@ The review's script, which also counts listings and tables, gave 3.56 before and
 A count of each object's downloads in the simulator showed that a few still get a fourth. The first guess, that two replicas' rechecks overlap, was wrong: longer turns changed nothing.
 After a replica prunes an epoch, `Pruner::would_prune` stays true until its next decision, so the next rechecker begins the following epoch and drops it under 0.1 s later.
 That is much of a tiny epoch, and a negligible part of a standard one's 24 GiB, so it was left.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Scrubbing
+
+Uploading, reading back and scrubbing are one mechanism. A *pass* goes through the blocks between two base checkpoints, and uploads any
+that the bucket lacks, from the local disk or else from the other bucket. Uploading goes by listings, and the other two download everything.
+
+Each replica scrubs each bucket on its own, marker by marker and then the log after the last epoch marker, starting from a random place. Together
+they read up to 24 MB a second from a bucket, which is 2 TB a day, or 100 bytes for each new entry if that is more. `--archive-scrub-rate` replaces both. They cover a smaller archive about once in a scrub period.
+`mendlog scrub` also starts a round, at that rate, which includes the epoch markers that are still being read back. A block that a read could not find is checked at once.
+Once that block is mended, its whole epoch is scrubbed next.
+
+### Lost history
+
+The scrub needs months for a year's archive, so each replica also *surveys* each bucket, one epoch at a time. A survey lists the epoch's log, its tables and those of its base checkpoint,
+and also the log's first object, which an expiry rule takes first. A replica makes one such listing call a second, so six cover a year's archive about three times a day.
+These routine surveys begin 3 s after a start.
+
+An epoch with a gap is *mended* by a pass, at the rate of uploads. If that uploads anything, the bucket is `incomplete`, and the replica *sweeps* it: it surveys without a pause until
+it has found every epoch in a row whole. Each replica takes the epochs in its own order, so they share the work.
+
+From level 4, the primary logs that the store is incomplete, so no restart forgets it. It logs the opposite when its own sweep has ended and no peer reports one.
+An incomplete bucket stops neither uploads nor pruning, since each epoch is checked in it before it is deleted.
+
+### The set of stores
+
+From level 4, the log holds each store's ID and its URL without credentials. A replica pairs its buckets with those records by ID.
+A name alone pairs only a store that has not answered, or an emptied one that is in use. Any other new ID is a new store. It is named `URL#ID` while another record has its URL.
+
+| When | The primary logs |
+|---|---|
+| A majority uses a new store, it has been compared with the log, the anchors name it, and no peer in reach was started without it | Its record |
+| A store has a new ID, or is incomplete | That it is incomplete. The new ID is logged only when it is whole, so a half-filled store is never taken for the old one |
+| The operator has logged `DropStore` | Its progress, after downloading each archived epoch from every store that stays. The next primary goes on from there. The count starts again if such a store is added or becomes incomplete |
+| That proof has ended | That the store is dropped, and later, when no replica's settings name it, that it is forgotten |
+
+Each entry names the revision of the set that it changes, so it cannot undo a command that was logged first. A `Restored` entry empties the set.
+A block that no bucket has holds up the proof until every recorded store answers with its own ID, or the operator accepts the loss during this drop.
+If no store stays, the drop fails once any epoch is archived, and until then none is. The ID window moves only while a store is in use.

@@ -54,3 +54,17 @@ The two client threads were 77% busy, but with eight of them it rose by 60% and 
 | A cluster for every two hits | In a model, 200 clusters under 1,000 reads never got going: 0.98 of the work, against 0.48. With one hit, the worst case is 1.04 |
 | Clusters for a look-up's block maps and trees | **A loss,** from 9,100 to 8,300 a second, and taken back. I expected one read fewer. Each look-up read 33 KB more |
 | A larger cache for those blocks, or a cache of one bit for each outcome | Not built. Either would hold all of this benchmark's 32 million transfers, and almost nothing of a real day |
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Reads and background work
+
+Point reads (up to 64 accounts), look-ups (up to 64 transfers or holds) and scans (statements, pages of the log, larger reads) have a fair queue each.
+So do the first outcomes of up to 64 repeats in a write. They delay the payments beside them, so they always get 12 jobs, and wait for no read index: the replica need only have applied that write.
+Look-ups get from 4 to 32 jobs, and lose some whenever commits take a fifth longer than usual. The limit grows only while it is in use, and scans get no more.
+One controller watches the latency of commits and sets a share from 0.05 to 1. The share scales the number of scans that
+run at once. Another sets the speed of scrubbing, which rises until commits take 30% longer. With no replica to spare, a scrub stays at its lowest speed.
+A queued read whose caller has gone is not run. reads.md explains what a read costs.
+A feed that is catching up just ahead of eight or more banks waits up to a second, so that they share reads (`crates/server/src/rpc/shared_scan.rs`).

@@ -77,3 +77,19 @@ With holds that outlast the ring, queueing them costs 25 ns an entry, and applyi
 
 The peers' capacities, the banks' reservations and the disk's free space moved to `IdSpace`, which `Requests` owns. `seal_batches` is now a short loop, with its conditions and controls as functions.
 `Context` still has 27 public fields. The next to go are `found_notes`, which is needed only while opening, `machines`, which has one writer, `steps` and `key_seed`.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Recent holds
+
+Most holds are posted within moments. So a new hold enters the hash table, but in place of its expiry queue it only sets a bit in a ring that is indexed by position (`crates/ledger/src/holds/recent.rs`).
+It joins its queue, and is recorded for the next checkpoint, if it is still open when one of these happens:
+
+- About 450,000 more entries have been applied, or an eighth of a shorter log.
+- The ring has over 131,072 open holds, and it is among the oldest.
+- It or a later hold may be due.
+- A bank lists its open holds, the operator changes a bank's status, or the state hash is computed. These queue every hold in the ring, which takes a few milliseconds at most.
+
+Replicas differ in which holds are in the ring. No outcome, expiry or checkpoint depends on that.

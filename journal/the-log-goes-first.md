@@ -112,3 +112,31 @@ With shorter entries, the simulator's `twice_the_peak_throughput…` kept 88% of
 | That, and a whole append's time between batches | 48 | 91% |
 
 I first suspected the test's estimate of bytes, which still assumes long entries. Counting real blocks gave the same 88%.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### The log goes first on the disk
+
+Flushes, compactions and checkpoints each have an estimated size and a deadline, which is a length of the log. Each step is charged for the blocks that it really moved,
+and the task runs just fast enough to end with an eighth of its time left (`crates/replica/src/apply/pace.rs`).
+
+| Task | Its deadline |
+|---|---|
+| Flushing a segment | The end of the next segment |
+| A compaction | The first checkpoint that lists its output |
+| A snapshot | Two thirds of the way to the next checkpoint |
+
+While tasks are on schedule, they take turns to give the disk one request of 128 KiB, so that a commit's writes wait behind little (`crates/server/src/disk/unhurried.rs`).
+A task that misses its deadline stops taking turns, and doubles its speed with each segment.
+
+A disk is *strained* while appends to the log usually take over 3 ms, and for ten seconds afterwards. `mendlog_disk_strained` is then 1, the debug log has `DiskStrained`, and these give way:
+
+- A compaction may end up to three segments late. A checkpoint waits for it, so a restart may replay that much more.
+- An epoch's upload runs two steps at a time, and takes turns with the tasks. The upload of the log is not slowed, and finds its blocks in the cache, which grows to hold a second of the log.
+- Peers that are catching up are served one large request at a time. Under any load, those reads take turns with the tasks.
+- A requested scrub runs at 4 MB a second if no replica can be spared.
+- Scans read single blocks, and no clusters.
+
+A flush never yields, because applying would have to wait for it.

@@ -4,7 +4,7 @@
 processes: a transfer with no date, `pay --id X --created-at NOW` run twice, `import --new`, and `lookup` exiting with 4 for a paid transfer. The cause of all four is that
 the ledger forgot an ID whether or not anything would refuse it.
 
-The rule is now that an ID is forgotten only if a date will refuse it. [docs/design/id-window.md](../docs/design/id-window.md) describes what was built.
+The rule is now that an ID is forgotten only if a date will refuse it. [docs/design/transfer-ids.md](../docs/design/transfer-ids.md) describes what was built.
 **Only the chosen designs were built. Figures for the others are calculated, and the cost on the apply path has not been timed.**
 
 ## Where undated IDs are kept
@@ -70,3 +70,34 @@ A plain `GetTransfers` still searches only the window, because a kept ID's entry
 ## What is left
 
 IDs that were logged below level 4 have no mark, and are forgotten as before. Keeping a whole window of them for good would take 10 GB. The commands search that history.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Undated IDs
+
+From level 5 an ID is forgotten only if a date in it will refuse it. An ID is *undated* if it is not of version 7, or if it is of version 7 and further ahead than a date may be.
+Its first entry owns it for good, whether accepted or refused. A `created_at` that is not too far ahead counts as a random ID's date if the transfer has `named_by_date`.
+Replay also needs the older rules: at level 4 it always counts, and at level 5 it counts for a sender with the limit `id-with-date`.
+
+Applying only sets a bit, which is stored with the ID's key in the index. A background task copies the marked keys of each epoch that leaves the window to a *run of kept IDs*, one epoch ahead of the horizon.
+Until the copy is written, the epoch's own run stays in memory, and only its marked keys count. So no outcome depends on the task's progress.
+
+Two neighbouring runs of one size are merged, and look-ups use the result at once. Checkpoints list a run of *n* epochs only when *n* − 1 more have left the window, so they do not wait for the merge.
+There are at most two runs of each size, and none that would be empty. Below level 6 there is no such delay.
+
+The ledger counts each sender's undated IDs. If a request's do not all fit within the limits, those transfers and the rest of their chains are refused.
+That refusal claims no ID, so the transfer can be sent again. The IDs of a sender that is near a limit are therefore claimed a request at a time.
+
+The ledger also notes when it was raised to level 4, and each sender's first and last use of a random ID with a date. Only that stretch of the archive
+can hold a forgotten ID that has no date in it. `GetTransfers` reports it, with its number of epochs, so that a client can search it or refuse at once.
+
+### Raising to level 5
+
+A primary that offers level 5 does not move the horizon past an ID that the ledger's level would forget and level 5 would keep. That is any entry from below level 4, and any from the time in which random IDs came with dates.
+
+The positions that are in the window at the raise are *carried*. Their keys have no marks, and do not show which IDs are random. So every transfer ID's key among them that is not timely goes to the runs of
+kept IDs, and counts toward no limit. A look-up ignores such a key if the ID has a date in it that is too old. So the outcome follows from the log alone (`crates/state/src/index/kept.rs`).
+An epoch that left the window before the raise has no carried keys. It gives the same runs whether a replica copies it before the raise or after.
+Open holds from before the window have no keys. The ledger records them, and they own their IDs for good, unless a date in the ID already refuses it.

@@ -57,3 +57,21 @@ One of the fourteen planted bugs was missed at first: writing a raise before the
 and the log already waits for that. The guard matters only while the superblock is being read back, so the test now stalls that.
 
 [The runs with two real binaries](results/2027-01-02-upgrade.md) kept every guarantee, but leave a question about the waits of single clients.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Corner cases
+
+| What happens | The result |
+|---|---|
+| A replica is rolled back between its offer and the commit | It stops when the raise reaches it, and the others commit without it. If three are, nothing commits until one is rolled forward |
+| The raise is in some logs, and not committed | Those disks refuse the old release, and `mendlog status` says that a raise has not taken effect. A later view commits or truncates it |
+| The raise is truncated | It stops nobody, because messages carry only a level that has been applied. Once a replica has applied past that place in the log, its disk takes the old release again |
+| The old release starts on an empty disk, or on a backup from before the raise | It does not join, hears its peers' level, and stops without writing |
+| A copy of the cluster is upgraded as a rehearsal, and has a real replica's address | It is not believed, since it cannot echo the replica's boot ID. One of its disks in the real cluster is too few to stop anyone |
+| A replica is rolled back during the founding | It stops if the proposed level is beyond it |
+| The old release's `verify`, `inspect` or `recover` meets a newer disk | It names the level that the disk needs, and changes nothing |
+| The old release's `restore` or `archive verify` meets a newer archive | It names the level, before it writes anything |
+| The new release starts on an empty disk, and its peers are below level 5 | It waits without writing, and its status says why |

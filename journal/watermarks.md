@@ -58,3 +58,38 @@ Watermarks tell the two histories apart: rolled-back disks are behind some machi
 
 Up to 20 writes of 4 KiB a second, each flushed, on each system disk. The driver compares one value in each iteration. Throughput was not measured.
 A start on old disks whose successors are gone now needs a plan, where a waiver used to do.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### Watermarks
+
+A replica with a founding file, as every replica with TLS has, keeps a *watermark* beside it: the last commit point that a majority has recorded, with its hash.
+It is written when that point changes, at most every 50 ms, and at exit. No payment waits for it. It applies only to its own founding, and counts even if the data disk is empty.
+Each voter sends it ahead of its vote, and it still counts once its replica is down: those that wait for it note it, and pass it on apart from their own, even after a restart. Standbys' watermarks do not count.
+
+| In a cold start | Then |
+|---|---|
+| The chosen log is shorter than the furthest watermark, or has another hash there | No view forms. The wait ends when a right disk starts, or with a plan. `accept-log` does not end it |
+| Three disks lack entries that another has committed, no watermark has those entries, and none of the three is behind its own machine's | That disk may be a copy's. The cluster waits for a log |
+| No voter has a founding file, and some seat is absent | No view forms, unless the log is empty or ends with its plan |
+
+Every right log includes every watermark, so a start on right disks never waits for one. The check precedes the view, because a short log with a later view would make the true holders stop.
+A plan names any watermark that it gives up. It reads the file that each data directory names, and the `shortfall` note, to which a waiting replica copies the watermark. A saved survey carries the further of the two. A replica that joins a running cluster whose log lacks its watermark keeps that fact in the file, and warns.
+<br>`crates/replica/src/replica/replication/watermarks.rs`; `Findings::screen` in `crates/vsr/src/findings.rs`; `crates/cli/src/watermark_file.rs`.
+
+### Voters that cannot be called back
+
+A voter whose address has changed, or that is behind a one-way cut, can send to its peers but cannot vote. It has not echoed their boot IDs.
+If such a *caller* is on its member's machine, it is no copy. Its watermark then counts like any other, and goes in the `shortfall` note, so no silence or restart ends the wait.
+
+Whatever else a caller says may be a copy's. A candidate heeds that only in a cold start, only until the caller has been silent for 30 s, and only if no process that hears the candidate has had its seat for the grace period.
+
+| The caller | Then |
+|---|---|
+| Gives a commit point or a watermark beyond every voter's commit point, and the chosen log lacks it | No view forms, and the status names the caller |
+| Has only announced itself, as it does for 2 s if it hears no peer | The start waits for its commit point, for about 3 s at most |
+
+Every right log includes every real commit point, so a real caller stops no start on right disks.
+<br>`crates/replica/src/replica/replication/callers.rs`.

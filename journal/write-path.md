@@ -68,3 +68,68 @@ Replicas take their zeros at different batches, so a quorum seldom waits for the
 
 Steps of chores used to be cut into pieces with sleeps between, for six replicas on one device ([sharing-a-disk.md](sharing-a-disk.md)). The budget still spaces the steps, and
 volumes are still written 256 KiB at a time. Its removal was not timed.
+
+## The details at level 6
+
+[The design pages](../docs/design/README.md) have the main rules. These are the exact thresholds and corner cases, as of 10 January 2027.
+
+### When a batch is sealed
+
+The primary seals what is waiting as soon as its own disk is free, since a batch that is sealed earlier would only wait
+for the disks. A batch of 2,000 transfers does not wait at all, and one of 400 waits for `--linger` at most unless the replication window is full. The rule is in `crates/replica/src/request/batch_timer.rs`.
+
+| The primary's disk is | The time from the last batch is at least |
+|---|---|
+| Free | `--linger` × the average padding of a batch ÷ 4 KiB |
+| Writing the superblock | Three times `--linger`, which is 1.5 ms |
+| Writing the log | Three of its usual writes, but from `--linger` to a third of a heartbeat. While the replication window is full, and for 100 ms afterwards, at least two thirds of a usual write |
+
+The first row bounds padding to one block in each linger, however fast the disk is. The other rows bound the wait: the
+backups can commit without the primary's disk, so a stall of that disk must not stop them.
+
+Between distant sites, batches are also at least a quarter of the round trip apart, not counting its first 3 ms, and up to three times `--linger`. With sites 20 ms apart that is 4 ms,
+and only a batch of 4,000 transfers, or a request of 2,000, does not wait. The round trip is the lowest that a majority has lately taken.
+
+### Disks that are short of bandwidth
+
+Batches that arrive during a superblock's turn lengthen the next append, and so the one after. While appends take over 2.5 ms and one and a half times as long as a superblock,
+and fewer than 256 blocks are unrecorded, superblocks are therefore written beside the appends. Each then goes to the spare slots first, so that a power cut leaves a copy.
+That doubles its time, which is why a disk with bandwidth to spare keeps the turns (`crates/replication/src/superblock_writer/overlap.rs`).
+Between distant sites, appends must also take one and a half times the gap between batches, since shorter ones leave no batches waiting.
+
+### Writes are effects
+
+The core asks for each of these writes with `Effect::Write`. It holds a `DurableWrite`, which says only which blocks
+go where. The result comes back through `Replica::finish`. Writes that take several steps are jobs: filling a hole in the
+log, and a superblock that also goes to the spare file.
+
+The server's writer (`crates/server/src/disk/writer.rs`) has one thread for side records and one for the rest, so the driver makes no call to the file system. It has two ways to make a write.
+
+| | Used for | How |
+|---|---|---|
+| The ring (io_uring) | Up to 1 MiB within an existing file, whose name is durable | A direct write for each extent, all at once, and one flush for each file |
+| Ordinary calls | Everything else: new files, growing a file, large writes, a full disk. All writes, if there is no io_uring | `pwrite`, then `fdatasync`, then a flush of the directory if the name is new |
+
+A batch has five extents: its blocks, its second end mark, two slots and the stamp. They take three flushes, of which the last two overlap. The stamp is alone in its
+file, so it is written with `RWF_DSYNC`. A side record adds two extents and one flush.
+
+A write on the ring counts only if all of these hold. After an I/O error the core tries again later. In the other cases
+the writer makes the whole write again at once, with ordinary calls.
+
+1. Every extent was written in full and flushed, with no error.
+2. The file still has its name, both before the write and after it.
+3. No other thread's flush failed meanwhile.
+
+**A write on a ring can outlive its process.** If it landed after a restart, it could undo a later write. So the ring
+holds a second lock on the data directory, which the kernel releases only once the ring's last write has ended, and a start
+waits for that lock.
+
+### Zeros ahead of the log
+
+A write that makes a file longer costs the file system several more trips to the device. So a small append that passes the
+end of its file also writes 256 to 512 KiB of zeros, and the next few dozen appends only overwrite those.
+The zeros double the log's bytes, so they stop while the appends that extend the file average 32 KiB or more.
+On ext4 and XFS, up to 4 MiB are then allocated ahead without being written. That halves an append's writes to ext4's journal, and lets the ring take it.
+
+The zeros are part of that append, and must not be written in the background. They could then be in flight together with a
+superblock, and a power cut that destroyed both would leave bad blocks beyond a lost head, which startup could not interpret.

@@ -7,7 +7,7 @@
 **Cause.** A primary of that release answers as soon as it has four acks. Its backups cannot be asked to record a commit point without applying and showing it.
 
 **Fix.** A candidate of this release refuses a log from a later view that lacks what a majority of the reports hold in one view
-([the design](../../docs/design/foundings.md#the-first-commit-since-a-copy)). No view forms until the replica that the status names is stopped. That covers the case that first showed the bug, in which all six start.
+([the design](../../docs/design/protocol.md#recording-a-commit)). No view forms until the replica that the status names is stopped. That covers the case that first showed the bug, in which all six start.
 With three or five replicas, [E115](E115.md) excuses a candidate that knows that no earlier release acknowledged those entries.
 
 The rest cannot be closed. With fewer holders, A53's page proves that no rule for choosing a log helps, so the disks must differ before the answer. An earlier release does not make them differ, and

@@ -3,7 +3,7 @@
 **Status:** fixed
 
 **Since [one rule chooses the log](../log-choice.md).** No fork has to be found. The replica copies each intact block that it replaces or deletes to an `aside-…` file first
-([the design](../../docs/design/foundings.md#an-unknown-log)). `rule_17_a_disk_that_has_lost_its_superblock_sets_aside_each_block_that_it_replaces`.
+([the design](../../docs/design/start-up.md#forked-logs)). `rule_17_a_disk_that_has_lost_its_superblock_sets_aside_each_block_that_it_replaces`.
 The rest of this page is from before that.
 
 **How it showed.** In the review of [A180](A180.md). A disk from a copy of the cluster that has committed other entries loses every copy of its superblock, and is started

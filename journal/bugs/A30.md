@@ -27,7 +27,7 @@ committed that payment on four replicas while two were down, and three of the fo
 
 **Fix.** Each disk notes a digest of `--peers` and the CA before it stores anything under them, and notes its peers' too. A log that was last
 written in an environment that the others deny is never chosen. If it has more than they do, no view forms, and the status names it
-([the design](../../docs/design/foundings.md#environments)). It is not left out instead: see [A14](A14.md).
+([the design](../../docs/design/start-up.md#environments)). It is not left out instead: see [A14](A14.md).
 
 What remains is a copy with the same addresses and CA, and no fix is possible. Start four replicas of an idle cluster with their own settings, commit a
 payment, and keep one disk. If the other three are put back as they were, the guarantees require that payment to be served. If the four were copies on

@@ -14,7 +14,7 @@ superblock or is emptied, and all three start. They served without the payment, 
 a healthy cluster that has lost one disk.
 
 **Fix.** At these sizes an empty replica now reports the best log that is left on its disk, and the candidate fetches it like any other
-([how, and why that is safe](../../docs/design/start.md#what-an-empty-replica-reports)). An entry that was never acknowledged is kept too,
+([how, and why that is safe](../../docs/design/start-up.md#a-lost-head)). An entry that was never acknowledged is kept too,
 so nothing stalls as it did when the replica only waited.
 
 What is left cannot be fixed, because no disk shows the payment:

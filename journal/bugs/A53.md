@@ -8,7 +8,7 @@ and the payment was dropped, although five disks held it.
 
 **Cause.** The copy's log had the later view, and nothing on the real disks said that the payment was committed.
 
-**Fix.** A batch takes effect only once four superblocks record its commit ([the design](../../docs/design/foundings.md#the-first-commit-since-a-copy)).
+**Fix.** A batch takes effect only once four superblocks record its commit ([the design](../../docs/design/protocol.md#recording-a-commit)).
 So whenever a payment is acknowledged, the disks contradict every copy that lacks it. A first fix waited only after a pause, and left copies from the last second.
 [A161](A161.md) and [A162](A162.md) were ways round the wait. What an earlier release acknowledges is [A163](A163.md).
 

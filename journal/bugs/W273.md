@@ -6,7 +6,7 @@
 
 **How it showed.** The operator's transfer lost its ID to a bank's hold on the same account. It asked for the receipt of that ID, and got the hold's. The checker called that a broken guarantee.
 
-**Cause.** The checker was wrong. A look-up [shows the earlier entry in a loser's place](../../docs/design/id-window.md), and a receipt is of what a look-up finds. The checker knew that for look-ups, and for a bank's receipts, but not for the operator's.
+**Cause.** The checker was wrong. A look-up [shows the earlier entry in a loser's place](../../docs/design/transfer-ids.md), and a receipt is of what a look-up finds. The checker knew that for look-ups, and for a bank's receipts, but not for the operator's.
 
 **Fix.** It accepts the owner that the operator repeated, unless the operator has a transfer of its own in use under the ID.
 

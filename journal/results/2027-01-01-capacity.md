@@ -49,7 +49,7 @@ history written flat out, since a merge holds its inputs' filters as well as its
 
 Statements, look-ups and duplicate IDs also use the kernel's page cache, which is not in these figures and is given back on
 demand. Leave a few GiB spare, in the container's limit too: at the peak, each GiB keeps about a minute of history off the disk
-([design/reads.md](../../docs/design/reads.md)).
+([design/write-path.md](../../docs/design/write-path.md#reads)).
 
 ## Disk
 
@@ -61,7 +61,7 @@ length, and longer account numbers add a few bytes.
 | Batches of 8,000 | 46 | 13 | 22 | **81** | ee5b104 |
 | Single requests, 60,000 a second | 87 | 14 | 23 | **124** | |
 
-The index of the banks' [feeds](../../docs/design/feeds.md) adds 4 bytes to both rows, with 900 banks.
+The index of the banks' [feeds](../../docs/design/write-path.md#feeds) adds 4 bytes to both rows, with 900 banks.
 
 A single request carries its client's name, and each batch is padded to a whole block. A faster disk gets more and smaller
 batches: with the data in memory, the second row came to 139, feeds included. `--linger` allows one block of padding in each 1.5 ms, so at that rate

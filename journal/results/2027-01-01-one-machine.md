@@ -7,7 +7,7 @@ All six replicas flush to one virtual disk, which may all but stop for a second 
 
 With payments and files mixed, and sites 10 ms apart, the worst p99 at 150,000 a second is under 30 ms, and 600,000 a second are served within
 55 ms. One bank that floods with full requests adds 30 to 50 ms to another's p99. [results/](2027-01-02-flow-control.md) has those runs.
-The rest of this page predates the present [flow control](../../docs/design/flow-control.md) and write path.
+The rest of this page predates the present [flow control](../../docs/design/write-path.md#flow-control) and write path.
 
 ## The machine
 

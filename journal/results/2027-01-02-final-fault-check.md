@@ -78,7 +78,7 @@ three runs,** having replayed 1.7 million entries at most. A second check, after
 second. That stopped when the replicas were restarted, and the log could then be read. The verdicts in the table are from a third check, with the same checker, records and ledgers.
 
 The cause is in `crates/replica/src/request/queries.rs`. A replica has eight jobs for reads of the archive, and only banks are limited to a share of them. A job that has begun is not stopped when its caller
-leaves, and each retry starts another. [pruning.md](../../docs/design/pruning.md) says that such a job can run for minutes, and `UNAVAILABLE` is a documented answer. But one operator's
+leaves, and each retry starts another. [pruning.md](../../docs/design/archive.md#pruning) says that such a job can run for minutes, and `UNAVAILABLE` is a documented answer. But one operator's
 retries made all archived history unreadable for minutes. **This is not fixed in this commit.**
 
 ## A build without flushes

@@ -1,6 +1,6 @@
 # Figures from before level 4
 
-These were measured at earlier [levels](../../docs/design/upgrades.md#levels). Below level 3 a commit took [one flush fewer](../../docs/design/foundings.md#the-first-commit-since-a-copy),
+These were measured at earlier [levels](../../docs/design/upgrades.md#levels). Below level 3 a commit took [one flush fewer](../../docs/design/protocol.md#recording-a-commit),
 so expect longer waits than those rows show. Each ledger was new, and ran on one machine unless its row says otherwise. *The peak* is 150,000 transfers a second.
 
 | Load or event | Measured | Level |

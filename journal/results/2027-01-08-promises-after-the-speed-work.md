@@ -37,7 +37,7 @@ the snapshot was written first, and the replica panicked with "a checkpoint wait
 
 **Refusals that the checker does not excuse. These remain, so a lab can fail on them.** The checker was not changed.
 
-- A backup that lags now [turns callers away](../../docs/design/failure-detection.md#a-replica-that-is-left-behind). Twice a replica with no fault did so, for about a second, at a load average of about 100.
+- A backup that lags now [turns callers away](../../docs/design/protocol.md#a-replica-that-is-left-behind). Twice a replica with no fault did so, for about a second, at a load average of about 100.
   The first guess was that its site's relay had a fault. The run with only `muffle` did not show that, and the second case had no fault of the network. 7971d1fa shortens the wait for such a relay all the same. No later lab broke this way.
 - In the last case, the primary lost power 0.3 s after two replicas had returned. Only three had caught up until 1.3 s later, so refusing retries was right. The checker counts a replica as sound from its start.
   The refusal says that the replica "is reloading its state", which it was not. 9588f56d has the same wording.

@@ -17,7 +17,7 @@ Each was found by reading, and reproduced with real replicas on one machine: a d
 | 5 | Replace 3, 4 and 5, each while it is down. Start cold, and pay. Recover the six current disks, and salvage the three retired ones | It refused for "different logs", and offered three prefixes of the one log as branches. It planned without those three | `has_denied_start` counts the retired disks as deniers | Deny no start that three voters have |
 
 A store that a recovery did not read, and that was waived at the first start, halted the cluster on its return in one run of five. The other four went on without its 20 payments, and `archive verify` failed.
-`docs/design/cold-start.md` states that limit. But `docs/operations.md` says that the cluster halts, and `docs/limitations.md` says only that a waiver takes the operator's word.
+`docs/design/start-up.md#when-a-cluster-may-serve` states that limit. But `docs/operations.md` says that the cluster halts, and `docs/limitations.md` says only that a waiver takes the operator's word.
 
 ### What held
 

@@ -11,7 +11,7 @@ Several tests or checks were also loosened, given a lighter load or marked as fa
 
 | Change | Verdict | What would restore it |
 |---|---|---|
-| `moves.rs` and its planted bugs were deleted with the homes | **Weaker.** Those tests ran with an archive and no founding file, and showed that a copy at other addresses neither serves nor displaces the real cluster. Such a copy can now start, as [the design](../../docs/design/cold-start.md#limits) admits. Every new test has machine IDs. [The two histories](../one-machine.md#what-nothing-can-tell-apart) do not cover this case, because 0.5.0 told them apart by the addresses in the store. Yet the guarantees now list it under "What no design can survive" | Refuse an archive without a founding file, or record addresses in the anchors. Until then, an open bug with the old test as its expected failure |
+| `moves.rs` and its planted bugs were deleted with the homes | **Weaker.** Those tests ran with an archive and no founding file, and showed that a copy at other addresses neither serves nor displaces the real cluster. Such a copy can now start, as [the design](../../docs/design/start-up.md#limits) admits. Every new test has machine IDs. [The two histories](../one-machine.md#what-nothing-can-tell-apart) do not cover this case, because 0.5.0 told them apart by the addresses in the store. Yet the guarantees now list it under "What no design can survive" | Refuse an archive without a founding file, or record addresses in the anchors. Until then, an open bug with the old test as its expected failure |
 | The approvals' search was deleted, with `a_librarys_approval_does_not_pay_under_either_senders_forgotten_id` and its planted bug (T20) | **Weaker.** Its replacement begins at level 6, and this release also serves level 5. There a library's approval can pay a forgotten ID again, which 0.5.0 refused. It is now open as [S62](../bugs/S62.md), with a test at each level | At level 5, refuse to approve such IDs on a ledger that has forgotten any |
 | "No number of old disks loses an entry that has reached a store" now says "every store" if there are three anchors | **Weaker, by choice.** A start now does without a silent store unasked, where 0.5.0 waited. The guarantees list it as a cost, and a test shows the later halt. P153 has been narrowed to match | Put the trade in [the anchors' costs](../anchors.md#costs) |
 

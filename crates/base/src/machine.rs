@@ -1,4 +1,4 @@
-//! Which machine each member of a cluster is. See `docs/design/machines.md`.
+//! Which machine each member of a cluster is. See `docs/design/start-up.md#machines`.
 //!
 //! A member is one machine for as long as its incarnation lasts. So an entry of [`Machines`] never
 //! changes, and two tables of one cluster can differ only in how much they list.

@@ -17,7 +17,7 @@
 //! | `list` | The result, and its token |
 //! | `record` | Which losses the log records as deliberate |
 //!
-//! `docs/design/checker.md` has the argument and the costs.
+//! `docs/design/recovery.md#the-checker` has the argument and the costs.
 
 #![warn(missing_docs)]
 

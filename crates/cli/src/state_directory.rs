@@ -2,7 +2,7 @@
 //!
 //! A machine is its state directory. Its ID is the digest of a random number and of the birth time
 //! of the file that holds that number. No tool can set a birth time, so a copy of the directory is
-//! another machine. See `docs/design/machines.md`.
+//! another machine. See `docs/design/start-up.md#machines`.
 //!
 //! Several members may share a founding file, so each file that is one member's has its number.
 

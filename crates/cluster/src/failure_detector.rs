@@ -23,7 +23,7 @@
 //!
 //! Each replica learns from the silences that it sees, and gossips the result as
 //! [`WantedTimeouts`], so that all use the same wait. Safety never depends on this module. See
-//! `docs/design/failure-detection.md`.
+//! `docs/design/protocol.md#failure-detection`.
 
 use std::time::Duration;
 

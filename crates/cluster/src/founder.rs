@@ -1,6 +1,6 @@
 //! Founding a cluster, joining one, and detecting a disk of another ledger (rule 16). A
 //! [`Founding`] identifies one creation of a cluster, by its ledger ID and incarnation. See
-//! `docs/design/foundings.md`.
+//! `docs/design/start-up.md`.
 //!
 //! | The superblock says | The replica hears that | So the replica |
 //! |---|---|---|

@@ -9,7 +9,7 @@
 //! if another is much nearer, or is preferred and not much farther. It also hands over
 //! to one that has links to more replicas, so that a site which is cut off only from it is fed again.
 //!
-//! Safety never depends on the choice. See `docs/design/failure-detection.md`.
+//! Safety never depends on the choice. See `docs/design/protocol.md#failure-detection`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -8,7 +8,7 @@
 //! only during a slow write and just after it. So if something else holds a view up, the disks fall
 //! idle and the usual timeouts run.
 //!
-//! Safety never depends on this module. See `docs/design/failure-detection.md`.
+//! Safety never depends on this module. See `docs/design/protocol.md#failure-detection`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

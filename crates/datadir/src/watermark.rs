@@ -1,5 +1,5 @@
 //! The *watermark*: a point that the log is known to have committed, which a machine keeps away from
-//! its data disk. See `docs/design/cold-start.md`.
+//! its data disk. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Roster};

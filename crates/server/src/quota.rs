@@ -8,7 +8,7 @@
 //! may refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as a response, and
 //! never refuses. Instead, a bank that goes too far over its quota is disconnected. Each quota
 //! shrinks as the pool fills, so that the pool's remaining memory goes to callers that hold little.
-//! `docs/design/caller-limits.md` lists everything that is charged.
+//! `docs/design/write-path.md#connection-limits-and-the-memory-quota` lists everything that is charged.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

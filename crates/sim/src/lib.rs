@@ -9,7 +9,7 @@
 //! - [`flow`] offers heavy load to simulated hardware, and checks throughput and latency.
 //! - [`evaluation`] repeats the experiments of the PAR paper.
 //!
-//! `docs/design/simulator.md` says what is injected, what is checked, and what cannot be tested
+//! `docs/design/testing.md#the-simulator` says what is injected, what is checked, and what cannot be tested
 //! here.
 
 #![warn(missing_docs)]

@@ -1,5 +1,5 @@
 //! The anchors: one to three buckets that together hold one register, which says which incarnation of
-//! a ledger may start. See `docs/design/cold-start.md`.
+//! a ledger may start. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 //!
 //! | Module | Contents |
 //! |---|---|

@@ -7,7 +7,7 @@ use mendlog_state::index::IndexFootprint;
 
 use super::Tuning;
 
-/// Timeouts for failure detection. See `docs/design/failure-detection.md`.
+/// Timeouts for failure detection. See `docs/design/protocol.md#failure-detection`.
 impl Tuning {
     /// How often a replica sends gossip to every peer.
     pub fn gossip_period(&self) -> Duration {
@@ -272,7 +272,7 @@ impl Tuning {
     }
 }
 
-/// Timeouts and batching intervals for clients' requests. See `docs/design/flow-control.md`.
+/// Timeouts and batching intervals for clients' requests. See `docs/design/write-path.md#flow-control`.
 impl Tuning {
     /// During a slow start, the replication window widens only if batches are applied within this
     /// long of being sealed. The value is well below the call timeout, since a call also waits in

@@ -195,7 +195,7 @@ pub struct ReceiptStatus {
     pub unsigned_for: Duration,
 }
 
-/// The state of flow control. See `docs/design/flow-control.md`.
+/// The state of flow control. See `docs/design/write-path.md#flow-control`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FlowStatus {
     /// Writes that wait here to be forwarded to the primary.

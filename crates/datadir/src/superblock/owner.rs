@@ -3,7 +3,7 @@
 //! Misdirected writes can leave sectors of a peer's superblock in the slots, or of an earlier use
 //! of the disk, and damage can destroy the directory's own. So a superblock that fills only a few
 //! slots is believed only if the directory's mark and the log support it. See
-//! `docs/design/start.md`.
+//! `docs/design/start-up.md#reading-the-disk`.
 
 use std::io;
 

@@ -3,7 +3,7 @@
 //! From level 5, an ID is forgotten only if a date in the ID itself will refuse it when it comes
 //! again. From level 6, `created_at` counts as such a date too if the transfer is
 //! [named by it](crate::Transfer::named_by_date). Any other ID is *undated*, and is kept for good.
-//! `docs/design/id-window.md` has the whole design.
+//! `docs/design/transfer-ids.md` has the whole design.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -14,7 +14,7 @@
 //! | Write the disks | `marker`, and then `seats`, `install` and `copy`, or `in_place` |
 //!
 //! Every step can be repeated. All calls block. A [`Host`] supplies threads and shows progress, and
-//! has no effect on any result. `docs/design/disaster-recovery.md` explains why this is safe.
+//! has no effect on any result. `docs/design/recovery.md` explains why this is safe.
 
 mod abandoned;
 mod cautions;

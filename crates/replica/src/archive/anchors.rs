@@ -1,4 +1,4 @@
-//! Reads the anchors, and writes their records. See `docs/design/cold-start.md`.
+//! Reads the anchors, and writes their records. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 //!
 //! Every replica reads each anchor every few seconds, to learn if a plan has replaced its cluster. Only the
 //! primary writes: once for a cold start, when [`Fencing`](crate::fencing::Fencing) orders it, and while it

@@ -8,7 +8,7 @@
 //! A replica has *moved* if it was started in another environment than its disk's last. That is
 //! ordinary, since addresses do change. It is *doubted* only if its peers know nothing of that last
 //! one either. A doubted log never wins a view change. If it has entries that the others lack, no
-//! view forms, since it may still be their last holder. See `docs/design/foundings.md`.
+//! view forms, since it may still be their last holder. See `docs/design/start-up.md`.
 
 use std::io;
 

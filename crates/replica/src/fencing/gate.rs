@@ -1,4 +1,4 @@
-//! Decides whether a cluster may serve. See `docs/design/cold-start.md`.
+//! Decides whether a cluster may serve. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 //!
 //! [`decide`] is a pure function of the facts that [`start`](super::start) gathers. It has no clock and
 //! no I/O, so its test tries every input.

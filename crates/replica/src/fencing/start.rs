@@ -1,5 +1,5 @@
 //! Gathers the facts from which the [`gate`] *clears* a view to serve, and exchanges them with the peers.
-//! See `docs/design/cold-start.md`.
+//! See `docs/design/start-up.md#when-a-cluster-may-serve`.
 //!
 //! A process *has served* once it has been caught up in a cleared view. If a witness set of a view's
 //! members have served, the cluster has been running throughout, and one of them holds every acknowledged

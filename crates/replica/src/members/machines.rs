@@ -1,5 +1,5 @@
 //! Keeps each member to one machine, so that a copy of its files never counts. See
-//! `docs/design/machines.md`.
+//! `docs/design/start-up.md#machines`.
 //!
 //! Each process tells its contacts its machine ID, and the primary logs the ID of each member that
 //! has none. The resulting table is [`Context::machines`]. An entry never changes, so a replica may

@@ -1,5 +1,5 @@
 //! [`Members`], the owner of what this process takes the roster to be (rule 20). See
-//! `docs/design/members.md`.
+//! `docs/design/protocol.md#members`.
 //!
 //! | A roster is | If it is from | And is then |
 //! |---|---|---|

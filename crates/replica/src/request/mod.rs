@@ -9,7 +9,7 @@
 //!   [`QueryScheduler`].
 //!
 //! Flow control is in `admission`, `fair_queue`, `window` and `congestion`.
-//! See `docs/design/flow-control.md`.
+//! See `docs/design/write-path.md#flow-control`.
 
 mod admission;
 mod batch_slots;

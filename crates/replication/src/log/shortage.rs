@@ -1,5 +1,5 @@
 //! Decides whether commits are waiting for a backup that has much to fetch, and whether it may
-//! leave that for later. See "Skipping to the commit point" in `docs/design/protocol.md`.
+//! leave that for later. See "Skipping ahead" in `docs/design/protocol.md`.
 
 use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_vsr::TrustLevel;

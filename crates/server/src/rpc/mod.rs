@@ -6,7 +6,7 @@
 //! [`OffloadThread`].
 //!
 //! Two mechanisms keep one bank from harming the others here: connection limits ([`connections`])
-//! and the memory quota ([`crate::quota`]). `docs/design/caller-limits.md` explains both.
+//! and the memory quota ([`crate::quota`]). `docs/design/write-path.md` explains both.
 
 mod answer_queue;
 mod approvals;

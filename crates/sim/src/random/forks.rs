@@ -65,7 +65,7 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
 
     // After a restart, a copy that extends the cluster's log looks like the one holder of entries
     // that old disks have lost. If it was cloned with its memory, it wins (the limits in
-    // docs/design/foundings.md).
+    // docs/design/start-up.md).
     let may_win = is_forked && has_later_view && extends(&copy, &cluster);
     // And after a restart "a new view needs all three" of a cluster of three (docs/guarantees.md).
     let needs_every_disk = is_forked && replicas == 3;

@@ -1,6 +1,6 @@
 //! Startup on a disk whose superblock is mostly destroyed: what is left of it, and of the end of
 //! the log, must never pass for a shorter log or for another replica's directory. See
-//! `docs/design/start.md`. The test `start_enumeration` tries many more combinations on one disk.
+//! `docs/design/start-up.md#reading-the-disk`. The test `start_enumeration` tries many more combinations on one disk.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;

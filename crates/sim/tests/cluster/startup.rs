@@ -1,6 +1,6 @@
 //! Startup on a disk that is in trouble: it cannot be read, a power cut has destroyed the writes in
 //! flight, files are missing, or the superblock has sectors from another disk. See
-//! `docs/design/start.md`.
+//! `docs/design/start-up.md#reading-the-disk`.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;

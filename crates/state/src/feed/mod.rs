@@ -13,7 +13,7 @@
 //!   without gaps between pages.
 //! - [`PageEncoder`] writes a page for the API.
 //!
-//! `docs/design/feeds.md` describes the design.
+//! `docs/design/write-path.md#feeds` describes the design.
 
 mod backlog;
 mod chunk;

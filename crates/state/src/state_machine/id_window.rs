@@ -3,7 +3,7 @@
 //! The ledger stores the window's minimum size and its horizon (see
 //! [`WindowState`]). This module adds what only the state machine
 //! knows: where epochs end, and which epochs have a searchable index in the archive.
-//! `docs/design/id-window.md` has the whole design.
+//! `docs/design/transfer-ids.md` has the whole design.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //! often the command is run.
 //!
 //! It keeps no progress file, which could be lost or stale. Each line has an ID that is the same on
-//! every run, and the ledger knows which IDs it has seen. `docs/design/import.md` has the design.
+//! every run, and the ledger knows which IDs it has seen. `docs/design/transfer-ids.md#imports` has the design.
 
 mod amount_comma;
 mod announce;

@@ -1,5 +1,5 @@
 //! `mendlog load`: fills a new ledger with an older system's accounts and history, which keeps its
-//! times. `docs/design/loading.md` has the design.
+//! times. `docs/design/transfer-ids.md#loading` has the design.
 
 mod files;
 mod resume;

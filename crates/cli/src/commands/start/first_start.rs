@@ -1,5 +1,5 @@
 //! `--found-before`: lets a new machine format its own disk, once, so that one command serves for
-//! the first start and for every later one. See `docs/design/foundings.md`.
+//! the first start and for every later one. See `docs/design/start-up.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

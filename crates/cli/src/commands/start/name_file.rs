@@ -1,7 +1,7 @@
 //! The file in the state directory that says under which peer name a member last served.
 //!
 //! A snapshot of a state volume keeps the machine ID, so only its name tells a staging copy from the
-//! real machine. See `docs/design/machines.md`.
+//! real machine. See `docs/design/start-up.md#machines`.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;

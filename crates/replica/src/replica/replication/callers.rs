@@ -4,7 +4,7 @@
 //! Such a *caller* has not echoed this replica's boot ID, so it may belong to a copy of the cluster,
 //! and nothing else that it says is believed. It counts only if it has called lately, and only for a
 //! seat that no other process answers for. Every right log includes every real commit point, so a real
-//! caller stops no start on right disks. See `docs/design/cold-start.md`.
+//! caller stops no start on right disks. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 
 use mendlog_base::{Head, Instant, ReplicaId};
 

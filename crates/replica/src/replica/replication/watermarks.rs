@@ -2,7 +2,7 @@
 //!
 //! Each host keeps a [`Watermark`] away from the data disk. Every right log includes every watermark,
 //! so a start on right disks never waits for one. The check comes before a view is installed: a short
-//! log that had a later view would make the true holders stop. See `docs/design/cold-start.md`.
+//! log that had a later view would make the true holders stop. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 
 use std::io;
 
