@@ -137,7 +137,7 @@ had 188 clear comments of 200, which puts the true rate nearer 94% than 96%. At 
 
 ## The design pages
 
-On 10 January 2027 the 28 design pages, of about 57,000 words, became twelve of about 26,000. Readers had found the old ones compressed, with each rule buried among its exceptions.
+On 10 January 2027 the 28 design pages, of about 54,000 words, became twelve of about 26,000. Readers had found the old ones compressed, with each rule buried among its exceptions.
 The new pages keep the rules and their reasons. The thresholds and corner cases moved to this journal, each under "The details at level 6" on its subject's page.
 
 | Old pages | Are now in |
