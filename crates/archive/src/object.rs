@@ -16,9 +16,7 @@ const MIN_PACKED_BLOCKS: usize = 16;
 /// must be at most a quarter full.
 pub(crate) fn should_pack(blocks: &[Block], level: Level) -> bool {
     let used: usize = blocks.iter().map(|it| it.body().len()).sum();
-    level >= Level::FINALITY
-        && blocks.len() >= MIN_PACKED_BLOCKS
-        && used <= blocks.len() * BLOCK_SIZE / 4
+    level >= Level::V4 && blocks.len() >= MIN_PACKED_BLOCKS && used <= blocks.len() * BLOCK_SIZE / 4
 }
 
 impl Object {

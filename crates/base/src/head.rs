@@ -131,7 +131,7 @@ impl Head {
     /// 2^40 blocks. The margin is far more than can be in flight.
     pub fn is_near_end(self, level: crate::Level) -> bool {
         const MARGIN: u64 = 1 << 32;
-        let (positions, blocks) = match level >= crate::Level::FINALITY {
+        let (positions, blocks) = match level >= crate::Level::V4 {
             true => (Position::LIMIT.0, Self::MOST_BLOCKS),
             false => (1 << 45, 1 << 40),
         };

@@ -24,15 +24,15 @@ impl Level {
     pub const SAFEGUARDS: Self = Self(3);
     /// The level from which no transfer ID is paid twice and no hold is posted late, and the log
     /// records denials and the archive's stores. `CHANGELOG.md` lists its rules.
-    pub const FINALITY: Self = Self(4);
+    pub const V4: Self = Self(4);
     /// The level at which the ledger keeps the evidence that its answers rest on. `CHANGELOG.md`
     /// lists its rules.
-    pub const EVIDENCE: Self = Self(5);
+    pub const V5: Self = Self(5);
     /// The level at which a member is one machine, anchors record who may serve, and a sender can
     /// name a payment by its ID and date. `CHANGELOG.md` lists its rules.
     pub const V6: Self = Self(6);
     /// The lowest level at which this build serves. It replays, recovers and restores every level.
-    pub const OLDEST_SERVED: Self = Self::EVIDENCE;
+    pub const OLDEST_SERVED: Self = Self::V5;
     /// The highest level that this build implements.
     pub const NEWEST: Self = Self::V6;
 }

@@ -727,7 +727,7 @@ fn batch() -> Batch {
         &requests(),
         &[expiry()],
         Sealing {
-            level: Level::EVIDENCE,
+            level: Level::V5,
             key_seed: Some(&seed),
         },
     )

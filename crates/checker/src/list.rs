@@ -98,7 +98,7 @@ impl LossList {
     }
 
     /// The controls that record this list, which follow the `Restored` entry in its request. There
-    /// are none below [`Level::FINALITY`].
+    /// are none below [`Level::V4`].
     pub fn controls(&self, token: Token, level: Level) -> Vec<Control> {
         controls(&self.losses, token, level)
     }
@@ -107,7 +107,7 @@ impl LossList {
 /// A control for each loss in a store, or one with only the token. A later check reads no old disk,
 /// so it need not recognize the others.
 pub(crate) fn controls(losses: &[Loss], token: Token, level: Level) -> Vec<Control> {
-    if level < Level::FINALITY {
+    if level < Level::V4 {
         return Vec::new();
     }
     let control = |loss: Hash, entries: Option<Entries>| {

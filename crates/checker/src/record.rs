@@ -93,7 +93,7 @@ impl Review {
         Token::of(&(incarnation, ids))
     }
 
-    /// The controls that record those losses. There are none below [`Level::FINALITY`].
+    /// The controls that record those losses. There are none below [`Level::V4`].
     pub fn controls(&self, incarnation: u64, level: Level) -> Vec<Control> {
         list::controls(&self.unrecorded, self.token(incarnation), level)
     }

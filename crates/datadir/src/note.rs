@@ -175,7 +175,7 @@ pub fn read_lineage(
         return (found, Lineage::unknown_through(log_view));
     };
     // An earlier release installs views, and leaves the note as it is.
-    if level < Level::FINALITY && note.view < log_view {
+    if level < Level::V4 && note.view < log_view {
         note.lineage.doubt_through(log_view);
         found.needs_writing = true;
     }

@@ -184,18 +184,18 @@ impl Control {
     pub fn level(&self) -> Level {
         match self {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
-            Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::FINALITY,
-            Self::GaveUp(_) => Level::FINALITY,
+            Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::V4,
+            Self::GaveUp(_) => Level::V4,
             Self::Machines(_) | Self::SettleCycle(_) => Level::V6,
             Self::BeginLoading { .. } | Self::EndLoading => Level::V6,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
-            Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
+            Self::RecordStore(_) | Self::DropStore { .. } => Level::V4,
             Self::SetLimit(it) if it.limit >= Limit::TotalUndatedIds => Level::V6,
-            Self::SetLimit(it) if it.limit >= Limit::IdWithDate => Level::EVIDENCE,
-            Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::FINALITY,
-            Self::SetAccess { .. } | Self::SetReceiving { .. } => Level::FINALITY,
-            Self::RequireApproval { .. } | Self::WithdrawProposal(_) => Level::FINALITY,
-            Self::AcceptDisks { .. } => Level::FINALITY,
+            Self::SetLimit(it) if it.limit >= Limit::IdWithDate => Level::V5,
+            Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::V4,
+            Self::SetAccess { .. } | Self::SetReceiving { .. } => Level::V4,
+            Self::RequireApproval { .. } | Self::WithdrawProposal(_) => Level::V4,
+            Self::AcceptDisks { .. } => Level::V4,
             Self::SetLimit(_)
             | Self::Restored(_)
             | Self::Open { .. }

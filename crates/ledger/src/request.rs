@@ -266,10 +266,10 @@ impl Request {
             return Level::V6;
         }
         if self.bulk.needs_level_4 {
-            return Level::FINALITY;
+            return Level::V4;
         }
         let least = match self.author().and_then(|it| it.name) {
-            Some(_) => Level::FINALITY,
+            Some(_) => Level::V4,
             None => Level::FIRST,
         };
         let levels = self.controls().map(|control| control.level());

@@ -35,7 +35,7 @@ fn retire_exposed_key(key: &ReceiptKeyFile, status: &Status) -> Option<String> {
     const EXPOSED: &str = "a copy of the data directory may have this replica's receipt key";
     let is_old_ledger = status
         .founding
-        .is_some_and(|it| it.ledger.founding_level() < Level::EVIDENCE);
+        .is_some_and(|it| it.ledger.founding_level() < Level::V5);
     let mut result = key.erase_replaced();
     if is_old_ledger && status.level >= Level::V6 {
         result = result.and_then(|()| key.replace_exposed());

@@ -37,7 +37,7 @@ impl ArchiveMarks {
     pub(crate) fn consented_epochs(&self, control: Control, level: Level) -> Option<u32> {
         match control {
             Control::AcceptArchiveLoss { epochs } => Some(epochs.min(self.archived_epochs)),
-            Control::RaiseLevel(raised) if level < Level::EVIDENCE && raised >= Level::EVIDENCE => {
+            Control::RaiseLevel(raised) if level < Level::V5 && raised >= Level::V5 => {
                 Some(self.loss_accepted_epochs)
             }
             _ => None,

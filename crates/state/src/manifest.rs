@@ -75,7 +75,7 @@ pub(crate) struct Listing {
     /// only from [`Level::RECEIPTS`] on.
     #[borsh(skip)]
     pub tree: Option<TreeState>,
-    /// [`Self::encode`] appends this field only from [`Level::FINALITY`] on.
+    /// [`Self::encode`] appends this field only from [`Level::V4`] on.
     #[borsh(skip)]
     pub kept_ids: Vec<Table>,
     /// Those of [`Manifest::key_tables`] whose epochs have ended. [`Self::encode`] appends this field only
@@ -83,11 +83,11 @@ pub(crate) struct Listing {
     #[borsh(skip)]
     pub key_tables: Vec<Table>,
     /// [`Manifest::earlier_snapshots`] and [`Manifest::directory_offset`]. [`Self::encode`] appends
-    /// this field only from [`Level::FINALITY`] on.
+    /// this field only from [`Level::V4`] on.
     #[borsh(skip)]
     pub parts: (Vec<Table>, u64),
     /// The stores that the log had recorded. [`Self::encode`] appends this field only from
-    /// [`Level::FINALITY`] on.
+    /// [`Level::V4`] on.
     #[borsh(skip)]
     pub stores: Arc<StoreSet>,
 }
@@ -290,7 +290,7 @@ impl Listing {
             borsh::to_vec(self)
         };
         let mut bytes = bytes.expect("a Vec takes any write");
-        if self.level >= Level::FINALITY {
+        if self.level >= Level::V4 {
             borsh::to_writer(&mut bytes, &(&*self.stores, &self.kept_ids, &self.parts))
                 .expect("a Vec takes any write");
             if let Some(tree) = &self.tree {
@@ -310,13 +310,13 @@ impl Listing {
         if listing.level >= Level::RECEIPTS {
             listing.tree = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }
-        if listing.level >= Level::FINALITY {
+        if listing.level >= Level::V4 {
             listing.stores = Arc::new(StoreSet::deserialize(&mut bytes).ok()?);
             listing.kept_ids = BorshDeserialize::deserialize(&mut bytes).ok()?;
             listing.parts = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }
         if let Some(tree) = &mut listing.tree
-            && listing.level >= Level::FINALITY
+            && listing.level >= Level::V4
         {
             tree.start.masked_from = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }

@@ -260,7 +260,7 @@ impl OpenSegment {
             segment: self.number,
             level: match self.is_packed {
                 true => level,
-                false => level.min(Level::EVIDENCE),
+                false => level.min(Level::V5),
             },
             times: self.start.time..=self.end().time,
             memtable: self.memtable(),
@@ -516,7 +516,7 @@ mod tests {
                 position: Position(position),
                 ..Head::GENESIS
             };
-            assert!(start.is_near_end(Level::SAFEGUARDS) && !start.is_near_end(Level::FINALITY));
+            assert!(start.is_near_end(Level::SAFEGUARDS) && !start.is_near_end(Level::V4));
             assert_eq!(
                 borsh::from_slice(&borsh::to_vec(&start).unwrap()).ok(),
                 Some(start)

@@ -56,7 +56,7 @@ fn the_token_changes_with_the_list_but_not_with_the_order_of_the_sources() {
 
 #[test]
 fn a_store_that_the_restore_was_not_given_has_unrecorded_losses_at_every_level() {
-    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+    for level in [Level::SAFEGUARDS, Level::V4] {
         let old = Log::of(50);
         let given = old.cut(35).store_named("a");
         let other = old.store_named("b");
@@ -76,7 +76,7 @@ fn a_store_that_the_restore_was_not_given_has_unrecorded_losses_at_every_level()
 fn the_beginning_of_a_branch_that_was_given_up_is_recorded_but_a_fork_from_it_is_not() {
     let old = Log::of(50);
     let given = old.store_named("a");
-    let new = restore(&sources(&[], &[&given]), old.cut(30), Level::FINALITY);
+    let new = restore(&sources(&[], &[&given]), old.cut(30), Level::V4);
     let backup = old.cut(40).store_named("b");
     let fork = old.fork(35..40, 2).store_named("c");
 
@@ -93,7 +93,7 @@ fn what_is_left_of_a_listed_branch_is_known_but_a_fork_beside_the_whole_one_is_n
     let old = Log::of(50);
     let whole = old.store_named("a");
     let list = check(&sources(&[], &[&whole]), &old.cut(30));
-    let new = restore(&sources(&[], &[&whole]), old.cut(30), Level::FINALITY);
+    let new = restore(&sources(&[], &[&whole]), old.cut(30), Level::V4);
     let report = (list.token(&[]), list.losses);
     let unrecorded = |store: &Arc<crate::rig::TestBucket>| {
         let archive = Archive::new(store.clone(), LEDGER, INCARNATION, GEOMETRY);
@@ -118,7 +118,7 @@ fn a_late_upload_is_unrecorded_until_the_operator_accepts_it() {
     let old = Log::of(50);
     let store = old.cut(35).store();
     let sources = sources(&[], &[&store]);
-    let new = restore(&sources, old.cut(30), Level::FINALITY);
+    let new = restore(&sources, old.cut(30), Level::V4);
     Archive::new(store.clone(), LEDGER, 0, GEOMETRY)
         .supersede(INCARNATION)
         .unwrap();
@@ -128,7 +128,7 @@ fn a_late_upload_is_unrecorded_until_the_operator_accepts_it() {
     let late = review(&sources, &new);
     assert_eq!(outline(&late.unrecorded), [(Branch, 30..36)]);
 
-    let new = new.with_controls(View(1001), &late.controls(INCARNATION, Level::FINALITY));
+    let new = new.with_controls(View(1001), &late.controls(INCARNATION, Level::V4));
     let accepted = review(&sources, &new);
     assert_eq!(
         (accepted.recorded, accepted.unrecorded),
@@ -144,7 +144,7 @@ fn losses_that_do_not_fit_in_the_restores_block_stay_unrecorded() {
         old.fork(30..31, view).upload(&store, 0, 30..31);
     }
     let sources = sources(&[], &[&store]);
-    let review = review(&sources, &restore(&sources, old, Level::FINALITY));
+    let review = review(&sources, &restore(&sources, old, Level::V4));
     assert_eq!((review.recorded.len(), review.unrecorded.len()), (64, 36));
 }
 

@@ -68,7 +68,7 @@ impl Superblock {
     }
 
     fn is_packed(&self) -> bool {
-        self.state.critical.levels.required < Level::FINALITY
+        self.state.critical.levels.required < Level::V4
     }
 }
 
@@ -137,7 +137,7 @@ mod tests {
             let mut written = with_every_field();
             written.cluster.name = "n".repeat(length);
             let state = &mut written.state;
-            state.critical.levels = RecordedLevels::at(Level::FINALITY);
+            state.critical.levels = RecordedLevels::at(Level::V4);
             state.critical.hard_state.view = View(3);
             state.critical.hard_state.vouched = Some(Vouched {
                 view: View(3),

@@ -47,7 +47,7 @@ impl JointRequest {
     /// The hash that ties an approval to a proposal that was made at `level`.
     fn hash(&self, level: Level) -> Hash {
         let operations = self.contents.finalize();
-        if level < Level::EVIDENCE {
+        if level < Level::V5 {
             return operations.into();
         }
         self.annexes
@@ -107,7 +107,7 @@ impl Ledger {
     ) -> Option<Outcome> {
         let contents = joint.hash(self.level);
         // A request that was already on its way can follow its author's denial in the log.
-        let is_denied = self.level >= Level::EVIDENCE
+        let is_denied = self.level >= Level::V5
             && self.denials.covers(Credentials {
                 holder: Holder::Operator(joint.author.name),
                 certificate: Some(joint.author.certificate),
@@ -127,7 +127,7 @@ impl Ledger {
                 Some(Outcome::Proposed)
             }
             (Step::Approves { proposal, proposer }, Some(approver)) if approver != proposer => {
-                let hashes = [contents, joint.hash(Level::FINALITY)];
+                let hashes = [contents, joint.hash(Level::V4)];
                 let is_same =
                     |it: &Proposal| it.proposer == proposer && hashes.contains(&it.contents);
                 let was_open = self.approvals.close(proposal, first.time, is_same);
@@ -241,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_request_that_follows_its_authors_denial_neither_proposes_nor_approves() {
-        let ledger = &mut ledger_at(Level::EVIDENCE);
+        let ledger = &mut ledger_at(Level::V5);
         review(ledger, "alice", Step::Proposes, b"");
         deny(ledger, "bob");
         assert_eq!(approve(ledger, "bob", b""), Some(Outcome::NeedsApproval));
@@ -257,9 +257,9 @@ mod tests {
 
     #[test]
     fn an_approval_must_have_its_proposals_attachment_and_may_follow_a_raise() {
-        let ledger = &mut ledger_at(Level::FINALITY);
+        let ledger = &mut ledger_at(Level::V4);
         review(ledger, "alice", Step::Proposes, b"invoice");
-        ledger.set_level(Level::EVIDENCE);
+        ledger.set_level(Level::V5);
         assert_eq!(approve(ledger, "bob", b"invoice"), None);
 
         review(ledger, "alice", Step::Proposes, b"invoice");

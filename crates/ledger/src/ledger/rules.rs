@@ -140,9 +140,7 @@ impl Ledger {
                 }
             }
             Control::GaveUp(_) => {}
-            Control::Archived { .. } if self.level >= Level::FINALITY => {
-                self.id_use.is_bounded = true
-            }
+            Control::Archived { .. } if self.level >= Level::V4 => self.id_use.is_bounded = true,
             Control::RaiseLevel(to) if to > self.level => self.note_raise(context, to),
             // These controls change nothing in the ledger. They concern the archive and the level,
             // which the enclosing state machine keeps track of.
@@ -368,10 +366,7 @@ impl Ledger {
         };
         let (from, to) = (account(note.debit)?, account(note.credit)?);
         let may_send = [Caller::Operator, Caller::Bank(from.bank)].contains(&context.caller);
-        refuse_if(
-            !may_send || self.level < Level::FINALITY,
-            Outcome::NotPermitted,
-        )?;
+        refuse_if(!may_send || self.level < Level::V4, Outcome::NotPermitted)?;
         refuse_if(from.currency != to.currency, Outcome::CurrencyMismatch)
     }
 
@@ -406,10 +401,7 @@ impl Ledger {
         let payee = &self.accounts.records[credit];
         let is_funding = kind == Kind::Funding;
         let despite_freeze = attempt.terms & Terms::DESPITE_FREEZE != 0;
-        refuse_if(
-            is_funding && self.level < Level::FINALITY,
-            Outcome::NotPermitted,
-        )?;
+        refuse_if(is_funding && self.level < Level::V4, Outcome::NotPermitted)?;
         if let Caller::Bank(bank) = context.caller {
             let permitted =
                 payer.account.bank == bank || kind.closes_hold() && payee.account.bank == bank;
@@ -444,7 +436,7 @@ impl Ledger {
         }
         if kind == Kind::FirmHold {
             let is_late = context.time >= transfer.deadline(context.time);
-            refuse_if(self.level < Level::FINALITY, Outcome::NotPermitted)?;
+            refuse_if(self.level < Level::V4, Outcome::NotPermitted)?;
             refuse_if(is_late, Outcome::DeadlinePassed)?;
         }
         if payer.row != payee.row && !is_loaded {
@@ -598,7 +590,7 @@ impl Ledger {
         let is_late = |hold: &Hold| {
             kind.moves_money()
                 && context.time >= hold.expiry_key.deadline
-                && self.level >= Level::FINALITY
+                && self.level >= Level::V4
         };
         let is_named = |hold: &Hold| (hold.id, hold.debit, hold.credit) == (id, debit, credit);
         let slot = match self.holds.open_in(hint).is_some_and(is_named) {

@@ -52,7 +52,7 @@ impl Ledger {
         }
         // The refusals that a restore keeps have no seed and a public client ID.
         if self.restores.is_closed()
-            && self.level >= Level::EVIDENCE
+            && self.level >= Level::V5
             && id.kept_refusal(self.restores.incarnation()).is_some()
         {
             return;

@@ -93,7 +93,7 @@ impl Ledger {
     /// Whether a transfer can only be a [refusal that a restore keeps](crate::kept_refusals).
     #[inline]
     pub(super) fn is_keeping_refusals(&self) -> bool {
-        self.restores.is_closed() && self.level >= Level::EVIDENCE
+        self.restores.is_closed() && self.level >= Level::V5
     }
 
     #[inline(always)]
@@ -123,11 +123,11 @@ impl Ledger {
         let window = &self.window;
         let is_far_ahead = self.is_far_ahead(created_at, time);
         if created_at.is_some_and(|date| date <= window.horizon.time)
-            || is_far_ahead && self.level < Level::EVIDENCE
+            || is_far_ahead && self.level < Level::V5
         {
             return Dating::TooOld;
         }
-        if self.level < Level::FINALITY || id == TransferId::NIL {
+        if self.level < Level::V4 || id == TransferId::NIL {
             return Dating::Untracked;
         }
         match id.date() {
@@ -158,16 +158,15 @@ impl Ledger {
                 .map(Caller::Bank)
                 .is_some_and(has_choice)
         };
-        self.level < Level::EVIDENCE
-            || has_choice(sender) && shared_with.is_none_or(bank_has_choice)
+        self.level < Level::V5 || has_choice(sender) && shared_with.is_none_or(bank_has_choice)
     }
 
     /// Records what a raise to a higher level means for the IDs that came before it.
     pub(super) fn note_raise(&mut self, context: EntryContext, to: Level) {
-        if self.level < Level::FINALITY && to >= Level::FINALITY {
+        if self.level < Level::V4 && to >= Level::V4 {
             self.id_use.raised_at = Some(context.time);
         }
-        if self.level < Level::EVIDENCE && to >= Level::EVIDENCE {
+        if self.level < Level::V5 && to >= Level::V5 {
             self.id_use.carried = Some(self.window.horizon.position + 1..=context.position);
             let holds = self
                 .holds
@@ -231,7 +230,7 @@ impl Ledger {
 
     /// Whether the level is one at which the operator shares IDs with the banks.
     pub fn shares_ids(&self) -> bool {
-        self.level >= Level::EVIDENCE
+        self.level >= Level::V5
     }
 
     /// Whether the operator has used a shared ID on `account` before it was open.
@@ -277,7 +276,7 @@ impl Ledger {
         }
         let is_duplicate = outcome == Outcome::DuplicateId;
         if let IdOwner::Account(debit) = self.id_owner(context.caller, transfer.shared_with())
-            && self.level >= Level::EVIDENCE
+            && self.level >= Level::V5
             && (self.level >= Level::V6 || !is_duplicate)
             && !outcome.leaves_id_unused()
         {
@@ -316,7 +315,7 @@ impl Ledger {
         time: Timestamp,
     ) -> Dating {
         let dating = self.dating_of(sender, transfer, time);
-        if dating != Dating::TooOld || self.level < Level::EVIDENCE {
+        if dating != Dating::TooOld || self.level < Level::V5 {
             return dating;
         }
         // From level 6 a version 7 ID is never named by another date.
@@ -413,7 +412,7 @@ impl Ledger {
 
     /// The time after which undated IDs have been kept for good, or `None` below level 4.
     pub fn keeps_ids_since(&self) -> Option<Timestamp> {
-        (self.level >= Level::FINALITY).then(|| self.id_use.raised_at.unwrap_or_default())
+        (self.level >= Level::V4).then(|| self.id_use.raised_at.unwrap_or_default())
     }
 
     /// A range of time with every entry of `senders`, or of all senders, whose ID has been forgotten
@@ -423,7 +422,7 @@ impl Ledger {
         senders: Option<&[Caller]>,
     ) -> Option<RangeInclusive<Timestamp>> {
         let horizon = self.window.horizon;
-        let times = if self.level < Level::FINALITY {
+        let times = if self.level < Level::V4 {
             Timestamp(0)..=horizon.time
         } else {
             self.id_use.forgettable(senders)?

@@ -81,7 +81,7 @@ impl Ledger {
         };
         let mut refusals = Vec::new();
         let mut indexes = 0..;
-        for chain in request.chunk_by(|a, b| self.level >= Level::EVIDENCE && are_linked(a, b)) {
+        for chain in request.chunk_by(|a, b| self.level >= Level::V5 && are_linked(a, b)) {
             // `IdUnverifiable` wins, since it warns that money may have moved.
             let refusal = chain.iter().filter_map(own_refusal).max();
             for (link, index) in chain.iter().zip(&mut indexes) {
@@ -262,7 +262,7 @@ impl Ledger {
     /// Records which IDs the raise to level 6 leaves beyond checking.
     pub(super) fn note_raise_to_level_6(&mut self, position: Position) {
         // A raise from below level 5 has just carried the IDs that are still in the window.
-        let is_window_carried = self.level < Level::EVIDENCE;
+        let is_window_carried = self.level < Level::V5;
         for ids in self.id_use.senders.values_mut() {
             let first = ids.dated_random.as_ref().map(|it| *it.start());
             ids.forgettable_since =

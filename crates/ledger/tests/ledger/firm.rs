@@ -13,7 +13,7 @@ const DAY: u64 = 24 * 3600;
 
 fn at_level_4() -> World {
     let mut world = World::with_limits([1 << 40; 3]);
-    world.ledger.set_level(Level::FINALITY);
+    world.ledger.set_level(Level::V4);
     world.wait(1000 * DAY);
     world
 }
@@ -21,7 +21,7 @@ fn at_level_4() -> World {
 fn reload(world: &mut World) {
     let snapshot = world.snapshot();
     world.ledger = restore(&snapshot, 7, 9).unwrap();
-    world.ledger.set_level(Level::FINALITY);
+    world.ledger.set_level(Level::V4);
     assert_eq!(world.snapshot(), snapshot);
 }
 

@@ -337,9 +337,9 @@ impl Model {
             for transfer in chain {
                 let duplicate =
                     transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
-                let is_undated = self.level >= Level::FINALITY
+                let is_undated = self.level >= Level::V4
                     && transfer.id != TransferId::NIL
-                    && (transfer.created_at.is_none() || self.level >= Level::EVIDENCE);
+                    && (transfer.created_at.is_none() || self.level >= Level::V5);
                 let outcome = match (duplicate, failed) {
                     (true, _) => DuplicateId,
                     _ if is_undated && is_at_undated_limit => {
@@ -429,7 +429,7 @@ impl Model {
             .iter()
             .find(|(.., hold)| is_closed_by(hold, transfer))
             .or(own)
-            .filter(|it| self.level < Level::FINALITY || !moves(transfer) || time < it.0);
+            .filter(|it| self.level < Level::V4 || !moves(transfer) || time < it.0);
         let is_hold_id_in_use = holds.iter().any(|(.., hold)| {
             (hold.id, hold.debit, hold.credit) == (transfer.id, transfer.debit, transfer.credit)
         });

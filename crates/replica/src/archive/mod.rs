@@ -543,7 +543,7 @@ impl Archiver {
             .state_machine()
             .map(|it| it.stats().level);
         let may_log =
-            replica.is_trusted && replica.primary == Some(cx.me) && level >= Some(Level::FINALITY);
+            replica.is_trusted && replica.primary == Some(cx.me) && level >= Some(Level::V4);
         let targets = self.connected.as_mut().map(|it| &mut it.targets[..]);
         self.store_change = self
             .recorded

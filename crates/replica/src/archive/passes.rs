@@ -260,7 +260,7 @@ impl Passes {
     pub fn excuses(&self, replica: ReplicaContext, epoch: u32) -> Excuses {
         if epoch >= replica.marks().loss_accepted_epochs {
             Excuses::Nothing
-        } else if epoch < self.unnamed_epochs || replica.level() < Level::EVIDENCE {
+        } else if epoch < self.unnamed_epochs || replica.level() < Level::V5 {
             Excuses::All
         } else {
             Excuses::Noted

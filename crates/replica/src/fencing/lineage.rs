@@ -80,7 +80,7 @@ impl Lineages {
 
     /// Whether this process names its cold starts. Its peers expect that if it offers level 4.
     pub fn are_kept(cx: &Context) -> bool {
-        cx.offered >= Level::FINALITY && Note::are_kept(cx)
+        cx.offered >= Level::V4 && Note::are_kept(cx)
     }
 
     /// The cold starts that this replica knows of.
@@ -133,7 +133,7 @@ impl Lineages {
             // still run on this disk, the note has to say which view it was written for.
             let is_new_view =
                 std::mem::replace(&mut self.noted_view, following.view) != following.view;
-            if is_new_view && cx.levels.in_force() < Level::FINALITY {
+            if is_new_view && cx.levels.in_force() < Level::V4 {
                 self.note.change();
             }
             self.replace(next);
@@ -172,7 +172,7 @@ impl Lineages {
     /// Notes which process of a peer is running. A new one must be sent the view's lineage again.
     pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         self.informed[from.index()].take_if(|it| it.1 != message.boot);
-        self.naming = if message.levels.offered >= Level::FINALITY {
+        self.naming = if message.levels.offered >= Level::V4 {
             self.naming.with(from)
         } else {
             self.naming.without(from)
@@ -214,7 +214,7 @@ impl Lineages {
         let Body::Protocol(vsr::Message::Heartbeat { view, .. }) = message.body else {
             return None;
         };
-        (Self::are_kept(cx) && message.levels.offered >= Level::FINALITY).then_some(view)
+        (Self::are_kept(cx) && message.levels.offered >= Level::V4).then_some(view)
     }
 
     /// Whether this replica has begun to install `view`, or a later one.

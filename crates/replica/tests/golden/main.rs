@@ -26,7 +26,7 @@ use host::{FOUNDED_AT, Host};
 use script::{OPEN_HOLD, finality, first_payment, from_bank, request, transfer};
 
 /// The highest level that has golden files.
-const RELEASED: Level = Level::EVIDENCE;
+const RELEASED: Level = Level::V5;
 
 /// A golden ledger: the data directory and archive that were written by the release that introduced
 /// compatibility level `level`.
@@ -254,7 +254,7 @@ fn a_migrated_ledger_proves_every_old_entry_and_every_old_root() {
 
 #[test]
 fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
-    for golden in Golden::all().filter(|golden| golden.level >= Level::FINALITY) {
+    for golden in Golden::all().filter(|golden| golden.level >= Level::V4) {
         assert_eq!(table_kinds(&golden.disk), [1, 2, 3, 4, 5, 6, 8, 9].into());
         let mut host = golden.start();
         let log = read_log(&mut host);

@@ -208,7 +208,7 @@ fn assert_migrates_with_its_members(
 
 #[test]
 fn a_golden_cluster_starts_with_the_members_that_it_changed_to() {
-    for level in (Level::FINALITY.0..=RELEASED.0).map(Level) {
+    for level in (Level::V4.0..=RELEASED.0).map(Level) {
         let text = |file: &str| Golden::text(level, &format!("members-{file}.txt"));
         let facts = text("facts");
         let (state, described) = facts.trim().split_once('\n').unwrap();

@@ -32,7 +32,7 @@ impl ApprovalsModel {
         operations: &[Operation],
         level: Level,
     ) -> Vec<Option<Outcome>> {
-        let is_denied = level >= Level::EVIDENCE
+        let is_denied = level >= Level::V5
             && author.is_some_and(|it| {
                 self.denied.contains(&Subject::Certificate(it.certificate))
                     || self

@@ -44,7 +44,7 @@ impl WindowModel {
     /// 4 it also covers an ID whose own date has left the window.
     pub fn is_too_old(&self, transfer: Transfer, time: Timestamp, level: Level) -> bool {
         let is_outside = |date| date <= self.horizon.time || date > self.latest_date(time);
-        let judges_ids = level >= Level::FINALITY && self.horizon.position > Position(0);
+        let judges_ids = level >= Level::V4 && self.horizon.position > Position(0);
         transfer.created_at.is_some_and(is_outside)
             || judges_ids && date_in(transfer.id).is_some_and(|date| date <= self.horizon.time)
     }
@@ -113,7 +113,7 @@ impl WindowModel {
         let is_right = match (control, outcome) {
             (Control::Archived { epochs }, Outcome::Accepted) => {
                 self.archived_epochs = self.archived_epochs.max(epochs);
-                self.bounds_undated |= level >= Level::FINALITY;
+                self.bounds_undated |= level >= Level::V4;
                 true
             }
             (Control::SetIdWindow(new), Outcome::Accepted) => {

@@ -137,7 +137,7 @@ impl Model {
     pub(crate) fn masked_from(&self, log: &[Entry]) -> Option<Position> {
         let level_set_by = |entry: &Entry| entry.result?.0.raises_level();
         let is_final =
-            |it: &&Entry| level_set_by(it).max(Some(self.founding_level)) >= Some(Level::FINALITY);
+            |it: &&Entry| level_set_by(it).max(Some(self.founding_level)) >= Some(Level::V4);
         log.iter().find(is_final).map(|entry| entry.position)
     }
 
@@ -437,7 +437,7 @@ impl Model {
         let levels = [self.founding_level, level, self.level()];
         self.old_ids
             .note_levels(levels, position, self.window.horizon);
-        if level < Level::EVIDENCE && self.level() >= Level::EVIDENCE {
+        if level < Level::V5 && self.level() >= Level::V5 {
             self.window.carried = self.window.horizon.position + 1..position;
             let horizon = self.window.horizon;
             let holds = self.money.open_holds.values();
@@ -573,8 +573,7 @@ impl Model {
                 Some(Outcome::IdUnverifiable)
             } else {
                 let meets_limit = refuses_undated && links.iter().any(|&it| is_undated(it));
-                (meets_limit && self.level() >= Level::EVIDENCE)
-                    .then_some(Outcome::TooManyUndatedIds)
+                (meets_limit && self.level() >= Level::V5).then_some(Outcome::TooManyUndatedIds)
             };
             for operation in chain {
                 let id_refusal = operation.as_transfer().and_then(|&transfer| {
@@ -669,7 +668,7 @@ impl Model {
             if let (Operation::Transfer(transfer), 16..=18) = (operation, outcome as u8)
                 && author.is_some()
                 && withheld[nth].is_none()
-                && self.level() >= Level::EVIDENCE
+                && self.level() >= Level::V5
                 && let Some((debit, credit)) = self
                     .account(transfer.debit)
                     .zip(self.account(transfer.credit))
@@ -736,8 +735,8 @@ impl Model {
         }
         let is_too_old = self.window.is_too_old(transfer, time, self.level())
             && (!self.is_closed() || self.window.is_before(transfer));
-        let is_level_5 = self.level() >= Level::EVIDENCE;
-        if is_level_5 || !is_too_old && self.level() >= Level::FINALITY {
+        let is_level_5 = self.level() >= Level::V5;
+        if is_level_5 || !is_too_old && self.level() >= Level::V4 {
             let by_date = !is_level_5 || self.names_by_date(sender, transfer);
             let is_before_window = transfer
                 .created_at
@@ -1125,10 +1124,7 @@ impl Money {
                 firm_only,
                 signed_off,
             } => {
-                assert!(
-                    self.level >= Level::FINALITY,
-                    "{control:?} was logged too soon"
-                );
+                assert!(self.level >= Level::V4, "{control:?} was logged too soon");
                 let choices = self.scheme.receiving.entry(bank).or_default();
                 choices.firm_only = firm_only.unwrap_or(choices.firm_only);
                 choices.signed_off = signed_off.unwrap_or(choices.signed_off);
@@ -1138,10 +1134,9 @@ impl Money {
                 self.closed = true;
                 self.stores.clear();
             }
-            Control::GaveUp(_) => assert!(
-                self.level >= Level::FINALITY,
-                "{control:?} was logged too soon"
-            ),
+            Control::GaveUp(_) => {
+                assert!(self.level >= Level::V4, "{control:?} was logged too soon")
+            }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
             Control::SetAccess { .. }
             | Control::RequireApproval { .. }
@@ -1363,7 +1358,7 @@ impl Money {
             | TransferKind::FirmHold { .. }
             | TransferKind::Return { .. }
             | TransferKind::Note => None,
-            TransferKind::Post { .. } if self.level >= Level::FINALITY => named
+            TransferKind::Post { .. } if self.level >= Level::V4 => named
                 .or_else(own)
                 .filter(|it| time < self.post_before[&hold_name(it.1)]),
             TransferKind::Post { .. } | TransferKind::Void { .. } => named.or_else(own),
@@ -1375,7 +1370,7 @@ impl Money {
         let is_firm = transfer.kind.is_firm();
         let is_funding = transfer.kind == TransferKind::Funding;
         assert!(
-            !(is_firm || is_funding) || self.level >= Level::FINALITY,
+            !(is_firm || is_funding) || self.level >= Level::V4,
             "{transfer:?} was logged too soon"
         );
         let receiving_refusal = self

@@ -392,7 +392,7 @@ fn covers_forgotten_uses(
 /// Whether, from level 5, the operator's `entry` shares its ID with `bank`.
 pub(super) fn is_sent_for(model: &Model, entry: &Entry, bank: Caller) -> bool {
     let transfer = entry.result.and_then(|it| it.0.as_transfer().copied());
-    model.level() >= mendlog_base::Level::EVIDENCE
+    model.level() >= mendlog_base::Level::V5
         && entry.sender() == Some(Caller::Operator)
         && bank != Caller::Operator
         && transfer.is_some_and(|it| it.kind.closes().is_none() && model.may_see(bank, it.debit))

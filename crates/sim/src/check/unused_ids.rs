@@ -35,13 +35,13 @@ impl OldIdsModel {
         position: Position,
         horizon: Horizon,
     ) {
-        if from < Level::EVIDENCE && to >= Level::EVIDENCE {
-            self.forgot_early = founded < Level::FINALITY && horizon.epochs > 0;
+        if from < Level::V5 && to >= Level::V5 {
+            self.forgot_early = founded < Level::V4 && horizon.epochs > 0;
         }
         if from < Level::V6 && to >= Level::V6 {
             self.unshared_through = position;
             self.raised_at = Some(position);
-            if from < Level::EVIDENCE {
+            if from < Level::V5 {
                 self.forgettable
                     .retain(|_, time| horizon.epochs > 0 && *time <= horizon.time);
             }

@@ -155,7 +155,7 @@ impl Cluster {
         let review = check
             .review(&Sequential)
             .expect("the objects are in memory");
-        let controls = review.controls(check.founding().incarnation, mendlog_base::Level::FINALITY);
+        let controls = review.controls(check.founding().incarnation, mendlog_base::Level::V4);
         self.commit_all(controls.into_iter().map(Operation::Control));
         self
     }

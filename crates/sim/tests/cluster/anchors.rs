@@ -575,7 +575,7 @@ fn of_two_sites_that_start_from_one_plan_only_the_first_serves() {
 
 #[test]
 fn at_level_5_a_copy_with_the_real_stores_neither_serves_nor_displaces_the_cluster() {
-    let mut cluster = with_anchors(3, Level::EVIDENCE);
+    let mut cluster = with_anchors(3, Level::V5);
 
     take_other_machines(cluster.crash(ALL), 1)
         .start(ALL)
@@ -735,7 +735,7 @@ fn raise(cluster: &mut Cluster) -> Result<(), Rejection> {
 
 /// A ledger at level 5 whose release wrote no anchors, after a rolling upgrade during which the stores were down.
 fn upgraded_without_anchors() -> Cluster {
-    let mut cluster = with_anchors(2, Level::EVIDENCE);
+    let mut cluster = with_anchors(2, Level::V5);
     for nth in 0..2 {
         FAULTS[0](&cluster.bucket(nth));
         cluster.bucket(nth).remove(ANCHOR_KEYS);
@@ -825,7 +825,7 @@ fn without_machine_ids_a_copy_is_stopped_from_the_moment_that_the_first_store_is
 
 #[test]
 fn at_level_5_a_move_that_the_previous_release_has_recorded_voids_the_anchors() {
-    let mut cluster = with_anchors(1, Level::EVIDENCE);
+    let mut cluster = with_anchors(1, Level::V5);
     cluster.reboot(ALL).assert_serves().crash(ALL);
     let origin = cluster.bucket(0).keys("incarnations/").remove(0);
 
@@ -839,7 +839,7 @@ fn at_level_5_a_move_that_the_previous_release_has_recorded_voids_the_anchors() 
 
 #[test]
 fn at_level_5_another_log_is_only_an_alarm_and_keeps_the_level_from_being_raised() {
-    let [mut cluster, mut copy] = [(); 2].map(|()| with_anchors(1, Level::EVIDENCE));
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_anchors(1, Level::V5));
     let theirs = copy
         .commit_blocks(3)
         .assert_archived()

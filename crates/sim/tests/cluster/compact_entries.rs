@@ -67,7 +67,7 @@ fn assert_reads_back(cluster: &mut Cluster, written: &[(Request, Receipt)]) {
 #[test]
 fn transfers_are_compact_only_after_the_raise_and_retries_match_both_forms() {
     let mut cluster = Cluster::formatted(Setup::of(6).tiny());
-    cluster.install(ALL, Level::EVIDENCE).start(ALL);
+    cluster.install(ALL, Level::V5).start(ALL);
     open_accounts(cluster.open_accounts());
     for replica in ALL {
         cluster.stop([replica]).install([replica], Level::V6);

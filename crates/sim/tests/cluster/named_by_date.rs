@@ -27,7 +27,7 @@ pub fn raise(cluster: &mut Cluster, level: Level) {
 /// Replicas of the newest release, with a small ID window, on a ledger at level 5.
 pub fn at_level_5() -> Cluster {
     let mut cluster = before_the_raise(with_window());
-    raise(&mut cluster, Level::EVIDENCE);
+    raise(&mut cluster, Level::V5);
     cluster
 }
 

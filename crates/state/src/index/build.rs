@@ -39,7 +39,7 @@ pub struct Flush {
 
 impl Flush {
     fn timeliness(&self, geometry: Geometry) -> Option<Timeliness> {
-        (self.level >= Level::FINALITY).then(|| Timeliness::new(&self.times, geometry))
+        (self.level >= Level::V4).then(|| Timeliness::new(&self.times, geometry))
     }
 
     /// For each of `wanted` that the [kept part](Run::kept_part) of the segment's run would have,

@@ -95,7 +95,7 @@ impl Index {
         for (key, nth) in keys.zip(1..) {
             assert!(memtable.claim(key, Position(u64::from(self.segments) * 10_000 + nth)));
         }
-        self.add(Level::FINALITY, memtable);
+        self.add(Level::V4, memtable);
     }
 
     /// Opens `runs` again in new directories, taking the steps in a random order.
@@ -168,7 +168,7 @@ impl Model {
                 continue;
             }
             assert!(memtable.claim(key, position));
-            let is_kept = level >= Level::FINALITY && key.is_transfer() && rng.u8(..5) == 0;
+            let is_kept = level >= Level::V4 && key.is_transfer() && rng.u8(..5) == 0;
             if is_kept {
                 memtable.keep(position);
             }
@@ -239,7 +239,7 @@ fn an_index_agrees_with_a_map_through_a_raise_restarts_and_forgotten_epochs() {
             } else if packed_from.is_some_and(|it| it <= segment) {
                 Level::V6
             } else {
-                Level::FINALITY
+                Level::V4
             };
             let memtable = model.draw_segment(&index, level, rng);
             index.add(level, memtable);

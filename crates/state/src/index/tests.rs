@@ -93,7 +93,7 @@ fn write_at(level: Level, store: &Store, segment: u32, memtable: Arc<Memtable>) 
 }
 
 fn write(store: &Store, segment: u32, memtable: Arc<Memtable>) -> BoxedWork<Run> {
-    write_at(Level::FINALITY, store, segment, memtable)
+    write_at(Level::V4, store, segment, memtable)
 }
 
 fn compact(store: &Store, runs: Vec<Run>) -> BoxedWork<Run> {
@@ -129,7 +129,7 @@ fn run(store: &Store, segment: u32, ids: Range<u64>) -> Run {
 /// Writes a run for each segment of keys, and checks each run, and the result of merging them,
 /// against a `BTreeMap`.
 fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
-    for level in [Level::SAFEGUARDS, Level::FINALITY, Level::V6] {
+    for level in [Level::SAFEGUARDS, Level::V4, Level::V6] {
         assert_agrees_at(level, segments, absent_keys);
     }
 }
@@ -172,7 +172,7 @@ fn assert_agrees_at(level: Level, segments: &[Vec<Key>], absent_keys: &[Key]) {
 /// span two shards of the merged run's filter.
 #[test]
 fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
-    assert_shared_ids_are_found(Level::FINALITY);
+    assert_shared_ids_are_found(Level::V4);
     assert_shared_ids_are_found(Level::V6);
 }
 
@@ -653,7 +653,7 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
 
 #[test]
 fn malformed_bytes_with_good_hashes_are_damage_and_never_a_panic() {
-    for level in [Level::SAFEGUARDS, Level::FINALITY, Level::V6] {
+    for level in [Level::SAFEGUARDS, Level::V4, Level::V6] {
         assert_malformed_bytes_are_damage(level, false);
     }
     assert_malformed_bytes_are_damage(Level::V6, true);
@@ -748,7 +748,7 @@ fn any_key(nth: u64) -> Key {
 fn use_in_every_way(store: &Store, table: Table, level: Level) -> Result<(), Fault> {
     let keys = Vec::from_iter((0..100).map(any_key));
     let unloaded = look_up_unloaded(store, table, &keys);
-    let other = write_at(level.max(Level::FINALITY), store, 1, memtable(500..510)).finish()?;
+    let other = write_at(level.max(Level::V4), store, 1, memtable(500..510)).finish()?;
     let runs = vec![open(store, table).finish()?, other];
     let found = look_up(store, &runs, &keys);
     compact(store, runs).finish()?;

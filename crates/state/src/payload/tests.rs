@@ -150,7 +150,7 @@ fn every_request_comes_back_from_its_batch_at_any_time_and_level() {
         let rng = &mut Rng::with_seed(seed);
         let now = Timestamp([NOW.0, NOW.0, 0, u64::MAX, number(rng)][rng.usize(..5)]);
         let requests = requests(rng, now);
-        for level in [Level::EVIDENCE, Level::V6] {
+        for level in [Level::V5, Level::V6] {
             let batch = seal_at(level, now, &requests);
             assert_holds(batch.blocks(), &requests);
             let has_compact =
@@ -306,7 +306,7 @@ fn a_connection_gives_back_the_very_blocks_that_were_packed() {
     for seed in 0..200 {
         let rng = &mut Rng::with_seed(seed);
         let holds = requests(rng, NOW);
-        let level = [Level::V6, Level::V6, Level::EVIDENCE][rng.usize(..3)];
+        let level = [Level::V6, Level::V6, Level::V5][rng.usize(..3)];
         for requests in [&holds, &closings(rng, &holds)] {
             let batch = seal_at(level, NOW, requests);
             if !packed::is_packable(&batch) {

@@ -176,7 +176,7 @@ impl TreeQueue {
             secret: ReceiptSecret(key.receipt_secret()),
             masked_from: None,
         });
-        if level >= Level::FINALITY {
+        if level >= Level::V4 {
             start.masked_from.get_or_insert(parent.position + 1);
         }
         let head = applied.batch().head();

@@ -160,7 +160,7 @@ impl Pieces {
 impl Manifest {
     /// The last roster that was logged before this checkpoint. It reads no balance and no hold.
     pub fn roster(&self, store: &Store) -> Result<Option<Roster>, Damage> {
-        if self.level < Level::FINALITY {
+        if self.level < Level::V4 {
             return Ok(None);
         }
         let snapshot = Snapshot::open(store, self)?;

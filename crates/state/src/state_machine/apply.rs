@@ -376,7 +376,7 @@ impl Writer {
                 taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
             }
             let is_controls = caller == Caller::Operator && first_control.is_some();
-            if is_controls && *level >= Level::FINALITY {
+            if is_controls && *level >= Level::V4 {
                 for (operation, is_refused) in operations.iter().zip(&mut *taken) {
                     if let Some(control) = control(operation) {
                         *is_refused |= !Arc::make_mut(stores).apply(control);
@@ -401,7 +401,7 @@ impl Writer {
                 position: group.first,
             };
             if ledger.restores().is_closed()
-                && *level >= Level::EVIDENCE
+                && *level >= Level::V5
                 && first_control.is_none()
                 && let Some(id) = group.request
                 && let Some(refusal) = id.kept_refusal(ledger.restores().incarnation())
@@ -482,7 +482,7 @@ impl Writer {
         }
         ledger.doubt_ids(Default::default());
         let returns = ledger.take_accepted_returns();
-        if *level >= Level::FINALITY {
+        if *level >= Level::V4 {
             let keys = returns
                 .iter()
                 .map(|it| (Key::payment_return(it.payment, it.earlier), it.position));

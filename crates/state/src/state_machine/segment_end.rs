@@ -62,7 +62,7 @@ impl Shared {
         let geometry = self.store.geometry();
         let mut state = self.state.write();
         let now = CheckpointMark::new(head, &state.ledger, &self.clients.read());
-        let has_parts = state.level >= Level::FINALITY;
+        let has_parts = state.level >= Level::V4;
         let ends_epoch = segments.is_multiple_of(geometry.epoch_segments());
         let is_due = ends_epoch
             || now.is_due_after(state.last_due)

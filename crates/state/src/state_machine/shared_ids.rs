@@ -379,7 +379,7 @@ pub(super) fn possible_keys(
     (decoded, repeated): (&Decoded, &[bool]),
 ) -> Vec<Key> {
     // A raise is alone in its batch, so the level cannot change before the last transfer.
-    if level < Level::EVIDENCE || decoded.authored.is_empty() && !ledger.has_early_debits() {
+    if level < Level::V5 || decoded.authored.is_empty() && !ledger.has_early_debits() {
         return Vec::new();
     }
     let opening = opening(decoded);

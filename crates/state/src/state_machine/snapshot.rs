@@ -239,7 +239,7 @@ pub(crate) fn load(
     manifest: &Manifest,
     seed: u64,
 ) -> Vec<BoxedWork<Option<Loaded>>> {
-    if manifest.level >= Level::FINALITY {
+    if manifest.level >= Level::V4 {
         snapshot::load(store, manifest, seed, client_limits(store))
     } else {
         vec![work::map(load_whole(store, manifest, seed), Some)]
@@ -254,7 +254,7 @@ impl Manifest {
         store: &Store,
         is_parsed: impl Fn(&Table) -> bool,
     ) -> Result<Option<Unparsed>, Damage> {
-        let all = if self.level >= Level::FINALITY {
+        let all = if self.level >= Level::V4 {
             Unparsed::of_parts(store, self, client_limits(store), is_parsed)?
         } else {
             // Callers choose their client IDs, so they must not know how those are hashed.
@@ -274,7 +274,7 @@ impl Manifest {
 
     /// Checks that all of the checkpoint's state can be parsed. Below level 4 that loads the ledger.
     pub fn parse_state(&self, store: &Store) -> Result<(), Damage> {
-        let mut left = if self.level >= Level::FINALITY {
+        let mut left = if self.level >= Level::V4 {
             self.pieces(store, |_| false)?
         } else {
             Some(Unparsed::of_whole(work::map(

@@ -94,7 +94,7 @@ fn enquiries_match_the_model_in_memory_and_on_disk() {
 
 #[test]
 fn a_holds_closing_is_found_however_many_segments_later_it_comes() {
-    for level in [Level::EVIDENCE, Level::V6] {
+    for level in [Level::V5, Level::V6] {
         let mut rig = Rig::at_level(TINY, level);
         rig.commit(&[request(1, 1, [account(1), account(2)])]);
         // Each batch places 12 holds, and posts one from each of the 12 batches before it.

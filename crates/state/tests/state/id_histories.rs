@@ -246,5 +246,5 @@ fn no_sender_pays_twice_or_is_told_that_it_may() {
 
 #[test]
 fn nor_with_ids_that_were_first_used_at_level_5() {
-    run_seeds(Level::EVIDENCE);
+    run_seeds(Level::V5);
 }

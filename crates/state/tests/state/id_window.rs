@@ -492,11 +492,7 @@ fn outcomes_and_checkpoints_do_not_depend_on_timing_while_the_horizon_moves() {
             clients: [3, 500][seed as usize % 2],
             ..GEOMETRY
         };
-        let level = if seed < 12 {
-            Level::FIRST
-        } else {
-            Level::FINALITY
-        };
+        let level = if seed < 12 { Level::FIRST } else { Level::V4 };
         let mut archived = Archived::at_level(geometry, level);
         if seed >= 24 {
             archived.send(&crate::kept_ids::limit_undated_ids(1, 20));
@@ -611,7 +607,7 @@ fn a_statement_from_before_the_window_starts_near_its_page_and_not_at_the_window
 
 #[test]
 fn a_statement_from_before_the_window_may_end_at_a_note() {
-    let mut archived = Archived::at_level(GEOMETRY, Level::FINALITY);
+    let mut archived = Archived::at_level(GEOMETRY, Level::V4);
     for number in 1..=120 {
         let id = u128::from(number) * 100;
         let Operation::Transfer(mut note) = payment(id + 1, 1, 2) else {

@@ -14,7 +14,7 @@ use crate::id_window::{Archived, GEOMETRY};
 use crate::traffic::{payment, request, transfer};
 
 fn ledger() -> Archived {
-    Archived::at_level(GEOMETRY, Level::FINALITY)
+    Archived::at_level(GEOMETRY, Level::V4)
 }
 
 pub fn limit_undated_ids(number: u64, value: u64) -> Request {
@@ -155,10 +155,10 @@ fn at_its_limit_only_that_senders_undated_transfers_are_refused_and_can_be_dated
 /// Bug W260.
 #[test]
 fn epochs_that_left_the_window_before_the_raise_keep_the_same_ids_however_late_they_are_copied() {
-    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+    for level in [Level::SAFEGUARDS, Level::V4] {
         let mut archived = Archived::at_level(GEOMETRY, level);
         archived.forget();
-        let raise = Operation::Control(Control::RaiseLevel(Level::EVIDENCE));
+        let raise = Operation::Control(Control::RaiseLevel(Level::V5));
         assert_eq!(
             archived.send(&request(999, 1, [raise])).unwrap(),
             [Accepted]

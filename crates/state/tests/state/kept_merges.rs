@@ -94,7 +94,7 @@ fn horizon_at_first_wait(level: Level) -> u32 {
 #[test]
 fn checkpoints_go_on_for_as_many_epochs_as_a_merge_of_kept_ids_covers() {
     // A wait shows only once the log's time has passed the next checkpoint's.
-    assert!(horizon_at_first_wait(Level::EVIDENCE) <= LONG + 2);
+    assert!(horizon_at_first_wait(Level::V5) <= LONG + 2);
     assert!(horizon_at_first_wait(Level::V6) >= 2 * LONG - 1);
 }
 
@@ -102,7 +102,7 @@ fn checkpoints_go_on_for_as_many_epochs_as_a_merge_of_kept_ids_covers() {
 fn every_pace_and_restart_gives_the_same_checkpoints_across_the_raise() {
     for seed in 0..12 {
         let mut rng = Rng::with_seed(seed);
-        let mut archived = Archived::at_level(GEOMETRY, Level::EVIDENCE);
+        let mut archived = Archived::at_level(GEOMETRY, Level::V5);
         let raise_at = rng.u32(..18);
         while horizon(&archived) < raise_at {
             advance(&mut archived);

@@ -112,12 +112,12 @@ fn raise(archived: &mut Archived, levels: &[Level]) {
     archived.restart();
 }
 
-const PATHS: [&[Level]; 2] = [&[Level::V6], &[Level::EVIDENCE, Level::V6]];
+const PATHS: [&[Level]; 2] = [&[Level::V6], &[Level::V5, Level::V6]];
 
 /// Bug K25.
 #[test]
 fn an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again() {
-    for (level, path) in [Level::SAFEGUARDS, Level::FINALITY]
+    for (level, path) in [Level::SAFEGUARDS, Level::V4]
         .into_iter()
         .flat_map(|it| PATHS.map(|path| (it, path)))
     {
@@ -166,7 +166,7 @@ fn an_id_that_was_forgotten_before_the_upgrade_is_not_paid_again() {
 #[test]
 fn a_ledger_that_forgot_no_random_id_takes_new_ones() {
     for path in PATHS {
-        let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+        let archived = &mut Archived::at_level(GEOMETRY, Level::V4);
         archived.forget();
         raise(archived, path);
         assert_eq!(pay(archived, PAYER, transfer(1, 1, 2)), Accepted);
@@ -246,7 +246,7 @@ fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_be
  {
     // These are as far beyond the test's short window as days are beyond a real one.
     for lead in [600, 3605].map(Duration::from_secs) {
-        for before in [Level::EVIDENCE, Level::V6] {
+        for before in [Level::V5, Level::V6] {
             let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
             let early = transfer(dated_ahead(archived, lead * 2), 1, 2);
             assert_eq!(archived.outcome(1, 1, early), Accepted);
@@ -271,7 +271,7 @@ fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_be
 /// Bug S221.
 #[test]
 fn neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too_old() {
-    for level in [Level::EVIDENCE, Level::V6] {
+    for level in [Level::V5, Level::V6] {
         let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
         let id = dated_ahead(archived, Duration::from_secs(1200));
         let legs = [(PAYER, transfer(id, 1, 2)), (PAYEE, transfer(id, 2, 1))];
@@ -299,13 +299,13 @@ fn neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too
 }
 
 /// The raises that take a ledger from below level 5 to a level at which it serves.
-const ALL_PATHS: [&[Level]; 3] = [&[Level::EVIDENCE], PATHS[0], PATHS[1]];
+const ALL_PATHS: [&[Level]; 3] = [&[Level::V5], PATHS[0], PATHS[1]];
 
 /// Bugs U16 and W126.
 #[test]
 fn a_hold_that_is_open_at_the_raise_keeps_its_id_once_it_is_posted() {
     for path in ALL_PATHS {
-        for (level, is_far_ahead) in [(Level::FINALITY, false), (Level::SAFEGUARDS, true)] {
+        for (level, is_far_ahead) in [(Level::V4, false), (Level::SAFEGUARDS, true)] {
             let archived = &mut Archived::at_level(GEOMETRY, level);
             let id = match is_far_ahead {
                 true => dated_ahead(archived, Duration::from_secs(86_400)),
@@ -342,11 +342,11 @@ fn taken_by_operator(path: &[Level]) -> Outcome {
 
 #[test]
 fn a_dated_random_id_in_the_window_at_the_raise_to_level_5_is_kept_for_good() {
-    let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+    let archived = &mut Archived::at_level(GEOMETRY, Level::V4);
     let undated = transfer(1, 1, 2);
     let paid = dated_now(archived, undated);
     assert_eq!(archived.outcome(1, 1, paid), Accepted);
-    raise(archived, &[Level::EVIDENCE]);
+    raise(archived, &[Level::V5]);
     archived.forget();
 
     assert_eq!(pay(archived, Caller::Operator, undated), DuplicateId);
@@ -356,7 +356,7 @@ fn a_dated_random_id_in_the_window_at_the_raise_to_level_5_is_kept_for_good() {
 #[test]
 fn the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near() {
     for path in ALL_PATHS {
-        let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+        let archived = &mut Archived::at_level(GEOMETRY, Level::V4);
         let lead = Duration::from_secs(7200);
         let early = transfer(dated_ahead(archived, lead), 1, 2);
         assert_eq!(archived.outcome(1, 1, early), Accepted);
@@ -373,7 +373,7 @@ fn the_operators_id_from_before_the_raise_stays_taken_when_its_date_comes_near()
 fn a_bank_learns_nothing_of_the_operators_old_transfer_between_other_banks() {
     const STRANGER: Caller = Caller::Bank(BankId(1));
     for path in ALL_PATHS {
-        let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+        let archived = &mut Archived::at_level(GEOMETRY, Level::V4);
         assert_eq!(archived.outcome(1, 1, transfer(1, 1, 2)), Accepted);
         raise(archived, path);
         let shown = |archived: &Archived| {
@@ -422,7 +422,7 @@ fn a_banks_repeat_finds_its_forgotten_payment_whoever_sent_it_and_whatever_the_o
 {
     for path in ALL_PATHS {
         for (first_sender, is_passed_on) in [(PAYER, true), (Caller::Operator, false)] {
-            let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+            let archived = &mut Archived::at_level(GEOMETRY, Level::V4);
             let paid = dated_now(archived, transfer(1, 1, 2));
             let id = RequestId {
                 caller: first_sender,
@@ -452,7 +452,7 @@ fn a_banks_repeat_finds_its_forgotten_payment_whoever_sent_it_and_whatever_the_o
 #[test]
 fn no_bank_is_told_that_it_has_used_an_id_of_the_operators_from_below_level_5() {
     for path in PATHS {
-        let archived = &mut Archived::at_level(GEOMETRY, Level::FINALITY);
+        let archived = &mut Archived::at_level(GEOMETRY, Level::V4);
         assert_eq!(archived.outcome(1, 1, transfer(1, 1, 2)), Accepted);
         let position = archived.rig.head().position;
         raise(archived, path);

@@ -24,7 +24,7 @@ fn wide_ledger(level: Level, batches: u64) -> Rig {
     let mut clients = 1..;
     let mut commit = |operations: Vec<Operation>| {
         if operations[0].raises_level().is_some() {
-            rig.model.ledger.set_level(Level::FINALITY);
+            rig.model.ledger.set_level(Level::V4);
         }
         rig.commit(&[request(clients.next().unwrap(), 1, operations)]);
         rig.finish_maintenance();
@@ -39,10 +39,8 @@ fn wide_ledger(level: Level, batches: u64) -> Rig {
     let mut open = Vec::new();
     let mut ids = 1000..;
     for batch in 0..batches {
-        if batch == batches / 2 && level < Level::FINALITY {
-            commit(vec![Operation::Control(Control::RaiseLevel(
-                Level::FINALITY,
-            ))]);
+        if batch == batches / 2 && level < Level::V4 {
+            commit(vec![Operation::Control(Control::RaiseLevel(Level::V4))]);
         }
         let mut next = || transfer(ids.next().unwrap(), rng.u64(1..ACCOUNTS), ACCOUNTS);
         let mut transfers = vec![next(), next(), next(), next()];
@@ -84,7 +82,7 @@ fn assert_any_start_gives_the_same_checkpoints(mut rig: Rig) {
         rig.finish_maintenance();
         // Below level 4, a replica that lags skips some.
         for (&segments, &it) in &checkpoints {
-            if Manifest::read(&rig.store, it).unwrap().level < Level::FINALITY {
+            if Manifest::read(&rig.store, it).unwrap().level < Level::V4 {
                 rig.checkpoints.entry(segments).or_insert(it);
             }
         }
@@ -95,14 +93,14 @@ fn assert_any_start_gives_the_same_checkpoints(mut rig: Rig) {
 #[test]
 fn any_start_and_any_pace_give_the_same_snapshots() {
     let traffic = &mut Traffic::new(2);
-    let mut rig = Rig::at_level(TINY, Level::FINALITY);
+    let mut rig = Rig::at_level(TINY, Level::V4);
     for _ in 0..70 {
         rig.commit(&traffic.requests());
         rig.finish_maintenance();
     }
     assert_any_start_gives_the_same_checkpoints(rig);
 
-    let rig = wide_ledger(Level::FINALITY, 120);
+    let rig = wide_ledger(Level::V4, 120);
     assert!(rig.state_machine.stats().open_holds > 32);
     assert!(
         manifests(&rig)
@@ -117,7 +115,7 @@ fn a_ledger_of_level_3_goes_on_in_parts_after_the_raise() {
     let rig = wide_ledger(Level::SAFEGUARDS, 80);
     let (old, new): (Vec<_>, Vec<_>) = manifests(&rig)
         .into_iter()
-        .partition(|it| it.level < Level::FINALITY);
+        .partition(|it| it.level < Level::V4);
     assert!(old.len() > 3 && old.iter().all(|it| it.earlier_snapshots.is_empty()));
     assert!(new[1].earlier_snapshots.contains(&new[0].snapshot));
     assert_any_start_gives_the_same_checkpoints(rig);
@@ -125,7 +123,7 @@ fn a_ledger_of_level_3_goes_on_in_parts_after_the_raise() {
 
 #[test]
 fn old_snapshots_are_merged_away_and_the_rest_load_in_any_order() {
-    let mut rig = wide_ledger(Level::FINALITY, 300);
+    let mut rig = wide_ledger(Level::V4, 300);
     let hash = rig.state_hash();
     let manifest = manifests(&rig).pop().unwrap();
     assert!((2..rig.checkpoints.len() / 3).contains(&manifest.earlier_snapshots.len()));
@@ -153,7 +151,7 @@ fn old_snapshots_are_merged_away_and_the_rest_load_in_any_order() {
 
 #[test]
 fn a_load_names_each_missing_snapshot_and_goes_on_once_it_is_back() {
-    let mut rig = wide_ledger(Level::FINALITY, 100);
+    let mut rig = wide_ledger(Level::V4, 100);
     let hash = rig.state_hash();
     let manifest = manifests(&rig).pop().unwrap();
     let batches = rig.reopen(Some(manifest.checkpoint), 1).unwrap();
@@ -185,7 +183,7 @@ fn a_load_names_each_missing_snapshot_and_goes_on_once_it_is_back() {
 
 #[test]
 fn applying_must_wait_before_the_replay_gets_long() {
-    let mut rig = wide_ledger(Level::FINALITY, 60);
+    let mut rig = wide_ledger(Level::V4, 60);
     let mut stalled = Vec::new();
     for batch in rig.reopen(None, 1).unwrap() {
         rig.replay(&batch).unwrap();
@@ -207,9 +205,9 @@ fn applying_must_wait_before_the_replay_gets_long() {
 #[test]
 #[allow(clippy::disallowed_methods, reason = "threads are its subject")]
 fn maintenance_on_other_threads_makes_the_same_checkpoints() {
-    let expected = wide_ledger(Level::FINALITY, 60);
+    let expected = wide_ledger(Level::V4, 60);
     let replay_beside_maintenance = || {
-        let mut rig = Rig::at_level(WIDE, Level::FINALITY);
+        let mut rig = Rig::at_level(WIDE, Level::V4);
         let rest = &expected.log[rig.log.len()..];
         for (batch, results) in rest {
             rig.append(batch.clone(), results.clone());
@@ -257,7 +255,7 @@ fn maintenance_on_other_threads_makes_the_same_checkpoints() {
 
 #[test]
 fn an_intact_checkpoint_that_cannot_be_parsed_is_reported_as_that() {
-    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+    for level in [Level::SAFEGUARDS, Level::V4] {
         let rig = wide_ledger(level, 80);
         let manifests = manifests(&rig);
         for manifest in &manifests {

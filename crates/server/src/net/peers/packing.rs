@@ -132,7 +132,7 @@ mod tests {
             boot: BootId(6),
             levels: LevelClaim {
                 offered: Level::V6,
-                in_force: Level::EVIDENCE,
+                in_force: Level::V5,
             },
             stamp: None,
         };

@@ -44,7 +44,7 @@ impl Model {
         let is_shared = caller == Caller::Operator
             && has_author
             && transfer.kind.closes().is_none()
-            && self.level() >= Level::EVIDENCE;
+            && self.level() >= Level::V5;
         match self.account(transfer.debit) {
             _ if !is_shared => Owner::Sender(caller),
             Some(state) => Owner::Sender(Caller::Bank(state.account.bank)),

@@ -53,7 +53,7 @@ fn accept(cluster: &mut Cluster) {
 
 #[test]
 fn a_second_loss_in_the_same_epochs_needs_a_consent_of_its_own() {
-    let (mut cluster, second) = after_an_accepted_loss(Level::EVIDENCE);
+    let (mut cluster, second) = after_an_accepted_loss(Level::V5);
 
     assert_losing_halts(&mut cluster, second);
 
@@ -63,7 +63,7 @@ fn a_second_loss_in_the_same_epochs_needs_a_consent_of_its_own() {
 
 #[test]
 fn replaying_a_consent_gives_up_nothing_more() {
-    let (mut cluster, second) = after_an_accepted_loss(Level::EVIDENCE);
+    let (mut cluster, second) = after_an_accepted_loss(Level::V5);
     cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs: 4 })]);
     lose(cluster.run_for(seconds(5)), second);
 
@@ -74,7 +74,7 @@ fn replaying_a_consent_gives_up_nothing_more() {
 
 #[test]
 fn each_store_gets_the_notes_again_and_losing_them_all_asks_again() {
-    let (mut cluster, _) = after_an_accepted_loss(Level::EVIDENCE);
+    let (mut cluster, _) = after_an_accepted_loss(Level::V5);
     for nth in [0, 1] {
         assert!(!cluster.bucket(nth).remove("/lost/").is_empty());
         assert_eq!(after_a_scrub(&mut cluster), Ok(()));

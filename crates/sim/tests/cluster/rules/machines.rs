@@ -161,7 +161,7 @@ fn a_founder_that_goes_down_before_the_first_view_still_counts() {
 #[test]
 fn the_raise_to_level_6_binds_every_member() {
     let mut cluster = Cluster::formatted(setup(6));
-    cluster.install(ALL, Level::EVIDENCE).start(ALL).primary();
+    cluster.install(ALL, Level::V5).start(ALL).primary();
     for member in ALL {
         cluster.install([member], Level::V6);
         cluster.reboot([member]).assert_converges();
@@ -183,9 +183,7 @@ fn the_raise_to_level_6_binds_every_member() {
 fn ready_to_raise(replicas: u8) -> Cluster {
     let mut cluster = Cluster::formatted(setup(replicas));
     let all = cluster.all();
-    cluster
-        .install(all.clone(), Level::EVIDENCE)
-        .open_accounts();
+    cluster.install(all.clone(), Level::V5).open_accounts();
     for member in all {
         cluster.install([member], Level::V6);
         cluster.reboot([member]).assert_converges();

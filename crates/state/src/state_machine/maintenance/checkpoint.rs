@@ -87,7 +87,7 @@ impl Checkpoints {
     /// Whether so many snapshots are unwritten that applying must wait.
     pub fn is_full(&self) -> bool {
         let unwritten = self.pending.iter().filter(|it| it.snapshot.is_none());
-        let scans = unwritten.clone().filter(|it| it.level < Level::FINALITY);
+        let scans = unwritten.clone().filter(|it| it.level < Level::V4);
         scans.count() >= MAX_OPEN_SCANS || unwritten.count() >= MAX_UNWRITTEN_SNAPSHOTS
     }
 

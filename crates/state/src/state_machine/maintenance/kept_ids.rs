@@ -80,7 +80,7 @@ impl Maintenance {
         // Copying reads an epoch's whole run. So work one epoch ahead of the horizon, and the next
         // checkpoint after it moves need not wait. But below level 5, a raise could still add to
         // what that epoch keeps.
-        let works_ahead = catalog.level >= Level::EVIDENCE && self.kept_ids.has_archive;
+        let works_ahead = catalog.level >= Level::V5 && self.kept_ids.has_archive;
         let epoch = catalog.kept_ids.copied();
         if self.kept_ids.is_copying || epoch >= catalog.horizon_epochs + u32::from(works_ahead) {
             return None;
