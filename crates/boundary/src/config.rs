@@ -188,7 +188,7 @@ pub struct Tuning {
     pub window_blocks: u64,
     /// How many blocks on each side of a peer's last known commit point keep their hashes when they
     /// are pruned, so that the peer can rejoin without the archive.
-    pub parting_blocks: u64,
+    pub fork_point_blocks: u64,
     /// Up to this many transfers, the primary's replication window favours throughput over latency,
     /// provided that the cluster is seen to deliver them soon enough. The default has room for two
     /// requests of the largest size.
@@ -270,7 +270,7 @@ impl Default for Tuning {
             relay_blocks: 16,
             long_append_percent: 150,
             window_blocks: 4096,
-            parting_blocks: 4096,
+            fork_point_blocks: 4096,
             usual_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
             old_read_jobs: 64,

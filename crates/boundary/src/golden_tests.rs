@@ -1095,7 +1095,7 @@ fn bodies() -> Vec<Body> {
                     }),
                     revoked_view: None,
                 },
-                whereabouts(),
+                address_status(),
             )),
         },
         Body::Clearance {
@@ -1124,14 +1124,14 @@ fn bodies() -> Vec<Body> {
     bodies
 }
 
-fn whereabouts() -> crate::message::Whereabouts {
+fn address_status() -> crate::message::AddressStatus {
     let addresses = mendlog_archive::Addresses {
         replica: 1,
         peer: "b:2".into(),
         client: None,
     };
     let place = (addresses, Some(3));
-    crate::message::Whereabouts {
+    crate::message::AddressStatus {
         place: Some(place.clone()),
         tokens: vec![4],
         homes: vec![("c".into(), vec![(place, 5)])],
@@ -1170,7 +1170,7 @@ fn lineage_bodies() -> [Body; 2] {
         }],
         is_confirmed: true,
     };
-    let testimony = crate::message::Testimony {
+    let disk_report = crate::message::DiskReport {
         report,
         lineage: lineage.clone(),
         is_flushed: true,
@@ -1185,7 +1185,7 @@ fn lineage_bodies() -> [Body; 2] {
     };
     [
         Body::WithLineage(Box::new((promise, lineage))),
-        Body::Testimony(Box::new(testimony)),
+        Body::DiskReport(Box::new(disk_report)),
     ]
 }
 

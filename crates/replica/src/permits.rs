@@ -27,7 +27,7 @@ pub(crate) struct Facts {
     /// Whether a majority is known to have recorded all that this replica has applied (rule 17).
     pub is_commit_confirmed: bool,
     /// Whether a hash has shown that the view's log extends this replica's (rule 17).
-    pub is_anchored: bool,
+    pub is_prefix_verified: bool,
 }
 
 /// What a replica may serve.
@@ -70,7 +70,7 @@ impl Permits {
         // Refusing the `Archived` entry would keep the disks full.
         let frees_room = facts.halt == Some(Blocked::DisksFull) && facts.has_room_for_controls;
         let retries = cleared().and(require(facts.is_commit_confirmed, Blocked::Unconfirmed));
-        let is_current = facts.is_caught_up && facts.is_anchored;
+        let is_current = facts.is_caught_up && facts.is_prefix_verified;
         Self {
             // A halted primary refuses writes at once, which serves the caller better than a wait.
             forwarding: cleared().or_else(|blocked| require(facts.halt.is_some(), blocked)),
@@ -143,7 +143,7 @@ mod tests {
             has_room_for_controls: true,
             is_caught_up: true,
             is_commit_confirmed: true,
-            is_anchored: true,
+            is_prefix_verified: true,
         };
         change(&mut facts);
         let permits = Permits::decide(facts);
@@ -182,7 +182,7 @@ mod tests {
             "controls marks retries reads"
         );
         assert_eq!(
-            allowed(|it| it.is_anchored = false),
+            allowed(|it| it.is_prefix_verified = false),
             "payments controls marks retries"
         );
         assert_eq!(

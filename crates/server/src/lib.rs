@@ -60,4 +60,4 @@ pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
 pub use rpc::{COMPARING_STORES, STAYS_CLOSED};
 pub use scratch::ScratchDirectory;
 pub use server::{Options, Server, StartError};
-pub use verdict::{Service, Testimony, Verdict};
+pub use verdict::{ReplicaReport, Service, Verdict};

@@ -18,7 +18,7 @@ const LOADING: &str = "not serving: the ledger is being loaded, until `mendlog o
 
 /// What one replica says of itself.
 #[derive(Clone, Debug, Default)]
-pub struct Testimony {
+pub struct ReplicaReport {
     /// The replica that it acts as.
     pub replica: u32,
     /// Its founding, or nothing if it has none or does not say.
@@ -83,7 +83,7 @@ pub struct Verdict {
 
 impl Verdict {
     /// The verdict on a cluster with this many seats, of which these replicas have answered.
-    pub fn of(seats: u32, all: &[Testimony]) -> Self {
+    pub fn of(seats: u32, all: &[ReplicaReport]) -> Self {
         let in_views = all.iter().filter(|it| it.is_in_view);
         let lead = in_views.max_by_key(|it| (it.view, it.is_primary));
         let (state, spare_replicas, summary) = match lead {
@@ -115,8 +115,8 @@ impl Verdict {
 }
 
 /// How many voters the cluster of `primary` can spare. A voter that has not answered is not counted.
-fn margin(seats: u32, primary: &Testimony, all: &[Testimony]) -> (Option<u32>, String) {
-    let votes = |it: &&Testimony| {
+fn margin(seats: u32, primary: &ReplicaReport, all: &[ReplicaReport]) -> (Option<u32>, String) {
+    let votes = |it: &&ReplicaReport| {
         let is_fit = it.is_in_view && !it.is_catching_up && it.trouble.is_empty();
         is_fit && it.replica < seats && it.view == primary.view && it.shares_ledger_with(primary)
     };
@@ -134,7 +134,7 @@ fn margin(seats: u32, primary: &Testimony, all: &[Testimony]) -> (Option<u32>, S
 }
 
 /// The state of a cluster in which no primary says that it serves.
-fn stoppage(seats: u32, lead: Option<&Testimony>, all: &[Testimony]) -> (Service, String) {
+fn stoppage(seats: u32, lead: Option<&ReplicaReport>, all: &[ReplicaReport]) -> (Service, String) {
     let mut troubles = lead.into_iter().chain(all).map(|it| &*it.trouble);
     let refusal = troubles.find_map(|it| it.strip_prefix(REFUSED));
     // What follows the first clause is advice.
@@ -171,7 +171,7 @@ struct Loss {
 }
 
 /// What a restore from the best store would lose, or a sentence that says why there is no figure.
-fn loss(lead: Option<&Testimony>, all: &[Testimony]) -> Result<Loss, &'static str> {
+fn loss(lead: Option<&ReplicaReport>, all: &[ReplicaReport]) -> Result<Loss, &'static str> {
     // Outside a view, no replica knows where the committed log ends.
     let lead = lead
         .ok_or("what a restore would lose is not known; the plan of `mendlog restore` shows it")?;
@@ -217,14 +217,14 @@ impl Loss {
     }
 }
 
-impl Testimony {
+impl ReplicaReport {
     /// Whether nothing shows the two to hold different ledgers.
     fn shares_ledger_with(&self, other: &Self) -> bool {
         self.founding == other.founding || self.founding.is_empty() || other.founding.is_empty()
     }
 }
 
-impl From<&api::GetStatusResponse> for Testimony {
+impl From<&api::GetStatusResponse> for ReplicaReport {
     fn from(status: &api::GetStatusResponse) -> Self {
         let store = |it: &api::StoreStatus| StoreProgress {
             is_healthy: it.health == "healthy",
@@ -252,8 +252,8 @@ mod tests {
     use super::*;
 
     /// Six sound replicas at position 100, led by replica 0, with two stores that have everything.
-    fn six() -> Vec<Testimony> {
-        let sound = |replica| Testimony {
+    fn six() -> Vec<ReplicaReport> {
+        let sound = |replica| ReplicaReport {
             replica,
             founding: "ours".into(),
             view: 3,
@@ -261,7 +261,7 @@ mod tests {
             is_in_view: true,
             commit: 100,
             stores: vec![store(true, 100, 0); 2],
-            ..Testimony::default()
+            ..ReplicaReport::default()
         };
         (0..6).map(sound).collect()
     }
@@ -280,7 +280,7 @@ mod tests {
             Verdict::of(6, &six()).summary,
             "serving, with 2 replicas to spare"
         );
-        let faults: [fn(&mut Testimony); 7] = [
+        let faults: [fn(&mut ReplicaReport); 7] = [
             |it| it.is_in_view = false,
             |it| it.is_catching_up = true,
             |it| it.trouble = "this replica acknowledges nothing".into(),
@@ -306,7 +306,7 @@ mod tests {
 
     #[test]
     fn only_the_primary_of_the_latest_view_can_say_that_the_cluster_serves() {
-        let state = |all: &[Testimony]| Verdict::of(6, all).state;
+        let state = |all: &[ReplicaReport]| Verdict::of(6, all).state;
         assert_eq!(state(&[]), Service::Unknown);
         assert_eq!(state(&six()[1..]), Service::Unknown);
         assert_eq!(state(&six()[..1]), Service::Serving);

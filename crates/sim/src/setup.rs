@@ -167,7 +167,7 @@ impl Setup {
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             long_append_percent: [0, 70, 150, 150][(seed / 6 % 4) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
-            parting_blocks: Tuning::default().parting_blocks,
+            fork_point_blocks: Tuning::default().fork_point_blocks,
             usual_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
             // Few enough that random runs fill them.

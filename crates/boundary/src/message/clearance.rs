@@ -49,7 +49,7 @@ pub struct ClearanceNames {
 
 /// Where a replica of wire version 13 runs, which no longer counts. Its bytes are still decoded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Whereabouts {
+pub struct AddressStatus {
     pub place: Option<Place>,
     /// The tokens of its disk's homes. That version ignores them if there is no `place`.
     pub tokens: Vec<u64>,
@@ -60,7 +60,7 @@ pub struct Whereabouts {
 /// A replica's addresses, and its machine.
 type Place = (Addresses, Option<u64>);
 
-impl Whereabouts {
+impl AddressStatus {
     /// Carries a [`Clearance::election`] where wire version 13 does not look for it.
     pub fn hiding(election: Option<ElectionId>) -> Self {
         let tokens = election.map_or(Vec::new(), |it| vec![it.view.0, it.voters]);

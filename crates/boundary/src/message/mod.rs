@@ -31,7 +31,7 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use clearance::{Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts};
+pub use clearance::{AddressStatus, Clearance, ClearanceNames, ElectionId, Verdict};
 pub use disk_pace::DiskPace;
 pub use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping, StoreIds,
@@ -205,10 +205,10 @@ pub enum Body {
         changes: u64,
         account: Box<Clearance>,
     } = 50,
-    /// A `Clearance`, with the names of what it is about, and its sender's whereabouts.
+    /// A `Clearance`, with the names of what it is about, and its sender's address status.
     NamedClearance {
         changes: u64,
-        account: Box<(Clearance, ClearanceNames, Whereabouts)>,
+        account: Box<(Clearance, ClearanceNames, AddressStatus)>,
     } = 150,
 
     /// To the primary: how well the sender is placed to lead.
@@ -219,7 +219,7 @@ pub enum Body {
     /// A `DoViewChange` with its sender's lineage, or a `Heartbeat` with its view's.
     WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
     /// The sender's account of its disk, for peers that it does not vote for too.
-    Testimony(Box<Testimony>) = 61,
+    DiskReport(Box<DiskReport>) = 61,
     /// Who the sender takes the members to be.
     Roster(Box<RosterClaim>) = 130,
     /// Which machine the sender runs on, and which it takes the members to be.
@@ -271,7 +271,7 @@ impl Body {
             | Self::RecordCommit { .. }
             | Self::RequestBlocks(_)
             | Self::Roster(_)
-            | Self::Testimony(_)
+            | Self::DiskReport(_)
             | Self::TreeRoot(_)
             | Self::Watermark(_)
             | Self::WindowCapacity { .. }
@@ -289,7 +289,7 @@ impl Body {
                 | Self::Announce(_)
                 | Self::Gossip(_)
                 | Self::CommitHash(_)
-                | Self::Testimony(_)
+                | Self::DiskReport(_)
                 | Self::Environment(_)
                 | Self::Clearance { .. }
                 | Self::NamedClearance { .. }
@@ -333,7 +333,7 @@ pub struct WatermarkClaim {
 
 /// What a replica says of its disk, with its gossip.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
+pub struct DiskReport {
     /// What the sender would report in a view change.
     pub report: Report,
     /// The cold starts that it knows of.
@@ -534,7 +534,7 @@ impl Message {
             Body::DiskPace(_) => "disk-pace",
             Body::Roster(_) => "roster",
             Body::Machine(_) => "machine",
-            Body::Testimony(_) => "testimony",
+            Body::DiskReport(_) => "testimony",
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } | Body::ForwardChecked { .. } => "forward",
             Body::Answer { .. } => "answer",

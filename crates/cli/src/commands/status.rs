@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use mendlog_client::Replica;
 use mendlog_client::api::{GetStatusResponse, MemberStatus, Role, StoreStatus};
-use mendlog_server::{Testimony, Verdict};
+use mendlog_server::{ReplicaReport, Verdict};
 use serde::Serialize;
 
 use crate::connect::Cluster;
@@ -144,7 +144,7 @@ pub async fn await_spare(
 pub fn verdict(reports: &[Report]) -> Verdict {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let seats = statuses.clone().map(|it| it.replicas).max().unwrap_or(0);
-    Verdict::of(seats, &Vec::from_iter(statuses.map(Testimony::from)))
+    Verdict::of(seats, &Vec::from_iter(statuses.map(ReplicaReport::from)))
 }
 
 /// The highest position that any replica knows to be committed.

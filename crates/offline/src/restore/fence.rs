@@ -20,7 +20,7 @@ use super::contents::Contents;
 use super::marker::Marker;
 use super::pool::Pool;
 use super::source::Sources;
-use super::{DiskReport, Plan, RestoreError, Survey, SurveyError, unless_missing};
+use super::{Plan, RestoreError, Survey, SurveyError, SurveyedDisk, unless_missing};
 
 /// A replica of some incarnation.
 pub type OldReplica = (u64, ReplicaId);
@@ -169,7 +169,7 @@ impl Plan {
     /// Until a plan has taken effect, the old cluster may go on. So what the plan says of a disk holds
     /// only if that disk is read again.
     fn expect_same_disks(&self, pool: &Pool) -> Result<(), RestoreError> {
-        let is_given = |old: &DiskReport| {
+        let is_given = |old: &SurveyedDisk| {
             pool.disks.iter().any(|it| {
                 let now = &it.survey.evidence;
                 (&it.name, now.metadata.log_view(), now.last())

@@ -33,7 +33,7 @@ use super::source::Source;
 use super::sparse::read_file;
 use super::survey::Evidence;
 
-use super::{Assignment, DiskReport, Plan, RestoreError, Sources, Survey};
+use super::{Assignment, Plan, RestoreError, Sources, Survey, SurveyedDisk};
 
 /// One of the old cluster's disks, open for writing.
 #[derive(Clone)]
@@ -257,7 +257,7 @@ impl Plan {
     /// Whether the plan read a disk that it does not take over, and that no replica will read again.
     pub fn has_salvaged_disks(&self) -> bool {
         let report = self.report();
-        let is_taken_over = |disk: &DiskReport| {
+        let is_taken_over = |disk: &SurveyedDisk| {
             report.steps.iter().any(|it| {
                 disk.name == disk_name(it.replica, &self.cluster)
                     && disk.committed == it.metadata.commit()

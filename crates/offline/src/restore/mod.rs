@@ -77,7 +77,7 @@ pub use mendlog_checker::{Census, Loss, LossKind, NamedCluster, Token, Unknown};
 pub use metadata::{Assignment, SuperblockStatus};
 pub use plan::{Plan, SalvageReport, Scrutiny, Settings};
 pub use replay::{Replay, Replayed, recompute_epoch};
-pub use report::{Caution, DiskReport, Report};
+pub use report::{Caution, Report, SurveyedDisk};
 pub use seal::{SealError, incarnation_to_seal, mark_sealed};
 pub use source::Sources;
 pub use survey::Survey;

@@ -15,7 +15,7 @@ use super::pool::{Pool, PooledDisk};
 use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
-    Caution, DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target,
+    Caution, Host, Plan, Report, RestoreError, SalvageReport, Settings, SurveyedDisk, Target,
     abandoned, cautions, entry, in_place, migration, refusals, register, undone,
 };
 
@@ -337,9 +337,9 @@ fn name_later_disks(disk: &PooledDisk, losses: &mut [Loss]) {
     }
 }
 
-fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> DiskReport {
+fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> SurveyedDisk {
     let evidence = &disk.survey.evidence;
-    DiskReport {
+    SurveyedDisk {
         name: disk.name.clone(),
         superblock: evidence.metadata.superblock_status(),
         log_view: evidence.metadata.log_view(),

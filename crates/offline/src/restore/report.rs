@@ -18,7 +18,7 @@ pub struct Report {
     /// What else a person must read first.
     pub cautions: Vec<Caution>,
     /// The disks that were read.
-    pub disks: Vec<DiskReport>,
+    pub disks: Vec<SurveyedDisk>,
     /// The clusters and stores that the sources name, and what no source can show.
     pub census: Census,
     /// The furthest point of the chosen log that some source knows to be committed.
@@ -36,7 +36,7 @@ pub struct Report {
 
 /// What one disk holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DiskReport {
+pub struct SurveyedDisk {
     /// The name by which the list of losses knows it.
     pub name: String,
     /// How much its superblock shows about what the replica acknowledged.

@@ -183,7 +183,7 @@ impl StartCheck {
                 replica.log.commit().blocks >= start.blocks && replica.can_judge_start
             }
             Subject::RunningLog => replica.is_up_to_date && replica.primary.is_some(),
-        } && replica.log.is_anchored()
+        } && replica.log.is_prefix_verified()
             && replica.checkpoints.knows_tail()
             && lineage.get().is_some();
         let is_due = match subject {

@@ -26,7 +26,7 @@ use mendlog_datadir::walk::last_block;
 use mendlog_store::{Address, BlockRef, Damage, Flaw, TableKind};
 use mendlog_vsr::{BootId, TrustLevel};
 
-use super::parting::PartingHashes;
+use super::fork_points::ForkPointHashes;
 use crate::apply::CheckpointSet;
 use crate::archive::Archiver;
 use crate::cluster::failure_detector::is_recent;
@@ -179,7 +179,7 @@ pub(crate) struct Divergence {
     /// The disk's log view and the length of its log when this replica started.
     found_rank: (View, u64),
     /// Stands in for the archive when that cannot give a pruned hash.
-    pub parting: PartingHashes,
+    pub fork_points: ForkPointHashes,
 }
 
 /// The places where the hashes of the local committed log can be found.
@@ -198,7 +198,7 @@ impl Divergence {
             peers: Default::default(),
             found_commit: found.commit.blocks,
             found_rank: (found.critical.hard_state.log_view, found.head.blocks),
-            parting: PartingHashes::open(cx, found, has_archive),
+            fork_points: ForkPointHashes::open(cx, found, has_archive),
         }
     }
 
@@ -427,7 +427,7 @@ impl Divergence {
     /// that far. A majority holds whatever the cluster has pruned.
     fn kept_hash(&self, cx: &Context, comparison: Comparison) -> Option<BlockRef> {
         let index = comparison.theirs.address.index();
-        let ours = self.parting.name(index)?;
+        let ours = self.fork_points.name(index)?;
         let floor = cx.store.floor().blocks;
         let ahead = self.claiming(cx, |claim| claim.commit >= floor);
         let behind = self.claiming(cx, |claim| {
@@ -527,7 +527,7 @@ impl Divergence {
     }
 
     fn on_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
-        self.parting.on_peer_commit(from, gossip.commit.blocks);
+        self.fork_points.on_peer_commit(from, gossip.commit.blocks);
         // Delayed gossip from before this replica started could lack entries that the cluster has
         // since committed. Gossip that echoes this process's ping was sent later.
         let echo = gossip.clock_sample.echoes[cx.me.index()];
@@ -627,7 +627,11 @@ impl Divergence {
         let (before, from) = epochs.split_at(epochs.partition_point(|it| it.end.blocks <= index));
         // This disk may be from a copy of the cluster, and the peer can tell by an earlier block.
         let epoch_end = before.last().map(|epoch| last_block(epoch.end));
-        let earlier = self.parting.landmark(index).into_iter().chain(epoch_end);
+        let earlier = self
+            .fork_points
+            .landmark(index)
+            .into_iter()
+            .chain(epoch_end);
         if let Some(block) = earlier.max_by_key(|block| block.address.index())
             && is_gossip
             && !comparison.is_proven_unforked

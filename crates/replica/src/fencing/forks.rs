@@ -89,7 +89,7 @@ impl Fencing {
     pub fn may_write(&self, log: &Log) -> bool {
         // Note the environment before writing any block that was received in it (rule 17). The same
         // goes for the names of its cold starts (rule 19).
-        (self.environments.is_noted() || !log.is_anchored()) && self.lineages.is_noted()
+        (self.environments.is_noted() || !log.is_prefix_verified()) && self.lineages.is_noted()
     }
 
     /// Whether the disk says which of its log blocks are of unknown origin, so that the primary's
@@ -99,8 +99,8 @@ impl Fencing {
     }
 
     /// Brings the note of the hashes at which peers' logs may part up to date.
-    pub fn note_partings(&mut self, cx: &mut Context, log: &Log) {
-        self.divergence.parting.poll(cx, log);
+    pub fn note_fork_points(&mut self, cx: &mut Context, log: &Log) {
+        self.divergence.fork_points.poll(cx, log);
     }
 
     /// Notes where this disk runs. Call it only if the view's log is known to continue this disk's.
@@ -126,11 +126,11 @@ impl Fencing {
         checkpoints: &CheckpointSet,
         until: u64,
     ) -> bool {
-        self.divergence.parting.prepare(cx, checkpoints, until)
+        self.divergence.fork_points.prepare(cx, checkpoints, until)
     }
 
     /// Tells the peers what a candidate needs to know of this disk even if it gets no vote from it.
-    pub fn testify(
+    pub fn begin_disk_report(
         &mut self,
         cx: &mut Context,
         report: vsr::Report,
@@ -138,12 +138,12 @@ impl Fencing {
         is_steady: bool,
     ) {
         self.environments.announce(cx, is_steady);
-        let Some(mut testimony) = self.lineages.testify(cx, report, is_steady) else {
+        let Some(mut disk_report) = self.lineages.begin_disk_report(cx, report, is_steady) else {
             return;
         };
-        testimony.diverged = self.divergence.peers(cx);
-        testimony.stalemate = stalemate.cloned();
-        let body = Body::Testimony(Box::new(testimony));
+        disk_report.diverged = self.divergence.peers(cx);
+        disk_report.stalemate = stalemate.cloned();
+        let body = Body::DiskReport(Box::new(disk_report));
         cx.broadcast(cx.peers(), body);
     }
 
@@ -163,10 +163,10 @@ impl Fencing {
                 self.unknown_log.on_written(cx, result)
             }
             Finished::NoteWritten(kind, result) => {
-                self.divergence.parting.on_written(cx, kind, result)
+                self.divergence.fork_points.on_written(cx, kind, result)
             }
             Finished::HashesCollected(until, found) => {
-                self.divergence.parting.on_collected(cx, until, found)
+                self.divergence.fork_points.on_collected(cx, until, found)
             }
             _ => unreachable!("a result went to the wrong owner"),
         }

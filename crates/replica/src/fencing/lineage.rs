@@ -13,7 +13,7 @@ use mendlog_vsr::{self as vsr, BootId, Lineage, Report};
 
 use crate::Lane;
 use crate::context::Context;
-use crate::message::{Body, Message, Testimony};
+use crate::message::{Body, DiskReport, Message};
 use crate::note::Note;
 
 /// This replica's lineage, and that of the view which it follows.
@@ -33,7 +33,7 @@ pub(super) struct Lineages {
     naming: ReplicaSet,
     /// For each peer: the view whose lineage it has said that it has, and which process said so.
     informed: [Option<(View, BootId)>; ReplicaId::LIMIT as usize],
-    /// When the peers were last sent a testimony, unless there has been news for them since.
+    /// When the peers were last sent a disk report, unless there has been news for them since.
     testified_at: Option<Instant>,
 }
 
@@ -180,25 +180,30 @@ impl Lineages {
     }
 
     /// Puts a peer on the rolls of the names that it has flushed.
-    pub fn on_testimony(&mut self, from: ReplicaId, boot: BootId, testimony: &Testimony) {
-        self.informed[from.index()] = Some((testimony.following, boot));
-        // Leave the note alone while a view waits for it. The peer will testify again.
-        if testimony.is_flushed && self.is_noted() {
+    pub fn on_disk_report(&mut self, from: ReplicaId, boot: BootId, disk_report: &DiskReport) {
+        self.informed[from.index()] = Some((disk_report.following, boot));
+        // Leave the note alone while a view waits for it. The peer will report again.
+        if disk_report.is_flushed && self.is_noted() {
             let mut next = self.own.clone();
-            next.enrol(from, &testimony.lineage);
+            next.enrol(from, &disk_report.lineage);
             self.replace(next);
         }
     }
 
-    /// Starts a testimony, if one is due. While the cluster `is_steady`, no view change needs one,
+    /// Starts a disk report, if one is due. While the cluster `is_steady`, no view change needs one,
     /// and it is sent less often.
-    pub fn testify(&mut self, cx: &Context, report: Report, is_steady: bool) -> Option<Testimony> {
+    pub fn begin_disk_report(
+        &mut self,
+        cx: &Context,
+        report: Report,
+        is_steady: bool,
+    ) -> Option<DiskReport> {
         let is_due = |at| !is_steady || cx.now - at >= cx.tuning.note_period();
         if !Self::are_kept(cx) || !self.testified_at.is_none_or(is_due) {
             return None;
         }
         self.testified_at = Some(cx.now);
-        Some(Testimony {
+        Some(DiskReport {
             lineage: self.own.clone(),
             is_flushed: self.is_flushed,
             following: self.following.as_ref().map_or(View(0), |it| it.view),

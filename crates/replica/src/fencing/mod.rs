@@ -5,17 +5,17 @@
 //! | Is this disk of the cluster's ledger? | [`Founder`] | The peers' announcements, and the expected founding |
 //! | Are all our disks old, or has a restore replaced us? | `gate`, from what `start`, `cold_start` and `stores` gather | The anchors and the stores |
 //! | Has a store ended this clearance, or an earlier one? | `revocations` | The cold start that a revocation names |
-//! | Is this peer's log ours? | `divergence`, `parting` | Hashes of the two logs at the same block |
+//! | Is this peer's log ours? | `divergence`, `fork_points` | Hashes of the two logs at the same block |
 //! | Was a disk last used in a copy of the cluster? | `environment`, `lineage` | Where it has run, and the cold starts that it has seen |
 //! | Are all the blocks on this disk our log's? | `unknown_log` | What was there when its superblock was lost |
 
 mod cold_start;
 mod divergence;
 mod environment;
+mod fork_points;
 mod forks;
 mod gate;
 mod lineage;
-mod parting;
 mod revocations;
 mod start;
 mod stores;
@@ -122,7 +122,10 @@ impl Fencing {
         self.lineages.hear(from, message);
         match &message.body {
             Body::Environment(claim) => self.environments.on_claim(cx, from, message.boot, **claim),
-            Body::Testimony(testimony) => self.lineages.on_testimony(from, message.boot, testimony),
+            Body::DiskReport(disk_report) => {
+                self.lineages
+                    .on_disk_report(from, message.boot, disk_report)
+            }
             Body::NamedClearance { changes, account } => {
                 self.start
                     .on_clearance(cx, from, message.boot, *changes, (**account).clone())
@@ -147,7 +150,7 @@ impl Fencing {
         chosen: Option<Lineage>,
     ) {
         self.lineages.on_view(view, chosen);
-        self.divergence.parting.on_view(start);
+        self.divergence.fork_points.on_view(start);
         self.start.on_view(cx, view, start, voters);
     }
 

@@ -22,7 +22,7 @@ use crate::archive::Finding;
 use crate::cluster::failure_detector::is_recent;
 use crate::config::{COLD_START_HAND_OVER, SILENT_STORE_WAIT, START_CHECK_PATIENCE};
 use crate::context::Context;
-use crate::message::{Body, Clearance, ClearanceNames, ElectionId, Verdict, Whereabouts};
+use crate::message::{AddressStatus, Body, Clearance, ClearanceNames, ElectionId, Verdict};
 use crate::permits::Permit;
 use crate::{Blocked, Event, Wait};
 
@@ -198,9 +198,9 @@ impl Start {
         from: ReplicaId,
         boot: BootId,
         changes: u64,
-        (mut said, names, whereabouts): (Clearance, ClearanceNames, Whereabouts),
+        (mut said, names, address_status): (Clearance, ClearanceNames, AddressStatus),
     ) {
-        said.election = said.election.or(whereabouts.hidden_election());
+        said.election = said.election.or(address_status.hidden_election());
         let is_voter = cx.peers().contains(from);
         let cleared = self.election.as_ref().filter(|it| it.is_cleared);
         if is_voter
@@ -486,9 +486,9 @@ impl Start {
         let (mut account, names) = self.told.clone();
         // A primary of the release of level 5 would count this replica as one that has not moved.
         let must_hide = !account.is_cleared && cx.levels.in_force() < Level::V6;
-        let whereabouts = Whereabouts::hiding(account.election.take_if(|_| must_hide));
+        let address_status = AddressStatus::hiding(account.election.take_if(|_| must_hide));
         let changes = self.changes;
-        let account = Box::new((account, names, whereabouts));
+        let account = Box::new((account, names, address_status));
         cx.broadcast(to, Body::NamedClearance { changes, account });
     }
 

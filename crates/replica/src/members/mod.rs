@@ -61,7 +61,7 @@ pub(crate) struct Facts<'a> {
     /// The last entry that is known to be committed.
     pub held: Position,
     /// Whether a hash has shown that the view's log extends this disk's.
-    pub is_anchored: bool,
+    pub is_prefix_verified: bool,
     pub trust: Trust,
     pub is_whole: bool,
     pub feeder: Option<ReplicaId>,
@@ -305,7 +305,8 @@ impl Members {
             self.addresses = Arc::new(addresses.clone());
         }
         let start = facts.lineage.zip(claims::start_of(&self.sure));
-        self.is_unproven = !facts.is_anchored && start.is_some_and(|(own, it)| own.lacks(it));
+        self.is_unproven =
+            !facts.is_prefix_verified && start.is_some_and(|(own, it)| own.lacks(it));
         let proven = (!self.is_unproven).then_some(self.sure);
         // A roster that moves this member is stored only after the move, with the mark of rule 2.
         for roster in self.logged.into_iter().chain(proven) {

@@ -441,7 +441,7 @@ impl Cluster {
 
     /// Keeps the last known time up to date, on the disk too.
     pub fn note_time(&mut self, cx: &mut Context, log: &Log, applier: &Applier, fencing: &Fencing) {
-        if !fencing.is_cleared() || !log.is_anchored() {
+        if !fencing.is_cleared() || !log.is_prefix_verified() {
             return;
         }
         self.clocks.accept_present(cx, log.head().time);

@@ -205,7 +205,7 @@ impl Replica {
         let is_steady = is_serving(gossip.role)
             && (self.support.cluster.peers().gossip(&self.cx)).all(|(_, it)| is_serving(it.role));
         self.replication
-            .testify(&mut self.cx, &mut self.support, is_steady);
+            .begin_disk_report(&mut self.cx, &mut self.support, is_steady);
         let sent_alarms = self
             .support
             .cluster

@@ -225,7 +225,7 @@ impl Replica {
             | Body::Machine(_)
             | Body::Watermark(_)
             | Body::CommitHash(_)
-            | Body::Testimony(_)
+            | Body::DiskReport(_)
             | Body::EarlierHash(_)
             | Body::Clearance { .. }
             | Body::NamedClearance { .. }

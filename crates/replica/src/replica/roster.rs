@@ -99,7 +99,7 @@ impl Replica {
                 .and_then(|it| it.roster),
             remembered: (self.replication.watermarks().file().get()).map(|it| it.roster),
             held: held.position,
-            is_anchored: log.is_anchored(),
+            is_prefix_verified: log.is_prefix_verified(),
             trust: match node.is_caught_up() {
                 true if node.active_view().is_some() && self.support.fencing.is_cleared() => {
                     Trust::Serving

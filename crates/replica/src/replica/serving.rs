@@ -44,7 +44,7 @@ impl Replica {
             has_room_for_controls: self.support.cluster.health().has_room_for_controls(cx),
             is_caught_up: self.replication.node().is_caught_up(),
             is_commit_confirmed: self.replication.is_commit_confirmed(cx),
-            is_anchored: self.replication.log().is_anchored(),
+            is_prefix_verified: self.replication.log().is_prefix_verified(),
         });
     }
 
@@ -181,7 +181,7 @@ impl Replica {
                 .is_none()
         };
         StartFacts {
-            extends_own_log: replication.log().is_anchored()
+            extends_own_log: replication.log().is_prefix_verified()
                 || support.cluster.active().is_some_and(is_prefix),
             answers: (self.start_to_check())
                 .map_or(Vec::new(), |it| archiver.verdicts(Subject::Start(it))),

@@ -136,7 +136,7 @@ impl CommitRecorder {
         }
         // What a superblock has recorded with its own ack must stay in every later one.
         self.proven = self.proven.max(durable.commit);
-        let matched = log.matched().filter(|_| log.is_anchored());
+        let matched = log.matched().filter(|_| log.is_prefix_verified());
         let with_ack = node.lacks_own_ack().zip(matched);
         self.with_ack = with_ack.map_or(Head::GENESIS, |(head, it)| head.min(it.flushed));
         let has_changed;

@@ -67,7 +67,7 @@ pub struct Log {
     /// Whether the local committed log has been shown not to have forked (rule 17). It is set when
     /// a view's log is proved to extend the local committed log, and cleared when a view's log
     /// contradicts it. It is false at startup.
-    was_anchored: bool,
+    was_prefix_verified: bool,
     /// Accepted batches, which are kept until they are both flushed and applied.
     recent: VecDeque<Recent>,
     /// How many of the `recent` batches are flushed.
@@ -174,7 +174,7 @@ impl Log {
             tail,
             uncommitted: Uncommitted::Unchecked,
             install: None,
-            was_anchored: false,
+            was_prefix_verified: false,
             recent: VecDeque::new(),
             written: 0,
             writing: false,
@@ -408,7 +408,7 @@ impl Log {
     }
 
     /// Whether a hash has proved that the current view's log extends this replica's committed log.
-    pub fn is_anchored(&self) -> bool {
+    pub fn is_prefix_verified(&self) -> bool {
         self.install
             .as_ref()
             .is_some_and(|install| install.ancestry == Ancestry::Proven)
@@ -417,7 +417,7 @@ impl Log {
     /// Whether this log has been shown not to have forked, so that peers may pull from it or fetch
     /// its checkpoint.
     pub fn is_proven_unforked(&self) -> bool {
-        self.was_anchored
+        self.was_prefix_verified
     }
 
     /// The address and hash of a block, if the hash is known without reading history.
@@ -560,7 +560,10 @@ impl Log {
 
     /// The current view's commit point, once its log is known to extend this replica's.
     pub fn announced_commit(&self) -> Option<Head> {
-        let install = self.install.as_ref().filter(|_| self.is_anchored())?;
+        let install = self
+            .install
+            .as_ref()
+            .filter(|_| self.is_prefix_verified())?;
         Some(install.announced)
     }
 
@@ -781,7 +784,7 @@ impl Log {
         else {
             return;
         };
-        self.was_anchored = true;
+        self.was_prefix_verified = true;
         if install
             .start
             .take_if(|start| matched.blocks >= start.blocks)
@@ -806,7 +809,7 @@ impl Log {
         };
         if ours != theirs {
             install.ancestry = Ancestry::Disproven;
-            self.was_anchored = false;
+            self.was_prefix_verified = false;
         } else if install.ancestry == Ancestry::Unproven {
             install.ancestry = Ancestry::Proven;
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::console_banks::BankTable;
 use crate::metrics::ConsoleEvent;
 use crate::status::{archive_trouble, lag, readiness};
-use crate::verdict::{StoreProgress, Testimony};
+use crate::verdict::{ReplicaReport, StoreProgress};
 
 /// One replica's status at one moment, as the console shows it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -142,9 +142,9 @@ impl ConsoleSample {
     }
 
     /// What this sample of `replica` tells the verdict.
-    pub fn testimony(&self, replica: u8) -> Testimony {
+    pub fn report(&self, replica: u8) -> ReplicaReport {
         let is_primary = self.role == role_name(Role::Primary);
-        Testimony {
+        ReplicaReport {
             replica: replica.into(),
             founding: self.founding.clone(),
             view: self.view,

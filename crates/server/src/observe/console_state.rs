@@ -116,11 +116,11 @@ impl ConsoleState {
 
     /// The verdict on the cluster, from the members whose samples are recent.
     fn verdict(&self, now: Instant) -> Verdict {
-        let testimony = |(replica, member): (ReplicaId, MemberId)| {
+        let report = |(replica, member): (ReplicaId, MemberId)| {
             let (heard, sample) = self.latest[member.index()].as_ref()?;
-            (now - *heard <= SILENT).then(|| sample.testimony(replica.0))
+            (now - *heard <= SILENT).then(|| sample.report(replica.0))
         };
-        let all: Vec<_> = self.roster.members().filter_map(testimony).collect();
+        let all: Vec<_> = self.roster.members().filter_map(report).collect();
         Verdict::of(self.roster.seats().into(), &all)
     }
 

@@ -517,7 +517,7 @@ fn a_replica_that_was_away_rejoins_restarted_peers_without_the_archive() {
 #[test]
 fn four_start_cold_without_the_archive_although_two_left_long_before_the_others_pruned() {
     let mut setup = archived(6, Duration::ZERO);
-    setup.tuning.parting_blocks = 4;
+    setup.tuning.fork_point_blocks = 4;
     let mut cluster = Cluster::led_by(A, setup);
     let paid = cluster.commit(transfer(1, 2, 100));
     cluster

@@ -1,7 +1,7 @@
 //! Formats a plan as text and as JSON, for `restore` and `recover` alike.
 
 use mendlog_base::ReplicaSet;
-use mendlog_offline::restore::{DiskReport, Loss, LossKind, Plan, SuperblockStatus};
+use mendlog_offline::restore::{Loss, LossKind, Plan, SuperblockStatus, SurveyedDisk};
 use serde_json::{Value, json};
 
 use super::room::CopySize;
@@ -12,7 +12,7 @@ pub fn describe(plan: &Plan, size: Option<CopySize>) -> String {
     let report = plan.report();
     let mut sections = vec![summary(plan, size)];
     if !report.disks.is_empty() {
-        let row = |disk: &DiskReport| {
+        let row = |disk: &SurveyedDisk| {
             [
                 disk.name.clone(),
                 superblock_name(disk.superblock).replace('_', " "),
@@ -157,7 +157,7 @@ fn summary(plan: &Plan, size: Option<CopySize>) -> String {
 pub fn to_json(plan: &Plan, size: Option<CopySize>) -> Value {
     let report = plan.report();
     let numbers = |set: ReplicaSet| set.iter().map(|it| it.0).collect::<Vec<_>>();
-    let disk = |disk: &DiskReport| {
+    let disk = |disk: &SurveyedDisk| {
         json!({
             "name": disk.name,
             "superblock": superblock_name(disk.superblock),

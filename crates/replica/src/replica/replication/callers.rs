@@ -52,7 +52,7 @@ impl Callers {
         let seat = &mut self.0[from.index()];
         seat.called = Some((seat.called.map_or(cx.now, |it| it.0), cx.now));
         let commit = match &message.body {
-            Body::Testimony(testimony) => Some(testimony.report.commit),
+            Body::DiskReport(disk_report) => Some(disk_report.report.commit),
             Body::Watermark(claim) => claim.head,
             _ => None,
         };

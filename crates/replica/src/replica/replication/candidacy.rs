@@ -22,7 +22,7 @@ use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::fencing::{Check, Divergence, Inclusion, OwnLog};
 use crate::log::{Fetch, FetchResult};
-use crate::message::Testimony;
+use crate::message::DiskReport;
 use crate::repair::Repairer;
 
 /// How many doubts are kept until one of them is confirmed. Each candidate may have its own.
@@ -32,8 +32,8 @@ const MAX_UNCONFIRMED: usize = ReplicaId::LIMIT as usize;
 pub(super) struct Candidacy {
     /// The log that this replica has last been asked to fetch, while it is a candidate.
     pub fetch: Option<Fetch>,
-    /// Each peer's last testimony, and when it arrived.
-    testimonies: [Option<(Box<Testimony>, Instant)>; ReplicaId::LIMIT as usize],
+    /// Each peer's last disk report, and when it arrived.
+    disk_reports: [Option<(Box<DiskReport>, Instant)>; ReplicaId::LIMIT as usize],
     /// The process whose gossip has last come from each peer, even a forked one.
     gossiping: [Option<Process>; ReplicaId::LIMIT as usize],
     /// The latest stalemate that this replica or a peer has come to.
@@ -62,7 +62,7 @@ impl Candidacy {
         let note = WaitNote::open(cx, ledger);
         Self {
             fetch: None,
-            testimonies: Default::default(),
+            disk_reports: Default::default(),
             gossiping: Default::default(),
             latest: note.wait().cloned(),
             unconfirmed: VecDeque::new(),
@@ -102,8 +102,8 @@ impl Candidacy {
     }
 
     /// Keeps what a peer says of its log. Call it for forked peers too.
-    pub fn on_testimony(&mut self, cx: &Context, from: ReplicaId, testimony: &Testimony) {
-        if let Some(stalemate) = &testimony.stalemate {
+    pub fn on_disk_report(&mut self, cx: &Context, from: ReplicaId, disk_report: &DiskReport) {
+        if let Some(stalemate) = &disk_report.stalemate {
             let everyone = cx.members.voters().len();
             if stalemate
                 .witnesses
@@ -113,7 +113,7 @@ impl Candidacy {
                 self.on_stalemate(stalemate.clone());
             }
         }
-        self.testimonies[from.index()] = Some((Box::new(testimony.clone()), cx.now));
+        self.disk_reports[from.index()] = Some((Box::new(disk_report.clone()), cx.now));
     }
 
     /// Keeps a candidate's reason for starting no view, unless a later view change has replaced it.
@@ -158,8 +158,8 @@ impl Candidacy {
         let is_as_reported = |witness: &Witness| {
             let boot = witness.report.boot;
             let heard = self.gossiping[witness.replica.index()];
-            let testimony = self.testimonies[witness.replica.index()].as_ref();
-            if let Some(now) = testimony.map(|it| it.0.report)
+            let disk_report = self.disk_reports[witness.replica.index()].as_ref();
+            if let Some(now) = disk_report.map(|it| it.0.report)
                 && now.boot == boot
                 && now.log_view > witness.report.log_view
             {
@@ -210,15 +210,15 @@ impl Candidacy {
         let Some(fetch) = &mut self.fetch else { return };
 
         // Any voter may know of a wait for the log of a replica that is absent now. One that gave no
-        // lineage runs the previous release, which does not testify.
-        let owes_testimony = |&(voter, report): &(ReplicaId, Report)| {
-            let heard = self.testimonies[voter.index()].as_ref();
+        // lineage runs the previous release, which sends no disk report.
+        let owes_disk_report = |&(voter, report): &(ReplicaId, Report)| {
+            let heard = self.disk_reports[voter.index()].as_ref();
             voter != cx.me
                 && findings.lineages.contains_key(&report.boot.0)
                 && !heard.is_some_and(|it| it.0.report.boot == report.boot && is_recent(cx, it.1))
         };
         let is_anyone_absent = voters.len() < cx.members.voters().len();
-        if fetch.is_cold() && is_anyone_absent && voters.iter().any(owes_testimony) {
+        if fetch.is_cold() && is_anyone_absent && voters.iter().any(owes_disk_report) {
             return;
         }
 
@@ -296,12 +296,12 @@ impl Candidacy {
         voters: &[(ReplicaId, Report)],
     ) -> Vec<Witness> {
         let forked = |peer: ReplicaId| {
-            let (testimony, at) = self.testimonies[peer.index()].as_ref()?;
-            let has_forked = divergence.has_diverged(peer) || testimony.diverged.contains(cx.me);
+            let (disk_report, at) = self.disk_reports[peer.index()].as_ref()?;
+            let has_forked = divergence.has_diverged(peer) || disk_report.diverged.contains(cx.me);
             (has_forked && is_recent(cx, *at)).then(|| Witness {
                 replica: peer,
-                report: testimony.report,
-                lineage: testimony.lineage.clone(),
+                report: disk_report.report,
+                lineage: disk_report.lineage.clone(),
                 part: Part::Forked,
                 is_doubted: false,
             })

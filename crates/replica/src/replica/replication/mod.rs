@@ -317,7 +317,7 @@ impl Replication {
         match &message.body {
             Body::Gossip(_) => self.candidacy.on_gossip(cx, from, message.boot),
             Body::Withdrawn => self.candidacy.on_withdrawn(from, message.boot),
-            Body::Testimony(testimony) => self.candidacy.on_testimony(cx, from, testimony),
+            Body::DiskReport(disk_report) => self.candidacy.on_disk_report(cx, from, disk_report),
             _ => {}
         }
     }
@@ -487,7 +487,7 @@ impl Replication {
         let agrees = |(peer, gossip): (ReplicaId, &Gossip)| {
             peer == primary && support.fencing.includes_ours(cx, peer, gossip.boot)
         };
-        self.log.is_anchored() || support.cluster.peers().gossip(cx).any(agrees)
+        self.log.is_prefix_verified() || support.cluster.peers().gossip(cx).any(agrees)
     }
 
     /// Panics if the protocol, the log and the superblock disagree with each other.

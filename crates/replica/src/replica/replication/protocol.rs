@@ -36,7 +36,7 @@ impl Replication {
             support.cluster.on_fetch_stalled();
         }
         loop {
-            if self.log.is_anchored() {
+            if self.log.is_prefix_verified() {
                 self.poll_lineages(cx, &mut support.fencing);
             } else {
                 support.fencing.flush_lineage(cx);
@@ -84,9 +84,9 @@ impl Replication {
 
     /// Brings the notes that help to detect forks up to date.
     pub fn poll_notes(&mut self, cx: &mut Context, support: &mut Support) {
-        support.fencing.note_partings(cx, &self.log);
+        support.fencing.note_fork_points(cx, &self.log);
         self.candidacy.poll_note(cx);
-        if self.log.is_anchored() {
+        if self.log.is_prefix_verified() {
             support.fencing.note_environment(cx);
         }
         let is_whole = self.node.is_caught_up()
@@ -102,7 +102,7 @@ impl Replication {
             && support.cluster.active().is_some()
             && self.node.is_caught_up()
             && self.has_been_whole
-            && self.log.is_anchored()
+            && self.log.is_prefix_verified()
             && self.is_commit_confirmed(cx);
         // A plan may be given only this disk, so note what it lacks whether or not a peer has that.
         let is_starting = support.cluster.active().is_none() && !self.node.is_caught_up();
@@ -128,10 +128,12 @@ impl Replication {
     }
 
     /// Tells the peers what a candidate needs to know of this disk even if it gets no vote from it.
-    pub fn testify(&self, cx: &mut Context, support: &mut Support, is_steady: bool) {
+    pub fn begin_disk_report(&self, cx: &mut Context, support: &mut Support, is_steady: bool) {
         let report = self.node.report(&self.log_state(cx, support));
         let stalemate = self.candidacy.stalemate_to_share(cx);
-        support.fencing.testify(cx, report, stalemate, is_steady);
+        support
+            .fencing
+            .begin_disk_report(cx, report, stalemate, is_steady);
         if !is_steady {
             self.watermarks.announce(cx, cx.peers());
         }
@@ -208,7 +210,7 @@ impl Replication {
             matched: self
                 .log
                 .matched()
-                .filter(|_| has_flushed && self.log.is_anchored())
+                .filter(|_| has_flushed && self.log.is_prefix_verified())
                 .filter(|_| support.fencing.has_noted_origin()),
             overflowed: self.overflow.stored().filter(|_| has_flushed),
             checked: support.apply.applier().may_count(

@@ -162,7 +162,7 @@ impl Requests {
             return;
         };
         self.id_space.reserve(state_machine, cx);
-        if replication.log().is_anchored() && replication.node().is_caught_up() {
+        if replication.log().is_prefix_verified() && replication.node().is_caught_up() {
             let applied = apply.applied().unwrap_or(Head::GENESIS).position;
             let commit = replication
                 .log()

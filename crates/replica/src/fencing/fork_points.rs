@@ -36,7 +36,7 @@ struct Landmarks {
 }
 
 /// The hashes that outlast pruning.
-pub(crate) struct PartingHashes {
+pub(crate) struct ForkPointHashes {
     /// Whether this replica has an archive to prune to, and keeps notes.
     is_enabled: bool,
     /// Each peer's last known commit point, in blocks.
@@ -57,7 +57,7 @@ pub(crate) struct PartingHashes {
     is_collecting: bool,
 }
 
-impl PartingHashes {
+impl ForkPointHashes {
     /// Reads the notes of a disk on which this state was `found`.
     pub fn open(cx: &Context, found: &State, has_archive: bool) -> Self {
         let is_enabled = has_archive && Note::are_kept(cx);
@@ -123,7 +123,7 @@ impl PartingHashes {
             // The commit point of a peer that is not heard is itself a guess, and the errors of
             // many starts must not add up.
             let slack = match self.is_heard[peer.index()] {
-                true => cx.tuning.parting_blocks / 4,
+                true => cx.tuning.fork_point_blocks / 4,
                 false => 0,
             };
             let wanted = (own.abs_diff(commit) > slack).then_some(commit);
@@ -200,7 +200,7 @@ impl PartingHashes {
     /// The blocks near each peer's last known commit point. The peer may have committed more after
     /// its last gossip, and its disk may record less.
     fn windows(&self, cx: &Context) -> Vec<Range<u64>> {
-        let reach = cx.tuning.parting_blocks;
+        let reach = cx.tuning.fork_point_blocks;
         let commits = cx.peers().iter().map(|peer| self.commits[peer.index()]);
         commits
             .map(|commit| commit.saturating_sub(reach)..commit.saturating_add(reach))
