@@ -7,7 +7,7 @@ use mendlog_archive::Outage;
 use mendlog_base::{Hash, Head, Instant, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{Caller, IdWindow, Request};
 use mendlog_state::feed::TailChunk;
-use mendlog_state::{Answer, Query, Receipt, Repeat};
+use mendlog_state::{Answer, Query, Repeat, WriteAnswer};
 use mendlog_store::{Address, Damage, FileName};
 
 use crate::{Founding, Reason};
@@ -80,11 +80,11 @@ pub enum Call {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     /// The position and outcomes of a write.
-    Written(Receipt),
-    /// Like `Written`, for transfers with outcomes that [hide their first ones](Receipt::repeats).
+    Written(WriteAnswer),
+    /// Like `Written`, for transfers with outcomes that [hide their first ones](WriteAnswer::repeats).
     /// Each of those is explained.
     /// The last field has what the repeated sweeps moved then.
-    Repeated(Receipt, Vec<Repeat>, mendlog_state::Moved),
+    Repeated(WriteAnswer, Vec<Repeat>, mendlog_state::Moved),
     /// An answer to [`Call::Deny`]. The request itself may have made the change.
     DenialsChanged,
     /// An answer to [`Call::Deny`]. This call has logged nothing, but an earlier one may have.
@@ -114,7 +114,7 @@ pub enum Reply {
 impl Reply {
     /// The position and outcomes, if this answers a write.
     #[inline]
-    pub fn receipt(&self) -> Option<&Receipt> {
+    pub fn receipt(&self) -> Option<&WriteAnswer> {
         match self {
             Self::Written(receipt) | Self::Repeated(receipt, ..) => Some(receipt),
             _ => None,

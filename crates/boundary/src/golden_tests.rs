@@ -22,7 +22,7 @@ use mendlog_ledger::{
     StoreName, StoreRecord, StoreState, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::Target;
-use mendlog_state::{Checkpoint, Receipt, Sealing, seal, seal_control, seal_with};
+use mendlog_state::{Checkpoint, Sealing, WriteAnswer, seal, seal_control, seal_with};
 use mendlog_store::{
     Address, Batch, BlockRef, ClusterId, Geometry, LedgerId, PruneFloor, Table, TableKind,
     TableName,
@@ -898,7 +898,7 @@ fn bodies() -> Vec<Body> {
     let view = VIEW;
     let commit = head(2);
     let block = batch().blocks()[0].block().clone();
-    let receipt = Receipt {
+    let receipt = WriteAnswer {
         first: Position(3),
         outcomes: (0..=27).filter_map(Outcome::from_number).collect(),
         moved: Default::default(),
@@ -981,7 +981,7 @@ fn bodies() -> Vec<Body> {
         })),
         Body::Roster(Box::new(crate::message::RosterClaim {
             echo: Some(BootId(0xb3)),
-            standing: crate::message::Standing {
+            status: crate::message::RosterStatus {
                 roster: mendlog_base::Roster::founders(6, 0xc1)
                     .with_standby()
                     .unwrap(),

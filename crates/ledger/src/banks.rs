@@ -260,7 +260,7 @@ impl Cycle {
 /// The part of a bank's state that does not depend on the currency: its status, how many accounts
 /// it has opened itself, and the numbers that it may give them.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Standing {
+pub(crate) struct BankStanding {
     pub status: BankStatus,
     pub own_accounts: u64,
     pub account_range: Option<AccountRange>,
@@ -272,7 +272,7 @@ pub(crate) struct Standing {
 #[repr(align(64))]
 pub(crate) struct Row {
     pub position: BankPosition,
-    /// Whether the bank is suspended. This is copied from the bank's [`Standing`], so that a
+    /// Whether the bank is suspended. This is copied from the bank's [`BankStanding`], so that a
     /// payment need not look up the standings of its two banks.
     pub is_suspended: bool,
     /// Likewise copied.
@@ -290,16 +290,16 @@ pub(crate) struct Flow {
     pub released: u64,
 }
 
-/// Every bank's [`Standing`] and settlement positions, and the open settlement cycle.
+/// Every bank's [`BankStanding`] and settlement positions, and the open settlement cycle.
 pub(crate) struct Banks {
     pub rows: Vec<Row>,
     /// A hash index of the rows, used whenever an account is opened or loaded.
     index: Index,
     hasher: Hasher<1>,
     ordered: BTreeMap<(BankId, Currency), Slot>,
-    /// Each bank's [`Standing`]. A bank that is active, has opened no accounts itself and has no
+    /// Each bank's [`BankStanding`]. A bank that is active, has opened no accounts itself and has no
     /// range of account numbers is omitted.
-    pub standings: BTreeMap<BankId, Standing>,
+    pub standings: BTreeMap<BankId, BankStanding>,
     pub cycle: CycleStart,
     pub debts: Debts,
     /// Closed settlement cycles that the state machine has not yet collected for storage.
@@ -377,13 +377,13 @@ impl Banks {
     }
 
     /// Returns a bank's status, and how many accounts the bank has opened itself.
-    pub fn standing(&self, bank: BankId) -> Standing {
+    pub fn standing(&self, bank: BankId) -> BankStanding {
         self.standings.get(&bank).copied().unwrap_or_default()
     }
 
-    /// Sets a bank's [`Standing`], and updates the copies in each of the bank's rows.
-    pub fn set_standing(&mut self, bank: BankId, standing: Standing) {
-        if standing == Standing::default() {
+    /// Sets a bank's [`BankStanding`], and updates the copies in each of the bank's rows.
+    pub fn set_standing(&mut self, bank: BankId, standing: BankStanding) {
+        if standing == BankStanding::default() {
             self.standings.remove(&bank);
         } else {
             self.standings.insert(bank, standing);

@@ -23,7 +23,7 @@ pub struct FirstOutcomes {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// The request has run from this position, with these outcomes. Each that
-    /// [hides a first one](crate::Receipt::repeats) is explained.
+    /// [hides a first one](crate::WriteAnswer::repeats) is explained.
     Logged(Position, Vec<Outcome>),
     /// The transfers are about to be sent. Those that must not be are listed.
     Unsent {

@@ -77,8 +77,8 @@ pub use segment_index::SegmentIndex;
 pub use snapshot::Unparsed;
 pub use state_machine::{
     Deadline, Handles, HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, Maintainer,
-    MaintenanceKind, MaintenanceTask, Published, Receipt, RequestResult, Resolved, RetryLookup,
-    SearchProgress, SearchStep, StateMachine, Stats, WindowUse, Writer,
+    MaintenanceKind, MaintenanceTask, Published, RequestResult, Resolved, RetryLookup,
+    SearchProgress, SearchStep, StateMachine, Stats, WindowUse, WriteAnswer, Writer,
 };
 pub use statement_index::StatementIndexer;
 pub use work::{BoxedWork, Work};

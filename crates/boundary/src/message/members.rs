@@ -10,7 +10,7 @@ use mendlog_vsr::{BootId, Lineage};
 pub struct RosterClaim {
     /// The receiver's boot ID, as the sender last heard it.
     pub echo: Option<BootId>,
-    pub standing: Standing,
+    pub status: RosterStatus,
     pub addresses: Addresses,
     /// The cold starts that the sender's disk has been through, unless it is empty.
     pub lineage: Option<Lineage>,
@@ -18,7 +18,7 @@ pub struct RosterClaim {
 
 /// The part of a [`RosterClaim`] that is sent at once when it changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
+pub struct RosterStatus {
     /// The roster on the sender's disk or, if it is caught up, the latest that it knows.
     pub roster: Roster,
     /// The serial of the roster in the sender's flushed superblock.
@@ -42,7 +42,7 @@ pub enum Trust {
 /// What every message says of its sender, once the roster has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
-    /// The serial of the roster in the sender's [`Standing`].
+    /// The serial of the roster in the sender's [`RosterStatus`].
     pub serial: u32,
     /// The replica that the sender acts as.
     pub place: ReplicaId,

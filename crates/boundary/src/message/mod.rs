@@ -26,7 +26,7 @@ use mendlog_archive::BucketId;
 use mendlog_base::{Hash, Head, MemberId, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{BankId, Request};
 use mendlog_receipt::{Signature, TreeHash};
-use mendlog_state::Receipt;
+use mendlog_state::WriteAnswer;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -38,7 +38,7 @@ pub use gossip::{
     WantedTimeouts,
 };
 pub use machine::MachineClaim;
-pub use members::{RosterClaim, Stamp, Standing, Trust};
+pub use members::{RosterClaim, RosterStatus, Stamp, Trust};
 pub use packed::{Packer, Unpacker};
 pub use place::Place;
 
@@ -93,7 +93,7 @@ pub enum Body {
     /// forwarded them.
     Answer {
         frontend: BootId,
-        answers: Vec<(CallId, Result<Receipt, Rejection>)>,
+        answers: Vec<(CallId, Result<WriteAnswer, Rejection>)>,
     } = 3,
 
     /// A new batch, from the primary. This is the VSR paper's Prepare.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mendlog_base::{Level, ReplicaId, Roster};
 use mendlog_boundary::levels::LevelClaim;
-use mendlog_boundary::message::{Body, RosterClaim, Standing, Trust};
+use mendlog_boundary::message::{Body, RosterClaim, RosterStatus, Trust};
 use mendlog_replica::{Message, WireVersion};
 use mendlog_store::ClusterId;
 use mendlog_vsr::BootId;
@@ -121,7 +121,7 @@ async fn a_removed_member_cannot_tell_a_voter_that_it_has_been_removed() {
     let roster = replaced.seated().unwrap().without(voter).unwrap();
     let claim = RosterClaim {
         echo: Some(BootId(boot.parse().unwrap())),
-        standing: Standing {
+        status: RosterStatus {
             roster,
             stored: roster.serial,
             trust: Trust::Serving,

@@ -7,7 +7,7 @@ use mendlog_base::{Level, Position, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
 use crate::accounts::{Amendment, Balances, Record};
-use crate::banks::Standing;
+use crate::banks::BankStanding;
 use crate::{
     AcceptedReturn, Account, AccountId, AccountRange, BankId, BankPosition, BankState, BankStatus,
     Caller, Cycle, CycleStart, KeySeed, Ledger, Limit, MacKey, Original, Outcome, PreparedTransfer,
@@ -224,7 +224,7 @@ impl Ledger {
             Outcome::ReleaseInProgress,
         )?;
         self.banks
-            .set_standing(bank, Standing { status, ..standing });
+            .set_standing(bank, BankStanding { status, ..standing });
         self.queue_all_holds();
         self.holds
             .set_released(bank, status == BankStatus::Releasing);

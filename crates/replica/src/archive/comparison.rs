@@ -17,7 +17,7 @@ use mendlog_state::{Epoch, is_cut_from};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, LogBlock, Store};
 
 use super::log_audit::OwnHashes;
-use super::succession::{self, Lineage, Standing};
+use super::succession::{self, Lineage, Succession};
 use crate::Founding;
 use crate::config::{COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ};
 use crate::message::Verdict;
@@ -207,7 +207,7 @@ impl Request {
 
     /// The incarnation that has replaced this cluster, if any has.
     fn replacement(&self, archive: &Archive, roster: &Roster) -> Result<Option<u64>, Outage> {
-        let standing = succession::check(
+        let succession = succession::check(
             archive,
             roster,
             self.founding,
@@ -216,9 +216,9 @@ impl Request {
             &self.lineage.passed_over,
             false,
         )?;
-        Ok(match standing {
-            Standing::Superseded(by) => Some(by),
-            Standing::Current | Standing::Undecided => None,
+        Ok(match succession {
+            Succession::Superseded(by) => Some(by),
+            Succession::Current | Succession::Undecided => None,
         })
     }
 

@@ -11,7 +11,7 @@ use mendlog_base::{Hash, Head};
 use mendlog_state::Checkpoint;
 use mendlog_store::Store;
 
-use super::succession::{self, Standing};
+use super::succession::{self, Succession};
 use crate::Founding;
 
 /// What a probe found.
@@ -20,7 +20,7 @@ pub(super) enum Probed {
     /// may not write either yet.
     Unclaimed,
     Superseded(u64),
-    /// See [`Standing::Undecided`].
+    /// See [`Succession::Undecided`].
     Undecided,
     Ours {
         id: BucketId,
@@ -137,9 +137,9 @@ impl ProbeRequest {
             &self.passed_over,
             self.may_write,
         )? {
-            Standing::Current => {}
-            Standing::Superseded(by) => return Ok(Probed::Superseded(by)),
-            Standing::Undecided => return Ok(Probed::Undecided),
+            Succession::Current => {}
+            Succession::Superseded(by) => return Ok(Probed::Superseded(by)),
+            Succession::Undecided => return Ok(Probed::Undecided),
         }
         let listed = roster.incarnations();
         let ours = listed

@@ -59,7 +59,7 @@ impl Lineage {
 }
 
 /// What a bucket says about this cluster's right to go on.
-pub(super) enum Standing {
+pub(super) enum Succession {
     /// Nothing says that the cluster has been replaced.
     Current,
     /// The incarnation with this number has replaced the cluster.
@@ -158,7 +158,7 @@ fn replacement_of_lineage<E>(
     Ok(rival.map(|it| it.incarnation))
 }
 
-/// Judges the cluster's standing. If it has not been replaced, this also tells any restore that
+/// Judges whether the cluster has been replaced. If it has not been replaced, this also tells any restore that
 /// the cluster is running.
 pub(super) fn check(
     archive: &Archive,
@@ -168,7 +168,7 @@ pub(super) fn check(
     unlogged_ancestor: Option<u64>,
     passed_over: &[u64],
     is_trusted: bool,
-) -> Result<Standing, Outage> {
+) -> Result<Succession, Outage> {
     let mut listed = roster.incarnations();
     listed.retain(|it| it.ledger == founding.ledger);
     let by_of = |it| archive.for_incarnation(it).superseded_by();
@@ -182,7 +182,7 @@ pub(super) fn check(
         by_of,
         has_started,
     )? {
-        return Ok(Standing::Superseded(by));
+        return Ok(Succession::Superseded(by));
     }
     // Ignore a failure of these writes, since a bucket that refuses writes can still be read. The
     // next probe tries again.
@@ -197,8 +197,8 @@ pub(super) fn check(
         .any(|it| it.incarnation == founding.incarnation);
     let was_restored = listed.iter().any(|it| it.is_superseded);
     Ok(if lineage.is_none() && was_restored && !is_listed {
-        Standing::Undecided
+        Succession::Undecided
     } else {
-        Standing::Current
+        Succession::Current
     })
 }

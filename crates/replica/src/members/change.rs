@@ -156,7 +156,7 @@ impl Members {
         let claims = self
             .claims
             .of(cx, cx.founding)
-            .map(|(member, it)| (member, it.standing));
+            .map(|(member, it)| (member, it.status));
         let all = claims.chain(self.told.map(|it| (cx.member, it)));
         let fenced = all.filter(|it| it.1.stored == self.sure.serial && it.1.roster == self.sure);
         let places = fenced.filter_map(|it| self.sure.place_of(it.0)).collect();

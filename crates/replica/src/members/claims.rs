@@ -74,13 +74,13 @@ impl Claims {
             return false;
         };
         let is_new = peer.boot.replace(message.boot) != Some(message.boot);
-        if claim.echo == Some(cx.boot) && claim.standing.roster.is_sane() {
+        if claim.echo == Some(cx.boot) && claim.status.roster.is_sane() {
             peer.verified = message.founding.map(|it| (claim.clone(), it, cx.now));
             peer.verified_boot = Some(message.boot);
         }
         if message.founding == cx.founding && claim.echo != Some(cx.boot) {
             peer.introduction = Some(Introduction {
-                roster: claim.standing.roster,
+                roster: claim.status.roster,
                 addresses: claim.addresses.clone(),
                 last_start: claim.lineage.as_ref().and_then(|it| it.names().last()),
                 is_listed,
@@ -169,12 +169,12 @@ impl Claims {
         let mut recent = verified.filter(|it| is_recent(cx, it.2));
         let has_majority = |founding| {
             let claims = self.of(cx, Some(founding));
-            let places = claims.filter_map(|(member, it)| it.standing.roster.place_of(member));
+            let places = claims.filter_map(|(member, it)| it.status.roster.place_of(member));
             cx.members.is_majority(places.collect())
         };
         let running = recent
             .clone()
-            .find(|it| it.0.standing.trust >= Trust::CaughtUp);
+            .find(|it| it.0.status.trust >= Trust::CaughtUp);
         running
             .or_else(|| recent.find(|it| has_majority(it.1)))
             .map(|it| it.1)
@@ -205,7 +205,7 @@ impl Claims {
         // the wrong one. So its claim stands until a majority of its own roster have made it stop.
         let is_forked = |member, claim: &RosterClaim| {
             let place = cx.roster.place_of(member);
-            place == claim.standing.roster.place_of(member)
+            place == claim.status.roster.place_of(member)
                 && place.is_some_and(|it| own.forked.contains(it))
         };
         // A removed member's certificate still opens a link, so that it can be told. It brings no news.
@@ -226,9 +226,9 @@ impl Claims {
 
         let all = self.of(cx, known.founding).map(|(member, it)| Witness {
             member,
-            roster: &it.standing.roster,
+            roster: &it.status.roster,
             lineage: it.lineage.as_ref(),
-            trust: it.standing.trust,
+            trust: it.status.trust,
         });
         let me = Witness {
             member: cx.member,
@@ -260,8 +260,8 @@ impl Claims {
         let mut hearsay = Vec::new();
 
         for (member, claim) in claims {
-            let roster = &claim.standing.roster;
-            if claim.standing.feeder == Some(cx.me) {
+            let roster = &claim.status.roster;
+            if claim.status.feeder == Some(cx.me) {
                 let place = known
                     .roster
                     .place_of(member)
@@ -281,7 +281,7 @@ impl Claims {
             // While a view serves, news of a real change comes from its voters. This also stops a copy
             // whose cold start has no name, because an earlier release made it.
             let is_voter = is_seated(member);
-            if is_in_view && !(is_voter && claim.standing.trust == Trust::Serving) {
+            if is_in_view && !(is_voter && claim.status.trust == Trust::Serving) {
                 continue;
             }
             if is_news && !is_warm {
@@ -316,7 +316,7 @@ impl Claims {
                 && !is_seated(cx.member)
                 && seats(roster, cx.member)
                 && is_upheld(cx, roster, witnesses.clone());
-            let is_reliable = (claim.standing.trust == Trust::Serving || is_needed)
+            let is_reliable = (claim.status.trust == Trust::Serving || is_needed)
                 && (is_familiar || has_listened && !serving.clone().any(is_strange_to));
             if is_reliable && is_later(roster, &verdict.sure) {
                 verdict.sure = *roster;

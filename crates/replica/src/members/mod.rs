@@ -21,7 +21,7 @@ use mendlog_base::{
 use mendlog_vsr::Lineage;
 
 use crate::context::Context;
-use crate::message::{Body, RosterClaim, Stamp, Standing, Trust};
+use crate::message::{Body, RosterClaim, RosterStatus, Stamp, Trust};
 use crate::{Founding, Message, StopReason};
 use claims::Claims;
 pub(crate) use machines::{MachineClaims, Sender};
@@ -45,7 +45,7 @@ pub(crate) struct Members {
     doubted: Option<MemberId>,
     /// The standbys that have asked this replica for its batches.
     fed: ReplicaSet,
-    told: Option<Standing>,
+    told: Option<RosterStatus>,
     tell_at: Instant,
     /// The change that this replica is to log, as the primary of this view.
     proposal: Option<(View, Roster)>,
@@ -205,7 +205,7 @@ impl Members {
         let claims = self
             .claims
             .of(cx, cx.founding)
-            .map(|(member, it)| (member, it.standing));
+            .map(|(member, it)| (member, it.status));
         let all = claims.chain(self.told.map(|it| (cx.member, it)));
         let whole = all.filter(|it| it.1.is_whole).map(|it| it.0);
         whole
@@ -330,14 +330,14 @@ impl Members {
             on_disk(self.to_store)
         };
         cx.stamp = Stamp::new(&roster, cx.me);
-        let standing = Standing {
+        let status = RosterStatus {
             roster,
             stored: on_disk(facts.stored).serial,
             trust: facts.trust,
             is_whole: facts.is_whole,
             feeder: facts.feeder,
         };
-        if self.told.replace(standing) == Some(standing) && !cx.due(self.tell_at) {
+        if self.told.replace(status) == Some(status) && !cx.due(self.tell_at) {
             return;
         }
         self.tell_at = cx.now + cx.tuning.gossip_period();
@@ -345,7 +345,7 @@ impl Members {
         for member in self.contacts(cx).iter() {
             let claim = RosterClaim {
                 echo: self.claims.boot_of(member),
-                standing,
+                status,
                 addresses: (*self.addresses).clone(),
                 lineage: facts.lineage.cloned(),
             };

@@ -165,7 +165,7 @@ impl Replica {
     }
 
     fn poll_archive_and_repair(&mut self) {
-        let standing = self.standing();
+        let serving = self.serving_facts();
         let cx = &mut self.cx;
         let Support {
             cluster,
@@ -176,7 +176,7 @@ impl Replica {
         let node = self.replication.node();
         let log = self.replication.log();
         apply.note_archive(cx, upkeep.archiver());
-        upkeep.poll_archive(cx, node, log, apply, cluster.peers(), standing);
+        upkeep.poll_archive(cx, node, log, apply, cluster.peers(), serving);
         if apply.lend_memory(cx, upkeep.archiver()) {
             self.forget_state_machine();
         }

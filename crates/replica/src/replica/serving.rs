@@ -6,7 +6,7 @@ use mendlog_state::StateMachine;
 
 use super::Replica;
 use super::stalemate;
-use super::upkeep::Standing;
+use super::upkeep::ServingFacts;
 use crate::archive::{Serving, Subject};
 use crate::fencing::{Order, Recorded, StartFacts};
 use crate::message::Gossip;
@@ -254,8 +254,8 @@ impl Replica {
     }
 
     /// What the archiver must know about whether this replica may serve.
-    pub(super) fn standing(&self) -> Standing {
-        Standing {
+    pub(super) fn serving_facts(&self) -> ServingFacts {
+        ServingFacts {
             is_cleared: self.support.fencing.is_cleared(),
             start_to_check: self.start_to_check(),
             can_judge_start: self.state_at_start().is_some(),

@@ -41,7 +41,7 @@ pub(super) struct Upkeep {
 }
 
 /// What the archiver is told about whether this replica may serve.
-pub(super) struct Standing {
+pub(super) struct ServingFacts {
     /// Whether the cluster is cleared to serve.
     pub is_cleared: bool,
     /// The log to compare the stores with, if any.
@@ -296,7 +296,7 @@ impl Upkeep {
         log: &Log,
         apply: &Apply,
         peers: &Peers,
-        standing: Standing,
+        serving: ServingFacts,
     ) {
         let hard_state = node.hard_state();
         let replica_context = ReplicaContext {
@@ -304,16 +304,16 @@ impl Upkeep {
             checkpoints: apply.checkpoints(),
             peers,
             primary: node.active_view().map(|view| cx.members.primary_of(view)),
-            is_trusted: node.is_caught_up() && log.is_proven_unforked() && standing.is_cleared,
+            is_trusted: node.is_caught_up() && log.is_proven_unforked() && serving.is_cleared,
             is_up_to_date: false,
             follows_lossy_recovery: crate::Founding::follows_loss(hard_state.view),
             has_whole_log: node.is_caught_up() && hard_state.log_view == hard_state.view,
             applied: apply.applied(),
-            uncleared_start: standing.start_to_check,
-            can_judge_start: standing.can_judge_start,
+            uncleared_start: serving.start_to_check,
+            can_judge_start: serving.can_judge_start,
             would_prune: self.pruner.would_prune(apply.checkpoints()),
-            can_be_spared: standing.can_be_spared,
-            wall: standing.wall,
+            can_be_spared: serving.can_be_spared,
+            wall: serving.wall,
             rate: self.budget.archive_rate,
             is_disk_strained: self.budget.is_strained(),
         };

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use mendlog_base::Head;
-use mendlog_state::{Receipt, RequestResult};
+use mendlog_state::{RequestResult, WriteAnswer};
 
 use super::{ByFrontend, Origin};
 use crate::config::MAX_TRACKED_BATCHES;
@@ -62,7 +62,11 @@ impl BatchSlots {
     /// Returns the answers for this frontend's writes in a batch that has just been applied. If a
     /// request turned out to be a retry, it gets no answer here: the primary will look up its
     /// original answer and send that.
-    pub fn conclude(&mut self, head: Head, results: &[RequestResult]) -> Vec<(CallId, Receipt)> {
+    pub fn conclude(
+        &mut self,
+        head: Head,
+        results: &[RequestResult],
+    ) -> Vec<(CallId, WriteAnswer)> {
         let mut answers = Vec::new();
         while let Some((placed, slots)) = self
             .0

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Position, ReplicaId, Timestamp, View};
 use mendlog_ledger::{Caller, Credentials, Denials, Request};
-use mendlog_state::{Query, Receipt, StateMachine, weight};
+use mendlog_state::{Query, StateMachine, WriteAnswer, weight};
 use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
@@ -324,7 +324,7 @@ impl Frontend {
         cx: &mut Context,
         from: ReplicaId,
         call: CallId,
-        answer: Result<Receipt, Rejection>,
+        answer: Result<WriteAnswer, Rejection>,
     ) {
         // A write that was sent twice is answered twice.
         if matches!(self.slot(call), Some(Some(Open { held: Some(it), .. })) if it.is_answered()) {

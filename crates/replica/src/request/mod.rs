@@ -43,7 +43,7 @@ mod window_room;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Caller, Request};
-use mendlog_state::{Query, Receipt};
+use mendlog_state::{Query, WriteAnswer};
 use mendlog_vsr::BootId;
 
 pub(crate) use batch_timer::DiskActivity;
@@ -112,7 +112,7 @@ pub(crate) enum Lookup {
 /// Items grouped by the frontend that they are for, so that each frontend gets one message.
 struct ByFrontend<T>(Vec<(ReplicaId, BootId, Vec<T>)>);
 
-type Answers = ByFrontend<(CallId, Result<Receipt, Rejection>)>;
+type Answers = ByFrontend<(CallId, Result<WriteAnswer, Rejection>)>;
 
 impl<T> Default for ByFrontend<T> {
     fn default() -> Self {
@@ -132,7 +132,7 @@ impl<T> ByFrontend<T> {
 }
 
 impl Answers {
-    fn add(&mut self, origin: Origin, answer: Result<Receipt, Rejection>) {
+    fn add(&mut self, origin: Origin, answer: Result<WriteAnswer, Rejection>) {
         self.push(origin, (origin.call, answer));
     }
 

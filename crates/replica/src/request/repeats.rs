@@ -11,7 +11,9 @@
 
 use mendlog_base::Position;
 use mendlog_ledger::{Caller, Request};
-use mendlog_state::{Answer, FirstOutcomes, FirstUse, Found, Moved, Query, Receipt, Repeat, Stage};
+use mendlog_state::{
+    Answer, FirstOutcomes, FirstUse, Found, Moved, Query, Repeat, Stage, WriteAnswer,
+};
 
 use crate::{Rejection, Reply, Unavailability};
 
@@ -19,7 +21,7 @@ use crate::{Rejection, Reply, Unavailability};
 pub(super) struct Repeats {
     request: Request,
     /// Set once the write has been answered.
-    known: Option<(Receipt, Vec<Repeat>)>,
+    known: Option<(WriteAnswer, Vec<Repeat>)>,
     /// What the repeated sweeps in `known` moved.
     moved: Moved,
     has_waited: bool,
@@ -101,7 +103,7 @@ impl Repeats {
         }
     }
 
-    fn ask(&self, receipt: Receipt) -> Next {
+    fn ask(&self, receipt: WriteAnswer) -> Next {
         let question = FirstOutcomes {
             request: self.request.clone(),
             stage: Stage::Logged(receipt.first, receipt.outcomes.to_vec()),

@@ -11,7 +11,7 @@ use mendlog_replica::{
     ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Message, Now, OpenError,
     Rejection, Replica, Reply, Tuning,
 };
-use mendlog_state::{Found, Query, Receipt};
+use mendlog_state::{Found, Query, WriteAnswer};
 use mendlog_store::{Geometry, MemoryDisk};
 
 /// The wall-clock time at which the golden ledgers were created, in nanoseconds since the Unix
@@ -158,7 +158,7 @@ impl Host {
     }
 
     /// Sends a write in the present incarnation, and returns its answer.
-    pub fn write(&mut self, request: Request) -> Receipt {
+    pub fn write(&mut self, request: Request) -> WriteAnswer {
         let founding = self.replica.status().founding.unwrap();
         match self.call(Call::WriteInIncarnation(request, founding.incarnation)) {
             Reply::Written(receipt) | Reply::Repeated(receipt, ..) => receipt,

@@ -13,7 +13,7 @@ use mendlog_ledger::{
     ClientId, Control, Currency, IdWindow, Limit, Operation, Outcome, Reason, Reference, Request,
     RequestId, SetLimit, Step, Transfer, TransferId, TransferKind,
 };
-use mendlog_state::{Found, Query, Receipt};
+use mendlog_state::{Found, Query, WriteAnswer};
 use mendlog_store::MemoryDisk;
 
 use crate::host::{self, FOUNDED_AT, Host};
@@ -115,7 +115,7 @@ pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
 
 impl Script {
     /// Sends the operator's next request, all of whose items must be accepted.
-    fn operate(&mut self, operations: &[Operation]) -> Receipt {
+    fn operate(&mut self, operations: &[Operation]) -> WriteAnswer {
         // Skip a number each time, so that the client's used numbers form several ranges.
         self.requests += 2;
         let request = from_operator(self.requests, operations);

@@ -5,7 +5,7 @@
 
 use mendlog_base::Position;
 use mendlog_ledger::{Annex, Caller, Outcome, Request, Transfer};
-use mendlog_state::{Entry, FirstOutcomes, FirstUse, Receipt, Repeat};
+use mendlog_state::{Entry, FirstOutcomes, FirstUse, Repeat, WriteAnswer};
 
 use super::model::{Model, Owner};
 use super::reads::{is_sent_for, looked_up};
@@ -15,7 +15,7 @@ use crate::{Coverage, Mark};
 /// Checks that a write's answer explains exactly the outcomes that hide a first one.
 pub(super) fn check_complete(
     request: &Request,
-    receipt: &Receipt,
+    receipt: &WriteAnswer,
     repeats: &[Repeat],
     coverage: &mut Coverage,
 ) {

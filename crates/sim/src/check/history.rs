@@ -12,7 +12,7 @@ use mendlog_base::{Hash, Level, Position, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, Control, Operation, Outcome, Request, RequestId, TransferKind};
 use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::feed::Page;
-use mendlog_state::{Answer, Entry, Found, Query, Receipt, Repeat};
+use mendlog_state::{Answer, Entry, Found, Query, Repeat, WriteAnswer};
 
 use super::fence::{FenceModel, Fenced};
 use super::model::Model;
@@ -56,14 +56,14 @@ struct Write {
     /// Each distinct content that was sent under this request ID, with the highest log position
     /// that any client had seen when it was first sent.
     contents: Vec<(Request, Position)>,
-    acknowledged: Option<(Request, Receipt)>,
+    acknowledged: Option<(Request, WriteAnswer)>,
     told_number_used: Vec<Request>,
     /// The incarnations that its attempts have named.
     named: Vec<u64>,
     /// Each attempt that named none and was fenced.
     fenced: Vec<Fenced>,
     /// The acknowledgments that plans have given up.
-    given_up: Vec<(Request, Receipt)>,
+    given_up: Vec<(Request, WriteAnswer)>,
     awaits_receipt: bool,
     /// Whether a plan was carried out while the request awaited a receipt.
     outcome_was_unknown: bool,
@@ -437,7 +437,7 @@ impl Write {
         was_told || self.outcome_was_unknown && sent.any(|it| !places(&it.0).is_empty())
     }
 
-    fn acknowledge(&mut self, request: &Request, receipt: &Receipt) {
+    fn acknowledge(&mut self, request: &Request, receipt: &WriteAnswer) {
         self.awaits_receipt = false;
         let id = request.id();
         let first = receipt.first;
@@ -472,7 +472,7 @@ impl Write {
     /// Checks the answers that clients got for request `id`. `ran` is the request and the receipt
     /// that the log shows under that ID, if any. `has_lapsed` is true if the request may no longer
     /// run, because a higher-numbered request from the same client has left the ID window.
-    fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>, has_lapsed: bool) {
+    fn check(&self, id: &RequestId, ran: Option<&(Request, WriteAnswer)>, has_lapsed: bool) {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(
                 ran == self.acknowledged.as_ref(),
@@ -501,7 +501,7 @@ struct Replay<'a> {
     history: &'a History,
     log: &'a [Entry],
     model: Model,
-    ran: BTreeMap<RequestId, (Request, Receipt)>,
+    ran: BTreeMap<RequestId, (Request, WriteAnswer)>,
     fence: FenceModel,
     done: usize,
 }
@@ -705,7 +705,7 @@ impl Replay<'_> {
             id,
             (
                 request.clone(),
-                Receipt {
+                WriteAnswer {
                     first,
                     outcomes: outcomes.into(),
                     moved,

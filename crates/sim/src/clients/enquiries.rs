@@ -4,7 +4,7 @@
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Request, TransferId, TransferKind};
 use mendlog_replica::Reply;
-use mendlog_state::{Found, LogSearch, Query, Receipt, ReceiptOf, TransferFilter};
+use mendlog_state::{Found, LogSearch, Query, ReceiptOf, TransferFilter, WriteAnswer};
 
 use crate::Rng;
 
@@ -41,7 +41,7 @@ impl Enquiries {
     }
 
     /// Remembers a request's first transfer and the log positions of its holds, for later queries.
-    pub(super) fn note_write(&mut self, request: &Request, receipt: &Receipt) {
+    pub(super) fn note_write(&mut self, request: &Request, receipt: &WriteAnswer) {
         let first = request
             .operations()
             .find_map(|it| Some(it.as_transfer()?.id));

@@ -8,7 +8,7 @@ use mendlog_ledger::{
     Transfer, TransferId,
 };
 use mendlog_replica::{Call, CallToken, Reply};
-use mendlog_state::{Entry, Found, Query, Receipt};
+use mendlog_state::{Entry, Found, Query, WriteAnswer};
 
 use super::Cluster;
 use crate::check::{Brief, Guarantee, ensure};
@@ -138,7 +138,7 @@ impl Cluster {
 
     /// Sends a request through the running replicas until it is acknowledged.
     #[track_caller]
-    pub fn write(&mut self, request: &Request) -> Receipt {
+    pub fn write(&mut self, request: &Request) -> WriteAnswer {
         match self.call_until_answered(self.running(), &Call::Write(request.clone())) {
             Reply::Written(receipt) => receipt,
             _ => unreachable!("the history checks each reply's kind"),
@@ -157,7 +157,7 @@ impl Cluster {
     /// Puts these operations in one request, and sends it until it is acknowledged. Unlike
     /// [`commit`](Self::commit), it does not assert that the ledger accepts them.
     #[track_caller]
-    pub fn commit_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Receipt {
+    pub fn commit_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> WriteAnswer {
         let request = self.request_all(operations);
         self.write(&request)
     }

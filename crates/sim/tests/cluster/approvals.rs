@@ -7,7 +7,7 @@ use mendlog_ledger::{
 };
 use mendlog_replica::{Call, Rejection};
 use mendlog_sim::{Cluster, Rng, Setup, account, hold, seconds, transfer};
-use mendlog_state::{Query, Receipt};
+use mendlog_state::{Query, WriteAnswer};
 
 use crate::fixtures::*;
 
@@ -38,7 +38,7 @@ fn request(cluster: &mut Cluster, who: Person, step: Step, operations: &[Operati
     request.with_author(author(who, step)).unwrap()
 }
 
-fn send(cluster: &mut Cluster, who: Person, step: Step, operations: &[Operation]) -> Receipt {
+fn send(cluster: &mut Cluster, who: Person, step: Step, operations: &[Operation]) -> WriteAnswer {
     let request = request(cluster, who, step, operations);
     cluster.write(&request)
 }

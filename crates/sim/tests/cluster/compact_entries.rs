@@ -7,7 +7,7 @@ use mendlog_ledger::{Control, Operation, Outcome, Request, Transfer, TransferKin
 use mendlog_offline::restore::Target;
 use mendlog_replica::{Call, Rejection};
 use mendlog_sim::{Cluster, Corruption, Setup, account, hold, transfer};
-use mendlog_state::Receipt;
+use mendlog_state::WriteAnswer;
 
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
@@ -21,7 +21,7 @@ fn open_accounts(cluster: &mut Cluster) {
 }
 
 /// Writes `count` holds and then their posts. Returns the two requests, with their answers.
-fn hold_and_post(cluster: &mut Cluster, count: usize) -> [(Request, Receipt); 2] {
+fn hold_and_post(cluster: &mut Cluster, count: usize) -> [(Request, WriteAnswer); 2] {
     let hold = |nth: usize| hold(ACCOUNTS[nth % 3], ACCOUNTS[(nth + 1) % 3], 100, 3_600);
     let holds = cluster.request_all((0..count).map(hold).map(Operation::Transfer));
     let posts = cluster.request_all(holds.operations().map(|it| {
@@ -51,7 +51,7 @@ fn is_compact(cluster: &Cluster, position: Position) -> bool {
 
 /// Asserts that the log has each request's operations, and that its retry gets its first answer.
 #[track_caller]
-fn assert_reads_back(cluster: &mut Cluster, written: &[(Request, Receipt)]) {
+fn assert_reads_back(cluster: &mut Cluster, written: &[(Request, WriteAnswer)]) {
     let log = cluster.read_log();
     for (request, receipt) in written {
         let entries = log[receipt.first.0 as usize - 1..][..request.count()].iter();

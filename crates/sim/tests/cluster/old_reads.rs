@@ -7,7 +7,7 @@ use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Request};
 use mendlog_replica::{Call, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, Setup, SubscriberSpec, hold, millis, replicas, seconds, transfer};
-use mendlog_state::{Found, Query, Receipt};
+use mendlog_state::{Found, Query, WriteAnswer};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, cut_off_from_archive, pass_epochs, prune};
@@ -16,7 +16,7 @@ const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
 /// Starts a cluster, and makes it prune its first payment. Returns the cluster, with that payment's
 /// request and receipt.
-fn after_pruning(setup: Setup) -> (Cluster, Request, Receipt) {
+fn after_pruning(setup: Setup) -> (Cluster, Request, WriteAnswer) {
     let mut cluster = Cluster::led_by(A, setup);
     let request = cluster.request(transfer(1, 2, 100));
     let receipt = cluster.write(&request);
@@ -292,7 +292,7 @@ fn set_latency(cluster: &mut Cluster, latency: Duration) {
 
 /// Starts many reads of pruned history for each of `readers`, which take several seconds each.
 /// Returns the cluster, with a request that has been pruned and its receipt.
-fn with_slow_reads_of(readers: &[Caller]) -> (Cluster, Request, Receipt) {
+fn with_slow_reads_of(readers: &[Caller]) -> (Cluster, Request, WriteAnswer) {
     let mut setup = archived(3, Duration::ZERO);
     setup.tuning.old_read_jobs = 8;
     let (mut cluster, request, receipt) = after_pruning(setup);

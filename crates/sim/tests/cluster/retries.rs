@@ -4,13 +4,13 @@
 use mendlog_ledger::{Operation, Request};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_sim::{Cluster, Messages, Paid, Setup, millis, seconds, transfer};
-use mendlog_state::Receipt;
+use mendlog_state::WriteAnswer;
 
 use crate::fixtures::*;
 use crate::pruning::cut_off_from_archive;
 
 #[track_caller]
-fn assert_ran_once(cluster: &mut Cluster, frontend: u8, request: &Request, receipt: Receipt) {
+fn assert_ran_once(cluster: &mut Cluster, frontend: u8, request: &Request, receipt: WriteAnswer) {
     assert_eq!(
         cluster.ask(frontend, Call::Write(request.clone())),
         Ok(Reply::Written(receipt))
@@ -131,7 +131,7 @@ fn assert_retries_get_the_first_answer_or_none(
     cluster: &mut Cluster,
     frontends: &[u8],
     request: &Request,
-    receipt: &Receipt,
+    receipt: &WriteAnswer,
 ) {
     let mut tokens = Vec::new();
     for _ in 0..200 {
@@ -181,7 +181,7 @@ fn a_paid_request_is_not_refused_by_a_full_replica_that_missed_it() {
 }
 
 /// Six stopped replicas, on which `blocks` adjacent blocks after the returned request have each lost an entry.
-fn with_later_entries_lost(setup: Setup, blocks: usize) -> (Cluster, Request, Receipt) {
+fn with_later_entries_lost(setup: Setup, blocks: usize) -> (Cluster, Request, WriteAnswer) {
     let mut cluster = Cluster::led_by(A, setup);
     let request = cluster.run_for(seconds(2)).request(transfer(1, 2, 100));
     let receipt = cluster.write(&request);

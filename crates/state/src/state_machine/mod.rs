@@ -67,7 +67,7 @@ pub use self::maintenance::{Deadline, Maintainer, MaintenanceKind, MaintenanceTa
 pub use self::open::Handles;
 pub use self::published::{Published, Stats};
 pub use self::resolve::Resolved;
-pub use self::results::{Receipt, RequestResult};
+pub use self::results::{RequestResult, WriteAnswer};
 pub use self::retry_lookup::RetryLookup;
 pub use self::search::{MAX_SEARCH_ENTRIES, SearchProgress, SearchStep};
 use self::snapshot::{CheckpointMark, Scan};

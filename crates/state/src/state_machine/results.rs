@@ -18,7 +18,7 @@ use crate::outcome::OutcomeRecord;
 /// The answer to a write request: where its entries are in the log, and their outcomes. It is not a
 /// signed receipt, which is [`mendlog_receipt::Receipt`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Receipt {
+pub struct WriteAnswer {
     /// The position of the request's first entry. The others follow it.
     pub first: Position,
     /// The outcome of each entry, in order.
@@ -27,7 +27,7 @@ pub struct Receipt {
     pub moved: Moved,
 }
 
-impl Receipt {
+impl WriteAnswer {
     /// The indexes of the outcomes that leave open whether the transfer was paid before.
     #[inline]
     pub fn repeats(&self) -> impl Iterator<Item = usize> {
@@ -39,7 +39,7 @@ impl Receipt {
 /// position is that high, and no sweep is below level 6, so an older peer never meets it.
 const HAS_MOVED: u64 = 1 << 63;
 
-impl BorshSerialize for Receipt {
+impl BorshSerialize for WriteAnswer {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         if self.moved.is_empty() {
@@ -50,7 +50,7 @@ impl BorshSerialize for Receipt {
     }
 }
 
-impl BorshDeserialize for Receipt {
+impl BorshDeserialize for WriteAnswer {
     #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first = u64::deserialize_reader(reader)?;
@@ -76,7 +76,7 @@ impl BorshDeserialize for Receipt {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestResult {
     /// The request ran for the first time.
-    Ran(Receipt),
+    Ran(WriteAnswer),
     /// The request's ID had already been used, so its entries are placeholders with no effect.
     /// [`look_up_retry`](crate::StateMachine::look_up_retry) finds the original answer.
     Repeated,
@@ -194,7 +194,7 @@ impl Results {
             [] => Moved::default(),
             own => (own.iter().map(|it| ((it.0 - group.first) as usize, it.1))).collect(),
         };
-        self.request_results.push(RequestResult::Ran(Receipt {
+        self.request_results.push(RequestResult::Ran(WriteAnswer {
             first: group.first,
             outcomes: records.iter().map(outcome).collect(),
             moved,

@@ -19,13 +19,13 @@ use super::resolve::claim_of;
 use crate::index::Key;
 use crate::payload::{Label, visit_whole};
 use crate::reader::LogReader;
-use crate::{Receipt, StateMachine};
+use crate::{StateMachine, WriteAnswer};
 
 /// The result of looking for an earlier request with the same ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RetryLookup {
     /// The request has run with the same contents, and this was its answer.
-    Same(Receipt),
+    Same(WriteAnswer),
     /// The request cannot run. Either its ID was used by a request with different contents, or the
     /// client skipped this request number and a higher-numbered request has since left the ID
     /// window.
@@ -144,7 +144,7 @@ fn compare(
             }
         }
     }
-    Ok(Some(RetryLookup::Same(Receipt {
+    Ok(Some(RetryLookup::Same(WriteAnswer {
         first,
         outcomes,
         moved: moved.into_iter().collect(),

@@ -9,7 +9,7 @@ use mendlog_ledger::{
     AccountId, Caller, ClientId, Control, Horizon, Ledger, Operation, Outcome, PlacedHold, Request,
     RequestId, Transfer, TransferId, TransferKind,
 };
-use mendlog_state::{Entry, Found, HoldStatus, Query, Receipt, RequestResult, RetryLookup};
+use mendlog_state::{Entry, Found, HoldStatus, Query, RequestResult, RetryLookup, WriteAnswer};
 
 pub struct Model {
     pub ledger: Ledger,
@@ -20,7 +20,7 @@ pub struct Model {
     /// The entries that own their IDs for good.
     kept: BTreeSet<Position>,
     opened_at: BTreeMap<AccountId, Position>,
-    requests: BTreeMap<RequestId, (Request, Receipt)>,
+    requests: BTreeMap<RequestId, (Request, WriteAnswer)>,
 }
 
 impl Model {
@@ -94,7 +94,7 @@ impl Model {
         time: Timestamp,
         request: Option<RequestId>,
         operations: &[Operation],
-    ) -> Receipt {
+    ) -> WriteAnswer {
         let caller = request.map_or(Caller::Operator, |id| id.caller);
         let first = Position(self.log.len() as u64 + 1);
         let horizon = self.horizon().position;
@@ -128,7 +128,7 @@ impl Model {
                     .insert(account.id, Position(self.log.len() as u64));
             }
         }
-        Receipt {
+        WriteAnswer {
             moved: Default::default(),
             first,
             outcomes: postings.iter().map(|posting| posting.outcome).collect(),

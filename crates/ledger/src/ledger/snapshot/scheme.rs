@@ -14,7 +14,7 @@ use mendlog_base::{Position, Timestamp, varint};
 
 use super::id_use::{IdUseReader, put_id_use};
 use crate::accounts::Amendment;
-use crate::banks::{Standing, take_count};
+use crate::banks::{BankStanding, take_count};
 use crate::chunked_map::ChunkedMap;
 use crate::chunks::{BadSnapshot, require};
 use crate::codec::{
@@ -431,7 +431,7 @@ impl SchemeReader {
     fn read_standing(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         let bank = BankId(take_u32(bytes)?);
         let status = *bytes.split_off_first()?;
-        let mut standing = Standing {
+        let mut standing = BankStanding {
             status: BankStatus::from_number(
                 status & !(HAS_ACCOUNT_RANGE | FIRM_ONLY | SIGNED_OFF),
             )?,
@@ -446,7 +446,7 @@ impl SchemeReader {
             let range = AccountRange::from_ends(varint::take(bytes)?, varint::take(bytes)?);
             standing.account_range = Some(range.filter(|range| range.is_well_formed())?);
         }
-        advance(&mut self.last_bank, bank).filter(|()| standing != Standing::default())?;
+        advance(&mut self.last_bank, bank).filter(|()| standing != BankStanding::default())?;
         ledger.banks.set_standing(bank, standing);
         ledger.set_bank_status(bank, standing.status).ok()
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Instant, View};
 use mendlog_ledger::Request;
-use mendlog_state::{KnownDuplicates, Receipt, StateMachine};
+use mendlog_state::{KnownDuplicates, StateMachine, WriteAnswer};
 use mendlog_store::BLOCK_SIZE;
 
 use super::PrimaryState;
@@ -74,7 +74,7 @@ impl Intake {
     }
 
     /// Charges a bank for the transfers of a request that the ledger has refused.
-    pub fn on_ran(&mut self, request: &Request, receipt: &Receipt) {
+    pub fn on_ran(&mut self, request: &Request, receipt: &WriteAnswer) {
         self.rate_limits.charge_refusals(request, &receipt.outcomes);
     }
 
