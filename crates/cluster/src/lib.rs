@@ -16,4 +16,4 @@ pub mod slow_disks;
 pub mod straggling;
 pub mod time_note;
 
-use mendlog_boundary::*;
+use mendlog_replica_api::*;

@@ -9,5 +9,5 @@ pub mod rate_limit;
 pub mod repair;
 pub mod superblock_writer;
 
-use mendlog_boundary::*;
 use mendlog_cluster as cluster;
+use mendlog_replica_api::*;

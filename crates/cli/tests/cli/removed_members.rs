@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use mendlog_base::{Level, ReplicaId, Roster};
-use mendlog_boundary::levels::LevelClaim;
-use mendlog_boundary::message::{Body, RosterClaim, RosterStatus, Trust};
 use mendlog_replica::{Message, WireVersion};
+use mendlog_replica_api::levels::LevelClaim;
+use mendlog_replica_api::message::{Body, RosterClaim, RosterStatus, Trust};
 use mendlog_store::ClusterId;
 use mendlog_vsr::BootId;
 use rustls::pki_types::pem::PemObject;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::Machines;
-use mendlog_boundary::stored_notes::StoredNotes;
 use mendlog_datadir::superblock::{Recovered, Superblock};
+use mendlog_replica_api::stored_notes::StoredNotes;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{BootId, Membership};

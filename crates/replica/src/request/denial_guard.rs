@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use mendlog_base::Roster;
-use mendlog_boundary::{NoQuorum, Presented};
 use mendlog_ledger::{Denials, Request, Subject};
+use mendlog_replica_api::{NoQuorum, Presented};
 
 /// Fails unless a majority of the voters present certificates that neither `denials` nor `request`
 /// denies. A lone replica has no peer to lose.

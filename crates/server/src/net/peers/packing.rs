@@ -70,12 +70,12 @@ mod tests {
     use std::sync::Arc;
 
     use mendlog_base::{Head, Level, ReplicaSet, Timestamp, View};
-    use mendlog_boundary::levels::LevelClaim;
-    use mendlog_boundary::message::Body;
     use mendlog_ledger::{
         AccountId, Annex, Caller, ClientId, Operation, Reference, Request, RequestId, Transfer,
         TransferId, TransferKind,
     };
+    use mendlog_replica_api::levels::LevelClaim;
+    use mendlog_replica_api::message::Body;
     use mendlog_state::{Sealing, seal_with};
     use mendlog_store::LedgerId;
     use mendlog_vsr::BootId;
