@@ -5,9 +5,8 @@
 //! not count it, or the operator would stop a replica that the cluster cannot spare.
 
 use mendlog_base::{Head, Instant};
+use mendlog_replica_api::context::Context;
 use mendlog_vsr::HardState;
-
-use crate::context::Context;
 
 /// Why the primary gets no durable acks from this replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

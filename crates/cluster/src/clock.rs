@@ -28,11 +28,12 @@ mod leap;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
-
-use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_STEP, MAX_CLOCK_UNCERTAINTY};
-use crate::context::Context;
-use crate::message::{Body, ClockSample, Ping};
-use crate::{ClockBounds, Now, PeerClockStatus};
+use mendlog_replica_api::config::{
+    CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_STEP, MAX_CLOCK_UNCERTAINTY,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, ClockSample, Ping};
+use mendlog_replica_api::{ClockBounds, Now, PeerClockStatus};
 
 pub use arrival::Arrival;
 

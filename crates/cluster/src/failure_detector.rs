@@ -28,10 +28,11 @@
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
-
-use crate::config::{FALSE_ALARMS_TO_BACK_OFF, STALLS_FOR_EXTRA_TIMEOUT, VIEW_CHANGE_ROUND_TRIPS};
-use crate::context::Context;
-use crate::message::WantedTimeouts;
+use mendlog_replica_api::config::{
+    FALSE_ALARMS_TO_BACK_OFF, STALLS_FOR_EXTRA_TIMEOUT, VIEW_CHANGE_ROUND_TRIPS,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::WantedTimeouts;
 
 const PEERS: usize = ReplicaId::LIMIT as usize;
 

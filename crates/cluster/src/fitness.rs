@@ -15,13 +15,13 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId};
+use mendlog_replica_api::Role;
+use mendlog_replica_api::config::{SLOW_DISK_LATENESS, SLOW_DISK_PERIOD};
+use mendlog_replica_api::context::Context;
 use mendlog_vsr::Reason;
 
 use super::gossip::Peers;
 use super::pull_rate::PullRate;
-use crate::Role;
-use crate::config::{SLOW_DISK_LATENESS, SLOW_DISK_PERIOD};
-use crate::context::Context;
 use crate::recent_rate::RecentRate;
 
 /// The facts about the rest of the replica that affect its fitness to lead.

@@ -27,13 +27,13 @@
 use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
 use mendlog_datadir::Membership;
 use mendlog_datadir::superblock::LogOrigin;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Announcement, Body, Claim};
+use mendlog_replica_api::{Event, Founding, Message, StopReason};
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
-use crate::context::Context;
 use crate::failure_detector::is_recent;
-use crate::message::{Announcement, Body, Claim};
-use crate::{Event, Founding, Message, StopReason};
 
 /// The replica that generates the random identity of a new founding.
 const PROPOSER: ReplicaId = ReplicaId(0);
@@ -101,7 +101,7 @@ pub struct Founder {
     /// The ledger and founding that the log blocks on this disk belong to, as read from the blocks.
     /// This is used only if the disk has no superblock.
     logged: LogOrigin,
-    /// See [`Config::expected_founding`](crate::Config::expected_founding).
+    /// See [`Config::expected_founding`](mendlog_replica_api::Config::expected_founding).
     expected: Option<Founding>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// Whether the replica has joined, and takes part in the protocol.

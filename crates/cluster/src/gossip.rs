@@ -5,13 +5,13 @@
 //! never depends on gossip being fresh or true. The message is defined in `message/gossip.rs`.
 
 use mendlog_base::{Instant, Level, MemberId, ReplicaId, ReplicaSet};
+use mendlog_replica_api::PeerStatus;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Alarms, Body, Gossip, Stamp};
 use mendlog_state::Epoch;
 use mendlog_store::PruneFloor;
 
-use crate::PeerStatus;
-use crate::context::Context;
 use crate::failure_detector::{FailureDetector, is_recent};
-use crate::message::{Alarms, Body, Gossip, Stamp};
 use crate::sites::Sites;
 
 /// What this replica knows about its peers.

@@ -4,10 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use mendlog_base::Instant;
-
-use crate::context::Context;
-use crate::job::Finished;
-use crate::{Event, Lane};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::{Event, Lane};
 
 /// The last measurement of free space.
 #[derive(Default)]

@@ -15,5 +15,3 @@ pub mod sites;
 pub mod slow_disks;
 pub mod straggling;
 pub mod time_note;
-
-use mendlog_replica_api::*;

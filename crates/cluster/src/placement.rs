@@ -15,13 +15,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
+use mendlog_replica_api::Role;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, Place};
 use mendlog_vsr::{Reason, TrustLevel};
 
 use super::failure_detector::is_recent;
 use super::gossip::Peers;
-use crate::Role;
-use crate::context::Context;
-use crate::message::{Body, Place};
 
 /// A distance is the median over this many gossip periods. Another replica must also be the better
 /// one for this many periods in a row.

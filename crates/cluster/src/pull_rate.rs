@@ -5,8 +5,7 @@
 //! that the backups keep pulling batches that the primary has already sent.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-
-use crate::config::{LOSSY_LINK_MEMORY_PERIODS, LOSSY_LINK_PERIODS};
+use mendlog_replica_api::config::{LOSSY_LINK_MEMORY_PERIODS, LOSSY_LINK_PERIODS};
 
 /// Counts the gossip periods in which too many backups had to pull.
 #[derive(Default)]

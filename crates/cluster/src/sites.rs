@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-
-use crate::context::Context;
+use mendlog_replica_api::context::Context;
 
 /// This replica's neighbours, and those that its peers have reported.
 #[derive(Default)]

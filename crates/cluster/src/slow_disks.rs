@@ -14,12 +14,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, DiskPace};
 use mendlog_vsr::{BusyDisks, TrustLevel};
 
-use crate::context::Context;
 use crate::failure_detector::{is_recent, nth_longest};
 use crate::gossip::Peers;
-use crate::message::{Body, DiskPace};
 use crate::placement::links;
 
 /// A disk's usual time is what half of this many writes took.

@@ -15,11 +15,11 @@
 use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Gossip;
+use mendlog_replica_api::{PeerClockStatus, Role};
 
-use crate::context::Context;
 use crate::failure_detector::{is_recent, nth_longest};
-use crate::message::Gossip;
-use crate::{PeerClockStatus, Role};
 
 const PEERS: usize = ReplicaId::LIMIT as usize;
 

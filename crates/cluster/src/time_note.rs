@@ -1,4 +1,4 @@
-//! Keeps the lower bound on the time in a [note](crate::note), so that it outlasts the process.
+//! Keeps the lower bound on the time in a [note](mendlog_replica_api::note), so that it outlasts the process.
 //!
 //! Four replicas that have all restarted, two of them with slow clocks, cannot tell from their
 //! clocks how much time has passed, and would expire holds late. A lower bound stays true for ever,
@@ -13,13 +13,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, Timestamp};
+use mendlog_replica_api::config::{TIME_NOTE_PERIOD, TIME_NOTE_PERIOD_WITH_HOLDS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::note::Note;
+use mendlog_replica_api::{Lane, Now, Uptime};
 use mendlog_store::NoteKind;
 
 use super::clock::{Clocks, Recalled, advance};
-use crate::config::{TIME_NOTE_PERIOD, TIME_NOTE_PERIOD_WITH_HOLDS};
-use crate::context::Context;
-use crate::note::Note;
-use crate::{Lane, Now, Uptime};
 
 /// The contents of the `time` note.
 #[derive(Default, BorshSerialize, BorshDeserialize)]

@@ -16,19 +16,19 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant};
-use mendlog_state::MaintenanceKind;
-use mendlog_store::BLOCK_SIZE;
-
-use crate::Event;
-use crate::aimd::{Aimd, AimdConfig};
-use crate::config::{
+use mendlog_replica_api::config::{
     ARCHIVE_BYTES_PER_ENTRY, CATCH_UP_SPEED, FIRST_LOADING_JOBS, HEAVY_LOAD_RATE, MAX_LOADING_JOBS,
     MAX_SCAN_JOBS, MIN_ARCHIVE_RATE, MIN_CATCH_UP_RATE, MIN_LOADING_JOBS, MIN_MAINTENANCE_RATE,
     MIN_SWEEP_RATE, MIN_TRANSFER_RATE, MIN_YIELDING_RATE, STRAIN_MEMORY, STRAINED_SWEEP_RATE,
     STRAINED_WRITE_TIME, TRANSFER_BYTES_PER_ENTRY,
 };
-use crate::context::Context;
-use crate::log::{DiskLoad, Log};
+use mendlog_replica_api::context::Context;
+use mendlog_replication::log::{DiskLoad, Log};
+use mendlog_state::MaintenanceKind;
+use mendlog_store::BLOCK_SIZE;
+
+use crate::Event;
+use crate::aimd::{Aimd, AimdConfig};
 
 pub(crate) use mendlog_replication::rate_limit::RateLimit;
 

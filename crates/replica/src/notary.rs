@@ -18,14 +18,14 @@ use std::sync::Arc;
 
 use mendlog_base::{Instant, Position, ReplicaId};
 use mendlog_receipt::{Checkpoint, KeyName, Origin, PublicKey, SignedCheckpoint, Signer};
-use mendlog_state::{SignedHead, StateMachine, TreeHead};
-
-use crate::config::{
+use mendlog_replica_api::config::{
     KEY_CHECK_PERIOD, LATE_SIGNATURE_WAIT, RECENT_ROOTS, ROOT_RESEND_PERIOD, SIGN_IDLE_LOG_AFTER,
 };
-use crate::context::Context;
-use crate::job::Finished;
-use crate::message::{Body, TreeRoot};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::{Body, TreeRoot};
+use mendlog_state::{SignedHead, StateMachine, TreeHead};
+
 use crate::{Event, KeySource, Lane, ReceiptStatus};
 
 /// This replica's signing key, and the recent roots and signatures of all replicas.

@@ -5,16 +5,16 @@
 use std::collections::BTreeSet;
 
 use mendlog_base::Instant;
+use mendlog_replica_api::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::{Repairer, StepId};
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::{Address, BLOCK_SIZE, BlockRef};
 
 use crate::apply::{CheckpointSet, ScanRange, Sweep, Swept};
 use crate::budget::{Budget, RateLimit};
-use crate::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
-use crate::context::Context;
-use crate::job::Finished;
-use crate::log::Log;
-use crate::repair::{Repairer, StepId};
-use crate::superblock_writer::SuperblockWriter;
 use crate::{CallToken, Effect, Lane, Reply, ScrubReport};
 
 /// What the superblock has in place of a segment while some blocks have been skipped. The next

@@ -8,6 +8,3 @@ pub mod log;
 pub mod rate_limit;
 pub mod repair;
 pub mod superblock_writer;
-
-use mendlog_cluster as cluster;
-use mendlog_replica_api::*;

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use mendlog_base::Instant;
-
-use crate::context::Context;
+use mendlog_replica_api::context::Context;
 
 /// How much lost time work that must keep its rate may make up. On a busy machine, polls come this late.
 const LATE_POLL: Duration = Duration::from_millis(8);

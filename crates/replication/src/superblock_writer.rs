@@ -14,13 +14,12 @@ use mendlog_base::{Head, Instant};
 use mendlog_datadir::superblock::{
     Critical, State, Superblock, mark_directory, record_incarnation,
 };
+use mendlog_replica_api::config::SUPERBLOCK_CHECK_PERIOD;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Purpose};
+use mendlog_replica_api::{Event, Lane, ScrubReport};
 use mendlog_store::superblock::{Change, Reading, Writer};
 use mendlog_vsr::Durable;
-
-use crate::config::SUPERBLOCK_CHECK_PERIOD;
-use crate::context::Context;
-use crate::job::{Finished, Purpose};
-use crate::{Event, Lane, ScrubReport};
 use overlap::OverlapJudge;
 use side::SideRecorder;
 

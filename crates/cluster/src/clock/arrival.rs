@@ -12,12 +12,12 @@
 //! See `docs/design/time.md`.
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_replica_api::Now;
+use mendlog_replica_api::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_UNCERTAINTY};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, ClockSample};
 
 use super::{Clocks, Time, run_on};
-use crate::Now;
-use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_UNCERTAINTY};
-use crate::context::Context;
-use crate::message::{Body, ClockSample};
 
 /// How some requests reached the primary.
 #[derive(Clone, Copy)]

@@ -5,12 +5,12 @@
 //! accepts it. A replica that was merely away learns from its peers that they saw the time pass.
 
 use mendlog_base::{ReplicaId, ReplicaSet, Timestamp};
+use mendlog_replica_api::config::{MAX_CLOCK_STEP, MAX_UNCONFIRMED_LEAP};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
+use mendlog_replica_api::{Decision, Wait, WaitKind};
 
 use super::{Clocks, Time, log_floor};
-use crate::config::{MAX_CLOCK_STEP, MAX_UNCONFIRMED_LEAP};
-use crate::context::Context;
-use crate::message::Body;
-use crate::{Decision, Wait, WaitKind};
 
 impl Clocks {
     /// The last time that the cluster is known to have reached, or `None` on an empty disk. Here and

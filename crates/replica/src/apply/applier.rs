@@ -8,6 +8,11 @@ use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Instant, Position};
 use mendlog_datadir::superblock::{Critical, Gap};
+use mendlog_replica_api::config::SHORT_REPLAY_ENTRIES;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Generation};
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::{Cause, Repairer, StepId};
 use mendlog_state::{Handles, Manifest, StateMachine};
 use mendlog_store::{Address, BlockRef, FileName, PruneFloor, TableName};
 
@@ -21,11 +26,6 @@ use super::{
     Applied, CheckpointSet, Manifests, ReloadAction, StateMachineFinished, Swept, segments_in,
 };
 use crate::budget::Budget;
-use crate::config::SHORT_REPLAY_ENTRIES;
-use crate::context::Context;
-use crate::job::{Finished, Generation};
-use crate::log::Log;
-use crate::repair::{Cause, Repairer, StepId};
 use crate::{CallToken, Effect, Event, Lane, Reply, StateTransferProgress};
 
 /// The state machine's life cycle, and the background work on its tables.

@@ -9,13 +9,13 @@ use std::io;
 
 use mendlog_base::Instant;
 use mendlog_datadir::superblock::Critical;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
 use mendlog_state::index::schedule;
 use mendlog_store::{FileName, Geometry, PruneFloor, TableKind, TableName};
 
 use super::{CheckpointSet, lists};
 use crate::Lane;
-use crate::context::Context;
-use crate::job::Finished;
 
 /// The most log files that one job removes. The disk frees their space slowly, so as not to delay
 /// commits, and the state machine cannot be opened until the job ends. The limit keeps that wait

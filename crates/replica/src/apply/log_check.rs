@@ -11,15 +11,15 @@ use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Instant};
 use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back, walk_past_damage};
+use mendlog_replica_api::config::{MIN_STARTUP_CHECK_BLOCKS, STARTUP_CHECK_STEP_BLOCKS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Generation;
+use mendlog_replication::log::{Log, Tail};
+use mendlog_replication::repair::{Cause, Repairer};
 use mendlog_store::BlockRef;
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::Lane;
-use crate::config::{MIN_STARTUP_CHECK_BLOCKS, STARTUP_CHECK_STEP_BLOCKS};
-use crate::context::Context;
-use crate::job::Generation;
-use crate::log::{Log, Tail};
-use crate::repair::{Cause, Repairer};
 
 /// Ends the search for a lost block if it was named by a guess that the check has since disproved.
 pub(crate) fn drop_misnamed_search(log: &Log, repairer: &mut Repairer) {

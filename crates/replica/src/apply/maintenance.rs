@@ -7,6 +7,10 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::Head;
+use mendlog_replica_api::config::MAX_UNFLUSHED_SEGMENTS;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Generation;
+use mendlog_replication::repair::Repairer;
 use mendlog_state::{Maintainer, MaintenanceKind, MaintenanceTask, Manifest, StateMachine};
 use mendlog_store::TableName;
 
@@ -14,10 +18,6 @@ use super::pace::{Pace, Pressure};
 use super::stepper::Stepper;
 use super::{CheckpointSet, StateMachineFinished, Stepped};
 use crate::budget::Budget;
-use crate::config::MAX_UNFLUSHED_SEGMENTS;
-use crate::context::Context;
-use crate::job::Generation;
-use crate::repair::Repairer;
 
 /// The maintenance tasks that are running, by number.
 pub(super) struct MaintenanceRunner {

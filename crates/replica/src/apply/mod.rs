@@ -28,6 +28,11 @@ use std::ops::Range;
 use mendlog_base::{Hash, Head, Position};
 use mendlog_datadir::superblock::{Critical, Gap};
 use mendlog_datadir::walk::Walked;
+use mendlog_replica_api::config::KEPT_UNARCHIVED_BASES;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Generation, Payload};
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::{Cause, Repairer};
 use mendlog_state::{Checkpoint, Epoch, Handles, Manifest, SegmentIndex, StateMachine};
 use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableName};
 
@@ -38,12 +43,6 @@ pub(crate) use pipeline::{Applied, Need, Progress};
 pub(crate) use reload_action::{BaseSearch, ReloadAction, ReloadActions, Situation};
 pub(crate) use stepper::Stepped;
 pub(crate) use sweep::Sweep;
-
-use crate::config::KEPT_UNARCHIVED_BASES;
-use crate::context::Context;
-use crate::job::{Finished, Generation, Payload};
-use crate::log::Log;
-use crate::repair::{Cause, Repairer};
 
 /// The manifests of the current and previous checkpoints. A manifest lists a checkpoint's tables.
 #[derive(Default)]

@@ -7,10 +7,9 @@
 use std::time::Duration;
 
 use mendlog_base::Instant;
+use mendlog_replica_api::config::{DEFAULT_MAINTENANCE_RATIO, MAX_YIELDED_SEGMENTS};
 use mendlog_state::{Deadline, MaintenanceKind};
 use mendlog_store::Traffic;
-
-use crate::config::{DEFAULT_MAINTENANCE_RATIO, MAX_YIELDED_SEGMENTS};
 
 /// A task aims to end with one part in this many of its time left.
 const MARGIN: u64 = 8;

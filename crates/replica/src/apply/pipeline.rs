@@ -17,19 +17,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
+use mendlog_replica_api::config::{
+    APPLY_JOB_BLOCKS, APPLY_JOIN_BLOCKS, MAX_BLOCKS_PAST_STALL, MAX_INLINE_JOB_BLOCKS,
+    MAX_RESOLVE_AHEAD_BLOCKS, MAX_RESOLVE_JOBS, MAX_UNFLUSHED_SEGMENTS, RESOLVE_JOB_BLOCKS,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Generation};
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::Repairer;
 use mendlog_state::{Published, RequestResult, Resolved, StateMachine, Writer};
 use mendlog_store::{Address, BLOCK_SIZE, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::budget::RateLimit;
-use crate::config::{
-    APPLY_JOB_BLOCKS, APPLY_JOIN_BLOCKS, MAX_BLOCKS_PAST_STALL, MAX_INLINE_JOB_BLOCKS,
-    MAX_RESOLVE_AHEAD_BLOCKS, MAX_RESOLVE_JOBS, MAX_UNFLUSHED_SEGMENTS, RESOLVE_JOB_BLOCKS,
-};
-use crate::context::Context;
-use crate::job::{Finished, Generation};
-use crate::log::Log;
-use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
 /// While callers wait, an apply job ends once it has this many blocks, which take about 2 ms. A job's

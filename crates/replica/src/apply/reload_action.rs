@@ -20,18 +20,18 @@
 use std::ops::Range;
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_cluster::gossip::Peers;
 use mendlog_datadir::superblock::Gap;
+use mendlog_replica_api::config::MAX_WAIT_FOR_OTHER_BUCKET;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Gossip;
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::Repairer;
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, PruneFloor, TableKind, TableName};
 
 use super::{CheckpointSet, lists, segments_in};
 use crate::Event;
-use crate::cluster::gossip::Peers;
-use crate::config::MAX_WAIT_FOR_OTHER_BUCKET;
-use crate::context::Context;
-use crate::log::Log;
-use crate::message::Gossip;
-use crate::repair::Repairer;
 
 /// A way to restart the state machine from another checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

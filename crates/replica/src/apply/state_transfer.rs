@@ -16,14 +16,16 @@
 
 use mendlog_base::Instant;
 use mendlog_datadir::superblock::Gap;
+use mendlog_replica_api::config::{
+    GROUPED_TABLE_SEGMENTS, MAX_STATE_TRANSFER_JOBS, MIN_GROUPED_TABLE_BLOCKS,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replication::repair::{Repairer, StepId};
 use mendlog_state::Manifest;
 use mendlog_store::{PruneFloor, Table, TableKind};
 
 use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
 use crate::budget::RateLimit;
-use crate::config::{GROUPED_TABLE_SEGMENTS, MAX_STATE_TRANSFER_JOBS, MIN_GROUPED_TABLE_BLOCKS};
-use crate::context::Context;
-use crate::repair::{Repairer, StepId};
 use crate::{Event, StateTransferProgress};
 
 /// How many full-sized steps of the sweep over trees run at once.

@@ -3,13 +3,13 @@
 //! is retried.
 
 use mendlog_base::Instant;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Generation;
+use mendlog_replication::repair::Repairer;
 use mendlog_state::BoxedWork;
 use mendlog_store::{BlockRef, Fault, Flaw, Traffic};
 
 use super::{CheckpointSet, StateMachineFinished};
-use crate::context::Context;
-use crate::job::Generation;
-use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
 /// A resumable task that produces a `T`, and the state of its steps.

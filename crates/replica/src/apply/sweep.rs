@@ -7,14 +7,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use mendlog_datadir::{ScanRange, Swept};
+use mendlog_replica_api::config::{
+    MAX_SMALL_STEP_BLOCKS, THROTTLED_STRIDE_BLOCKS, THROTTLED_STRIDE_TIME,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replication::repair::{Cause, Repairer, StepId};
 use mendlog_store::{BLOCK_SIZE, BlockRef, Table};
 
 use super::CheckpointSet;
 use crate::budget::RateLimit;
-use crate::config::{MAX_SMALL_STEP_BLOCKS, THROTTLED_STRIDE_BLOCKS, THROTTLED_STRIDE_TIME};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::repair::{Cause, Repairer, StepId};
 use crate::{Lane, ScrubReport};
 
 /// The state of one sweep.

@@ -13,6 +13,11 @@ use std::sync::Arc;
 use mendlog_archive::{Bucket, Missed, Outage, Reading, Register, generation};
 use mendlog_base::{Instant, Level, MemberId, Timestamp};
 use mendlog_ledger::{StoreName, StoreSet, StoreState};
+use mendlog_replica_api::config::{
+    ANCHOR_DROP_LIFE, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, MAX_BUCKET_RETRY_WAIT,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
 
 pub(crate) use facts::{AnchorFacts, Hosts};
 pub(super) use upkeep::StoreFacts;
@@ -21,11 +26,6 @@ use writing::{Change, Failure};
 
 use super::idle::Attention;
 use super::{ArchiveJob, JobResult, draw};
-use crate::config::{
-    ANCHOR_DROP_LIFE, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, MAX_BUCKET_RETRY_WAIT,
-};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
 use crate::{ArchiveConfig, Lane};
 
 /// One replica's part in keeping the anchors.

@@ -5,9 +5,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Timestamp};
-
-use crate::config::MAX_BACKLOG_SAMPLES;
-use crate::message::LogEnd;
+use mendlog_replica_api::config::MAX_BACKLOG_SAMPLES;
+use mendlog_replica_api::message::LogEnd;
 
 /// A bounded history of the commit point.
 #[derive(Default)]

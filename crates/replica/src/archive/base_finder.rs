@@ -7,15 +7,15 @@
 use mendlog_archive::{Archive, MetadataError, Miss, Outage, OutageCause};
 use mendlog_base::Instant;
 use mendlog_datadir::walk::{last_block, walk_back};
+use mendlog_replica_api::config::{BASE_SEARCH_ATTEMPTS, BUCKET_PROBE_PERIOD};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 
 use super::{ArchiveJob, JobResult};
 use crate::Lane;
 use crate::apply::BaseSearch;
-use crate::config::{BASE_SEARCH_ATTEMPTS, BUCKET_PROBE_PERIOD};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
 
 /// Why a search has no result yet.
 pub(super) struct Failure {

@@ -13,14 +13,14 @@ use mendlog_archive::{
 };
 use mendlog_base::{Hash, Head, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, Sources};
+use mendlog_replica_api::config::{COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ};
+use mendlog_replica_api::message::Verdict;
 use mendlog_state::{Epoch, is_cut_from};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, LogBlock, Store};
 
 use super::log_audit::OwnHashes;
 use super::succession::{self, Lineage, Succession};
 use crate::Founding;
-use crate::config::{COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ};
-use crate::message::Verdict;
 
 /// The log that a bucket is compared with.
 #[derive(Clone, Copy, PartialEq, Eq)]

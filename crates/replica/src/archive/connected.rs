@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use mendlog_archive::{Archive, BucketId, Identity, Reader};
 use mendlog_base::Instant;
+use mendlog_replica_api::config::{OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::ArchiveGossip;
 use mendlog_store::{Address, Store};
 
 use super::backlog::Backlog;
@@ -11,9 +14,6 @@ use super::context::{ReplicaContext, Sources};
 use super::recompute::Recompute;
 use super::target::Target;
 use super::turns::BucketIds;
-use crate::config::{OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS};
-use crate::context::Context;
-use crate::message::ArchiveGossip;
 use crate::{ArchiveConfig, Cluster, Founding};
 
 /// The archiver's state once it knows which ledger it holds, and so which keys to use.

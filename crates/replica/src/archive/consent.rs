@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 
 use mendlog_base::Hash;
+use mendlog_replica_api::config::LOSS_CONSENT_LIFE;
 use mendlog_state::LossConsent;
 use mendlog_store::{Address, BlockRef, Damage, Flaw};
 
 use super::ReplicaContext;
 use super::task::{Failure, Tools};
-use crate::config::LOSS_CONSENT_LIFE;
 
 /// How far consent reaches in the epoch of one step.
 #[derive(Clone, Copy, PartialEq, Eq)]

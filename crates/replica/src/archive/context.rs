@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use mendlog_archive::Reader;
 use mendlog_base::{Head, Level, ReplicaId, Timestamp};
+use mendlog_cluster::gossip::Peers;
 use mendlog_ledger::StoreSet;
+use mendlog_replication::log::Log;
 use mendlog_state::{ArchiveMarks, Epoch};
 use mendlog_store::Store;
 
 use crate::apply::CheckpointSet;
-use crate::cluster::gossip::Peers;
-use crate::log::Log;
 
 /// What the archiver needs to know of the rest of the replica.
 #[derive(Clone, Copy)]

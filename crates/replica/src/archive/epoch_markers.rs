@@ -11,10 +11,9 @@ use std::collections::BTreeMap;
 
 use mendlog_archive::ListedEpochMarker;
 use mendlog_base::{Hash, ReplicaSet};
+use mendlog_replica_api::config::EPOCH_READERS;
+use mendlog_replica_api::context::Context;
 use mendlog_state::Epoch;
-
-use crate::config::EPOCH_READERS;
-use crate::context::Context;
 
 /// The epoch markers that listings of one bucket have shown. Each is identified by the number of
 /// epochs that it covers.

@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_replica_api::config::{BUCKET_PROBE_PERIOD, IDLE_AFTER, IDLE_BUCKET_PERIOD};
 
 use super::ReplicaContext;
 use super::turns::{BucketPeers, LOG_TURN};
-use crate::config::{BUCKET_PROBE_PERIOD, IDLE_AFTER, IDLE_BUCKET_PERIOD};
 
 /// How closely this replica follows one bucket.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -10,12 +10,14 @@ use std::collections::BTreeSet;
 
 use mendlog_archive::Outage;
 use mendlog_base::Instant;
+use mendlog_replica_api::config::{
+    BUCKET_PROBE_PERIOD, IDLE_SURVEY_ROUND, SURVEY_REST_PER_LISTING,
+};
+use mendlog_replica_api::context::Context;
 use mendlog_store::Address;
 
 use super::draw;
 use super::task::{EpochContents, Tools};
-use crate::config::{BUCKET_PROBE_PERIOD, IDLE_SURVEY_ROUND, SURVEY_REST_PER_LISTING};
-use crate::context::Context;
 
 /// How far each replica's cursor moves at a step. Each is a prime above any count of epochs, so the
 /// cursor visits every epoch once in a round. They differ so that the replicas share the mending,

@@ -14,17 +14,17 @@ use std::ops::Range;
 
 use mendlog_archive::{Archive, BucketId, ListedLog, Object, Outage, OutageCause};
 use mendlog_base::{Hash, Instant};
+use mendlog_cluster::gossip::Peers;
+use mendlog_replica_api::config::{
+    BUCKET_PROBE_PERIOD, FOREIGN_OBJECTS_TO_READ, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::LogEnd;
+use mendlog_replication::log::Log;
 use mendlog_state::SegmentIndex;
 use mendlog_store::{Address, LogBlock, Store};
 
 use super::ReplicaContext;
-use crate::cluster::gossip::Peers;
-use crate::config::{
-    BUCKET_PROBE_PERIOD, FOREIGN_OBJECTS_TO_READ, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD,
-};
-use crate::context::Context;
-use crate::log::Log;
-use crate::message::LogEnd;
 
 /// What the audits of one bucket have shown. It is dropped when the bucket's ID changes.
 #[derive(Default)]

@@ -17,6 +17,9 @@ use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Object};
 use mendlog_base::{Instant, Level, ReplicaSet};
+use mendlog_replica_api::config::{MAX_LOG_UPLOADS, MIN_UPLOAD_TAKEOVER, UPLOAD_PERIOD};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::LogEnd;
 use mendlog_state::SegmentIndex;
 use mendlog_store::{Block, BlockRef, LogBlock, Store};
 
@@ -24,9 +27,6 @@ use super::backlog::Backlog;
 use super::task::Failure;
 use super::turns::{BucketPeers, LOG_TURN};
 use super::{Pacer, ReplicaContext};
-use crate::config::{MAX_LOG_UPLOADS, MIN_UPLOAD_TAKEOVER, UPLOAD_PERIOD};
-use crate::context::Context;
-use crate::message::LogEnd;
 
 /// The most ranges that [`LogUpload`] remembers having read back. Each takeover may add one.
 const MAX_READ_BACK_RANGES: usize = 1024;

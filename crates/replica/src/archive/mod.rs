@@ -74,7 +74,11 @@ use std::time::Duration;
 
 use mendlog_archive::Archive;
 use mendlog_base::{Hash, Instant, Level, Timestamp};
+use mendlog_cluster::gossip::Peers;
 use mendlog_ledger::{Control, RecordStore, StoreSet, StoreState};
+use mendlog_replica_api::config::ARCHIVE_REVIEW_PERIOD;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{ArchiveGossip, StoreIds, Verdict};
 use mendlog_state::{ArchiveMarks, Checkpoint};
 use mendlog_store::{Address, Damage, FileName, Store};
 
@@ -97,10 +101,6 @@ use succession::Lineage;
 use target::{Outcome, Target};
 
 use crate::apply::{BaseSearch, CheckpointSet};
-use crate::cluster::gossip::Peers;
-use crate::config::ARCHIVE_REVIEW_PERIOD;
-use crate::context::Context;
-use crate::message::{ArchiveGossip, StoreIds, Verdict};
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event};
 
 /// One replica's part in keeping the archive.

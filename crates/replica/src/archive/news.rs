@@ -1,11 +1,11 @@
 //! What replicas tell one another about a bucket, beyond their gossip.
 
 use mendlog_archive::BucketId;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
 
 use super::Archiver;
-use crate::context::Context;
-use crate::message::Body;
-pub(super) use crate::message::BucketNews;
+pub(super) use mendlog_replica_api::message::BucketNews;
 
 /// Tells the peers about the bucket with this ID.
 pub(super) fn tell(cx: &mut Context, id: BucketId, news: BucketNews) {

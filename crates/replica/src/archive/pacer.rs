@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use mendlog_base::Instant;
-
-use crate::config::ARCHIVE_REVIEW_PERIOD;
+use mendlog_replica_api::config::ARCHIVE_REVIEW_PERIOD;
 
 /// A limit on bytes per second, which allows a burst of one `ARCHIVE_REVIEW_PERIOD`.
 #[derive(Default)]

@@ -4,11 +4,13 @@
 use std::collections::VecDeque;
 
 use mendlog_base::{Instant, ReplicaId};
+use mendlog_replica_api::config::{
+    CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS_STALL_TIMEOUT,
+};
 use mendlog_state::{Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, Flaw};
 
 use super::task::{EpochContents, Failure, Task, Work};
-use crate::config::{CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS_STALL_TIMEOUT};
 
 /// A pass that is under way.
 pub(super) struct Pass {

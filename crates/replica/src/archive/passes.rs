@@ -9,6 +9,11 @@
 use std::ops::Range;
 
 use mendlog_base::{Instant, Level, ReplicaSet};
+use mendlog_replica_api::config::{
+    ARCHIVE_SCRUB_RATE, BUCKET_PROBE_PERIOD, MAX_DEFERRED_STEPS, MAX_PASS_STEPS,
+    STRAINED_UPLOAD_STEPS, UPLOAD_ALL_EPOCHS_WITHIN,
+};
+use mendlog_replica_api::context::Context;
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BlockRef, Damage, Flaw};
 
@@ -19,11 +24,6 @@ use super::task::{EpochContents, Failure, Goal, Progress, Task, Work, list_log};
 use super::turns::{BucketPeers, LOG_TURN};
 use super::{Pacer, ReplicaContext, draw};
 use crate::Event;
-use crate::config::{
-    ARCHIVE_SCRUB_RATE, BUCKET_PROBE_PERIOD, MAX_DEFERRED_STEPS, MAX_PASS_STEPS,
-    STRAINED_UPLOAD_STEPS, UPLOAD_ALL_EPOCHS_WITHIN,
-};
-use crate::context::Context;
 
 const GOALS: [Goal; 7] = [
     Goal::Upload,

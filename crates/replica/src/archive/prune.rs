@@ -27,13 +27,13 @@
 use std::time::Duration;
 
 use mendlog_base::{Instant, Timestamp};
+use mendlog_cluster::gossip::Peers;
+use mendlog_replica_api::context::Context;
 use mendlog_state::Epoch;
 use mendlog_store::{BLOCK_SIZE, PruneFloor};
 
 use crate::PruneReason;
 use crate::apply::{Applier, CheckpointSet};
-use crate::cluster::gossip::Peers;
-use crate::context::Context;
 
 /// How many times the size of its log an epoch takes. With its tables that is about 1.5, and its largest
 /// compaction temporarily needs a third more.

@@ -17,16 +17,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use mendlog_archive::{Bucket, BucketError, Miss, Outage, OutageCause, PutMode, Reader, Task};
 use mendlog_base::{Instant, ReplicaId};
+use mendlog_replica_api::config::{
+    BUCKET_PROBE_PERIOD, FIRST_RECOMPUTE_RETRY_WAIT, MAX_RECOMPUTE_RETRY_WAIT,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BlockRef, Disk, FileName, Geometry};
 
 use super::{ArchiveJob, JobResult, ReplicaContext, draw};
-use crate::config::{BUCKET_PROBE_PERIOD, FIRST_RECOMPUTE_RETRY_WAIT, MAX_RECOMPUTE_RETRY_WAIT};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
 use crate::{ArchiveConfig, EpochReplay, Founding, Lane, ReplayFailure, ReplayRoom, Scratch};
 
-/// What a replica gossips as [`reading`](crate::message::BucketGossip::reading) while it replays.
+/// What a replica gossips as [`reading`](mendlog_replica_api::message::BucketGossip::reading) while it replays.
 /// No read-back covers zero epochs.
 pub(super) const REPLAYING: Option<u32> = Some(0);
 

@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use mendlog_archive::{BucketId, Register};
 use mendlog_ledger::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{ArchiveGossip, StoreIds};
 
 use super::passes::Ending;
 use super::start_check::is_closed;
 use super::target::Target;
 use super::{Peers, ReplicaContext};
 use crate::LackedStore;
-use crate::context::Context;
-use crate::message::{ArchiveGossip, StoreIds};
 
 /// The log's records, each paired with the bucket that it describes.
 #[derive(Default)]

@@ -9,19 +9,19 @@
 use mendlog_archive::{BucketId, Outage, OutageCause};
 use mendlog_base::{Head, Instant, Level};
 use mendlog_ledger::StoreName;
+use mendlog_replica_api::config::{
+    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD,
+    MAX_BUCKET_RETRY_WAIT,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replica_api::message::Verdict;
 
 use super::comparison::{Doubt, Found, Request, Subject};
 use super::log_audit::{OwnHashes, reach};
 use super::succession::Lineage;
 use super::target::Target;
 use super::{ArchiveJob, Connected, JobResult, ReplicaContext, draw};
-use crate::config::{
-    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD,
-    MAX_BUCKET_RETRY_WAIT,
-};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::message::Verdict;
 use crate::{Founding, Lane};
 
 /// What this process itself has found out about one of its buckets.

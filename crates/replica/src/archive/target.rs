@@ -17,8 +17,14 @@ use std::time::Duration;
 
 use mendlog_archive::{Addresses, Archive, BucketId, Identity, Outage, OutageCause};
 use mendlog_base::{Instant, ReplicaSet, Timestamp};
+use mendlog_replica_api::config::{
+    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP, IDLE_PROBE_PATIENCE,
+    MAX_BUCKET_RETRY_WAIT,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replica_api::message::{BucketGossip, LogEnd};
 use mendlog_store::{Address, Damage, Flaw, Store, Table};
-
 use recheck::Rechecks;
 use wholeness::Wholeness;
 
@@ -34,13 +40,6 @@ use super::probe::{ProbeFailure, Probed};
 use super::task::{Failure, Goal, Progress, Tools, Work};
 use super::turns::{BucketIds, BucketPeers};
 use super::{ArchiveJob, Discovery, JobResult, Pacer, ReplicaContext, Sources, pruned_epochs};
-use crate::config::{
-    BUCKET_FAILURES_TO_REPORT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP, IDLE_PROBE_PATIENCE,
-    MAX_BUCKET_RETRY_WAIT,
-};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::message::{BucketGossip, LogEnd};
 use crate::{BucketCounters, BucketHealth, BucketStatus, Event, Lane};
 
 /// This replica's state for one bucket of the archive.

@@ -7,11 +7,11 @@
 
 use mendlog_archive::BucketId;
 use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::BucketGossip;
 
 use super::ReplicaContext;
 use crate::ArchiveConfig;
-use crate::context::Context;
-use crate::message::BucketGossip;
 
 /// The turn by which replicas are ranked to upload the log, and to read an epoch back. It never
 /// changes, so that one backup uploads a whole epoch's log and is then one of its readers.

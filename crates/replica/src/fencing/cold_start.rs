@@ -4,12 +4,12 @@
 use mendlog_archive::Register;
 use mendlog_base::{Head, MemberId, ReplicaId, ReplicaSet};
 use mendlog_ledger::StoreName;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Verdict;
 
 use super::gate::{Anchors, Doubt, Machines};
 use super::stores::{Answers, Awaited, Recorded};
 use crate::archive::{AnchorFacts, Hosts};
-use crate::context::Context;
-use crate::message::Verdict;
 use crate::{Decision, Wait, WaitKind};
 
 /// What the rest of the replica knows that bears on a view that is not cleared.

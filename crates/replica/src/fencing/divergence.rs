@@ -16,25 +16,25 @@
 //! stops when its peers' gossip shows that the cluster never committed what its disk says.
 //!
 //! Detection takes a moment, so safety does not depend on it alone: see `Ancestry` in
-//! [`log`](crate::log).
+//! [`log`](mendlog_replication::log).
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_cluster::failure_detector::is_recent;
 use mendlog_datadir::superblock::State;
 use mendlog_datadir::walk::last_block;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replica_api::message::{Body, CommitHash, Gossip};
+use mendlog_replica_api::note::Note;
+use mendlog_replication::log::Log;
 use mendlog_store::{Address, BlockRef, Damage, Flaw, TableKind};
 use mendlog_vsr::{BootId, TrustLevel};
 
 use super::fork_points::ForkPointHashes;
 use crate::apply::CheckpointSet;
 use crate::archive::Archiver;
-use crate::cluster::failure_detector::is_recent;
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::log::Log;
-use crate::message::{Body, CommitHash, Gossip};
-use crate::note::Note;
 use crate::{Event, Lane, StopReason};
 
 /// One block of a peer's committed log, to be compared with the local log.

@@ -13,15 +13,15 @@
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_cluster::failure_detector::is_recent;
 use mendlog_datadir::note::{KnownEnvironments, Move, read_environments};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, EnvironmentClaim};
+use mendlog_replica_api::note::Note;
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::BootId;
 
 use crate::Lane;
-use crate::cluster::failure_detector::is_recent;
-use crate::context::Context;
-use crate::message::{Body, EnvironmentClaim};
-use crate::note::Note;
 
 #[derive(Clone, Copy)]
 struct Heard {

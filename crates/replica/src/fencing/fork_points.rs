@@ -1,7 +1,7 @@
 //! Keeps a few hashes of the committed log on the disk after their history is pruned.
 //!
 //! Two logs can be compared only where both have a hash (rule 17). In pruned history that takes the
-//! archive, which may be down. So two kinds of hash are kept in [notes](crate::note):
+//! archive, which may be down. So two kinds of hash are kept in [notes](mendlog_replica_api::note):
 //!
 //! - Those around the point at which each peer was last heard. With them, a peer that was merely
 //!   away rejoins.
@@ -14,13 +14,13 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Instant, ReplicaId};
 use mendlog_datadir::superblock::State;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::note::Note;
+use mendlog_replication::log::Log;
 use mendlog_store::{BlockRef, NoteKind};
 
 use crate::apply::CheckpointSet;
-use crate::context::Context;
-use crate::job::Finished;
-use crate::log::Log;
-use crate::note::Note;
 use crate::{Founding, Lane};
 
 /// How many views' first blocks are kept.

@@ -1,6 +1,10 @@
 //! The part of [`Fencing`] that tells this ledger's log from that of a copy (rules 17 and 19).
 
 use mendlog_base::{ReplicaId, ReplicaSet, View};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::Body;
+use mendlog_replication::log::Log;
 use mendlog_store::{Damage, NoteKind};
 use mendlog_vsr::{self as vsr, BootId, Stalemate};
 
@@ -12,10 +16,6 @@ use super::environment::Environments;
 use super::lineage::Lineages;
 use crate::Message;
 use crate::apply::CheckpointSet;
-use crate::context::Context;
-use crate::job::Finished;
-use crate::log::Log;
-use crate::message::Body;
 
 impl Fencing {
     /// Which peers' logs have been compared with this one, and with what result.

@@ -8,13 +8,13 @@ use std::io;
 
 use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet, View};
 use mendlog_datadir::note::{LineageNote, read_lineage};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, DiskReport, Message};
+use mendlog_replica_api::note::Note;
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{self as vsr, BootId, Lineage, Report};
 
 use crate::Lane;
-use crate::context::Context;
-use crate::message::{Body, DiskReport, Message};
-use crate::note::Note;
 
 /// This replica's lineage, and that of the view which it follows.
 pub(super) struct Lineages {

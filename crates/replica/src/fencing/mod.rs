@@ -22,7 +22,12 @@ mod stores;
 mod unknown_log;
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_cluster::founder::{self, Founder};
+use mendlog_datadir::Membership;
 use mendlog_datadir::superblock::UsedBlocks;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, Verdict};
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::LedgerId;
 use mendlog_vsr::{BootId, Lineage};
 
@@ -36,13 +41,8 @@ pub(crate) use stores::Recorded;
 use unknown_log::UnknownLogNote;
 
 use crate::archive::Finding;
-use crate::cluster::founder::{self, Founder};
-use crate::context::Context;
-use crate::message::{Body, Verdict};
 use crate::permits::Permit;
-use crate::superblock_writer::SuperblockWriter;
 use crate::{ArchiveConfig, Message, StopReason};
-use mendlog_datadir::Membership;
 
 /// Owns the decisions about whether this replica's cluster may serve at all.
 pub(crate) struct Fencing {

@@ -4,7 +4,7 @@
 //! replica that missed one can bring back a higher count. That revocation names an earlier cold start,
 //! and ends nothing.
 
-use crate::message::{ClearanceNames, ElectionId};
+use mendlog_replica_api::message::{ClearanceNames, ElectionId};
 
 /// What this process knows of revocations.
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(super) struct Revocations {
 }
 
 impl Revocations {
-    /// The value of [`Clearance::revocations`](crate::message::Clearance::revocations).
+    /// The value of [`Clearance::revocations`](mendlog_replica_api::message::Clearance::revocations).
     pub fn count(&self) -> u32 {
         self.count
     }

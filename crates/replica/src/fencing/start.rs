@@ -12,6 +12,12 @@
 
 use mendlog_archive::Register;
 use mendlog_base::{Hash, Head, Instant, Level, MemberId, ReplicaId, ReplicaSet, View};
+use mendlog_cluster::failure_detector::is_recent;
+use mendlog_replica_api::config::{COLD_START_HAND_OVER, SILENT_STORE_WAIT, START_CHECK_PATIENCE};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{
+    AddressStatus, Body, Clearance, ClearanceNames, ElectionId, Verdict,
+};
 use mendlog_vsr::BootId;
 
 use super::cold_start::{StartFacts, old_disks_wait, unrecorded_wait};
@@ -19,10 +25,6 @@ use super::gate::{self, Anchors, Doubt, Evidence, Machines, Origin, Ruling};
 use super::revocations::Revocations;
 use super::stores::{self, Answers, Awaited};
 use crate::archive::Finding;
-use crate::cluster::failure_detector::is_recent;
-use crate::config::{COLD_START_HAND_OVER, SILENT_STORE_WAIT, START_CHECK_PATIENCE};
-use crate::context::Context;
-use crate::message::{AddressStatus, Body, Clearance, ClearanceNames, ElectionId, Verdict};
 use crate::permits::Permit;
 use crate::{Blocked, Event, Wait};
 

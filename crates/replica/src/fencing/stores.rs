@@ -1,8 +1,7 @@
 //! Works out, from all the replicas' answers, which stores a cold start is still waiting for.
 
 use mendlog_archive::BucketId;
-
-use crate::message::Verdict;
+use mendlog_replica_api::message::Verdict;
 
 /// The name of each store in one replica's settings, with its answer about the log.
 pub(super) type Answers = [(String, Verdict)];

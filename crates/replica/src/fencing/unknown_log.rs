@@ -4,11 +4,11 @@
 use std::io;
 
 use mendlog_datadir::superblock::{State, UsedBlocks};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::note::Note;
 use mendlog_store::{LedgerId, NoteKind, UnknownLog};
 
 use crate::Lane;
-use crate::context::Context;
-use crate::note::Note;
 
 /// The extent of the unknown log on this disk, and the note that records it.
 pub(super) struct UnknownLogNote {

@@ -2,11 +2,11 @@
 
 use mendlog_base::{Head, Instant, MemberId, ReplicaSet, Roster, View};
 use mendlog_ledger::Control;
+use mendlog_replica_api::context::Context;
 use mendlog_vsr::Lineage;
 
 use super::Members;
 use super::claims::is_later;
-use crate::context::Context;
 use crate::{MemberChange, MemberRefusal};
 
 /// The commit point that a voter must have acknowledged, to count as serving in a replacement. It

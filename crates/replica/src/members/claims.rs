@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::{Addresses, Instant, MemberId, ReplicaSet, Roster};
+use mendlog_cluster::failure_detector::is_recent;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{RosterClaim, Trust};
 use mendlog_vsr::{BootId, Lineage, StartName};
 
 use super::{Facts, KnownRoster};
-use crate::cluster::failure_detector::is_recent;
-use crate::context::Context;
-use crate::message::{RosterClaim, Trust};
 use crate::{Founding, Message};
 
 /// What the other members have said.

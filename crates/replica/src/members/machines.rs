@@ -11,14 +11,14 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::{Instant, Level, MachineId, Machines, MemberId, MemberSet, ReplicaSet, Roster};
+use mendlog_cluster::failure_detector::is_recent;
 use mendlog_ledger::Control;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, MachineClaim};
 use mendlog_state::StateMachine;
 use mendlog_vsr::BootId;
 
 use crate::archive::Hosts;
-use crate::cluster::failure_detector::is_recent;
-use crate::context::Context;
-use crate::message::{Body, MachineClaim};
 use crate::{ArchiveConfig, Event, Founding, Message, StopReason};
 
 /// How many processes are remembered for each member. A copy's messages, or late ones from before a

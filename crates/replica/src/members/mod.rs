@@ -14,16 +14,16 @@ mod machines;
 
 use std::sync::Arc;
 
+use claims::Claims;
 use mendlog_base::{
     Addresses, Instant, Machines, MemberId, MemberSet, Position, ReplicaId, ReplicaSet, Roster,
     View,
 };
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, RosterClaim, RosterStatus, Stamp, Trust};
 use mendlog_vsr::Lineage;
 
-use crate::context::Context;
-use crate::message::{Body, RosterClaim, RosterStatus, Stamp, Trust};
 use crate::{Founding, Message, StopReason};
-use claims::Claims;
 pub(crate) use machines::{MachineClaims, Sender};
 
 /// The place of a member that is in no roster which it knows. It only asks for one.

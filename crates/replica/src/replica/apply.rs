@@ -5,8 +5,16 @@ use std::io;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Level, Position, ReplicaId};
+use mendlog_cluster::gossip::Peers;
+use mendlog_cluster::health::Health;
 use mendlog_datadir::superblock::{Critical, State};
 use mendlog_ledger::{IdWindow, UndatedIds, WindowState};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::{Body, Gossip};
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::{Repairer, StepId};
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_state::{Epoch, StateMachine};
 use mendlog_store::{Address, FileName};
 use mendlog_vsr::Node;
@@ -17,17 +25,9 @@ use crate::apply::{
 };
 use crate::archive::{Archiver, removable};
 use crate::budget::Budget;
-use crate::cluster::gossip::Peers;
-use crate::cluster::health::Health;
-use crate::context::Context;
-use crate::job::Finished;
-use crate::log::Log;
-use crate::message::{Body, Gossip};
 use crate::notary::Notary;
 use crate::permits::Permits;
-use crate::repair::{Repairer, StepId};
 use crate::request::unlogged_recovery;
-use crate::superblock_writer::SuperblockWriter;
 use crate::{CallToken, Event, KeySource, PruneReason};
 
 /// Owns the state machine, its checkpoints and the notary.

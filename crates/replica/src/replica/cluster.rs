@@ -4,28 +4,28 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_cluster::acks::{AckMonitor, Written};
+use mendlog_cluster::clock::Clocks;
+use mendlog_cluster::fitness::{Condition, Fitness};
+use mendlog_cluster::gossip::Peers;
+use mendlog_cluster::health::Health;
+use mendlog_cluster::placement::Placement;
+use mendlog_cluster::slow_disks::{PendingWrites, SlowDisks};
+use mendlog_cluster::straggling::{LeftBehind, OwnProgress, Straggling};
+use mendlog_cluster::time_note::TimeNote;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::{Alarms, Body, LinkClass};
+use mendlog_replication::log::Log;
+use mendlog_replication::repair::Repairer;
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::NoteKind;
 use mendlog_vsr::{Node, Reason};
 
 use crate::apply::Applier;
 use crate::archive::Archiver;
-use crate::cluster::acks::{AckMonitor, Written};
-use crate::cluster::clock::Clocks;
-use crate::cluster::fitness::{Condition, Fitness};
-use crate::cluster::gossip::Peers;
-use crate::cluster::health::Health;
-use crate::cluster::placement::Placement;
-use crate::cluster::slow_disks::{PendingWrites, SlowDisks};
-use crate::cluster::straggling::{LeftBehind, OwnProgress, Straggling};
-use crate::cluster::time_note::TimeNote;
-use crate::context::Context;
 use crate::fencing::Fencing;
-use crate::job::Finished;
-use crate::log::Log;
-use crate::message::{Alarms, Body, LinkClass};
 use crate::permits::Permits;
-use crate::repair::Repairer;
-use crate::superblock_writer::SuperblockWriter;
 use crate::{Blocked, Message, Now, Role, Uptime, Wait};
 
 /// Owns the table of members, this replica's health and alarms, and the cluster clock.

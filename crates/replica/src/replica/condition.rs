@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Position};
+use mendlog_replica_api::message::Gossip;
+use mendlog_replication::log::CommitRecorder;
 use mendlog_state::Manifest;
 use mendlog_store::BLOCK_SIZE;
 
 use super::Replica;
 use crate::budget::{Period, SweepMode};
-use crate::log::CommitRecorder;
-use crate::message::Gossip;
 use crate::{MemoryStatus, Role, Status};
 
 impl Replica {

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use mendlog_base::{Instant, MemberId, ReplicaId};
 use mendlog_ledger::{Caller, Credentials, Denials};
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::Body;
 use mendlog_store::NoteKind;
 
 use super::Replica;
 use super::life_cycle::Stage;
-use crate::job::Finished;
-use crate::message::Body;
 use crate::request::CallSource;
 use crate::{
     Call, CallToken, Done, Effect, Event, Message, Now, Rejection, Reply, StopReason,

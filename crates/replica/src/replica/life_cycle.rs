@@ -2,23 +2,23 @@
 //!
 //! A process that has read its disk is *joining*: it only exchanges announcements of which ledger
 //! each disk holds. It runs once it belongs to a cluster and has reason to think that its peers
-//! belong to the same one (see [`founder`](crate::cluster::founder)). So a replica that is started
+//! belong to the same one (see [`founder`](mendlog_cluster::founder)). So a replica that is started
 //! on another cluster's disk stops without having written to that disk.
 
 use std::io;
 
 use mendlog_base::{Instant, MemberId, ReplicaId};
+use mendlog_cluster::founder::Decision;
 use mendlog_datadir::Membership;
 use mendlog_datadir::superblock::mark_superseded;
 use mendlog_ledger::Credentials;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::Body;
 
 use super::Replica;
 use super::unreadable::Attempt;
 use super::unreadable::Unreadable;
-use crate::cluster::founder::Decision;
 use crate::fencing::OwnLog;
-use crate::job::Finished;
-use crate::message::Body;
 use crate::{
     Call, CallToken, Effect, Event, Founding, Lane, Message, Now, OpenError, Rejection, StopReason,
     Unavailability,

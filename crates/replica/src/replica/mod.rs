@@ -40,15 +40,15 @@ mod upkeep;
 
 use std::collections::VecDeque;
 
-use mendlog_base::{Head, Instant, Level};
-
-use crate::apply::ReloadAction;
-use crate::context::Context;
-use crate::{Call, CallToken, Effect, Now, Role, WatermarkFile};
 use life_cycle::Stage;
+use mendlog_base::{Head, Instant, Level};
+use mendlog_replica_api::context::Context;
 use replication::Replication;
 use requests::Requests;
 use support::Support;
+
+use crate::apply::ReloadAction;
+use crate::{Call, CallToken, Effect, Now, Role, WatermarkFile};
 
 /// One replica of the cluster.
 ///

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use mendlog_base::Hash;
+use mendlog_replica_api::job::Ticket;
 use mendlog_store::Disk;
 use mendlog_vsr::BootId;
 
 use super::Replica;
 use super::life_cycle::Stage;
 use super::unreadable::Unreadable;
-use crate::job::Ticket;
 use crate::{Call, CallToken, Config, Effect, Lane, Rejection, Unavailability};
 
 /// What a process needs in order to open its disk again.

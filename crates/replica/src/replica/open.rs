@@ -4,8 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::Machines;
+use mendlog_cluster::founder::Founder;
 use mendlog_datadir::superblock::{Recovered, Superblock};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::levels::Levels;
+use mendlog_replica_api::message::Stamp;
 use mendlog_replica_api::stored_notes::StoredNotes;
+use mendlog_replication::log::Log;
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{BootId, Membership};
@@ -21,15 +27,9 @@ use super::support::Support;
 use super::unreadable::{Found, Unreadable};
 use super::upkeep::Upkeep;
 use crate::archive::Archiver;
-use crate::cluster::founder::Founder;
-use crate::context::Context;
 use crate::fencing::{Environments, Fencing};
-use crate::levels::Levels;
-use crate::log::Log;
 use crate::members::{KnownRoster, MachineClaims, Members};
-use crate::message::Stamp;
 use crate::permits::Permits;
-use crate::superblock_writer::SuperblockWriter;
 use crate::{Config, Counters, Event, Now, OpenError, PruneReason};
 
 impl Replica {

@@ -1,12 +1,12 @@
 //! Keeps a replica from calling data lost while a running peer has yet to read its own disk.
 //!
 //! Such a peer does not know its ledger, so it can neither give a block nor deny having it. It answers
-//! gossip with [`Body::Opening`](crate::message::Body::Opening). Writes stay halted meanwhile, since the
+//! gossip with [`Body::Opening`](mendlog_replica_api::message::Body::Opening). Writes stay halted meanwhile, since the
 //! entry may well be lost. Only the reason changes, to one that is true either way.
 
 use mendlog_base::{Instant, MemberId, MemberSet};
+use mendlog_replica_api::context::Context;
 
-use crate::context::Context;
 use crate::{Effect, Rejection, Unavailability};
 
 /// The peers that have lately said that they are reading their disks.

@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use mendlog_base::{Addresses, Level, MemberSet, Position, ReplicaId, Roster};
+use mendlog_replica_api::message::Trust;
 use mendlog_vsr::{RoleInfo, TrustLevel};
 
 use super::Replica;
 use crate::members::{Facts, Sender};
-use crate::message::Trust;
 use crate::{Event, Founding, MemberChange, MemberRefusal, Message, Role, StopReason};
 
 impl Replica {

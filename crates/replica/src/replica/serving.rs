@@ -2,6 +2,7 @@
 
 use mendlog_archive::BucketId;
 use mendlog_base::Head;
+use mendlog_replica_api::message::Gossip;
 use mendlog_state::StateMachine;
 
 use super::Replica;
@@ -9,7 +10,6 @@ use super::stalemate;
 use super::upkeep::ServingFacts;
 use crate::archive::{Serving, Subject};
 use crate::fencing::{Order, Recorded, StartFacts};
-use crate::message::Gossip;
 use crate::permits::{Facts, Permit, Permits};
 use crate::{Blocked, Decision, Role, Wait, WaitKind};
 

@@ -2,14 +2,14 @@
 //! `docs/operations.md` quotes these messages.
 
 use mendlog_base::{Level, Position, ReplicaSet};
+use mendlog_cluster::acks::AckFailure;
+use mendlog_replica_api::message::Alarms;
 use mendlog_store::{BLOCK_SIZE, BlockRef};
 use mendlog_vsr::TrustLevel;
 
 use super::Replica;
 use super::life_cycle::Stage;
 use super::stalemate;
-use crate::cluster::acks::AckFailure;
-use crate::message::Alarms;
 use crate::request::{EARLY_IDS_NOTICE, budget_notice, undated_ids_notice, unverifiable_notice};
 use crate::{Blocked, Role};
 
@@ -489,8 +489,8 @@ impl Replica {
 
     /// Says that the view is not cleared to serve, once that has lasted too long to be routine.
     fn why_not_cleared(&self) -> Option<String> {
-        let has_lasted =
-            self.cx.now - self.support.cluster.active_since() > crate::config::START_CHECK_PATIENCE;
+        let has_lasted = self.cx.now - self.support.cluster.active_since()
+            > mendlog_replica_api::config::START_CHECK_PATIENCE;
         (self.support.cluster.active().is_some() && has_lasted && !self.support.fencing.is_cleared()).then(|| {
             "the primary has not yet cleared the cluster to serve; it must first replay its log, and hear from \
              a majority; its status says if it waits for anything else".into()

@@ -23,18 +23,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, MemberId, ReplicaId, View};
+use mendlog_cluster::failure_detector::is_recent;
 use mendlog_datadir::note::Notes;
 use mendlog_datadir::superblock::{Recovered, recover};
+use mendlog_replica_api::config::{
+    UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT, UNREADABLE_TURN,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replica_api::message::Body;
 use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
 
-use crate::cluster::failure_detector::is_recent;
-use crate::config::{
-    UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT, UNREADABLE_TURN,
-};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::message::Body;
 use crate::{Config, Event, Lane, Message, OpenError};
 
 /// What a start has read from the disk.

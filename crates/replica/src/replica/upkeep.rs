@@ -4,7 +4,16 @@
 mod statement_indexing;
 
 use mendlog_base::{Head, ReplicaId, View};
+use mendlog_cluster::gossip::Peers;
+use mendlog_cluster::health::Health;
 use mendlog_datadir::superblock::{Critical, State};
+use mendlog_replica_api::config::{MAX_BLOCK_INDEX, MAX_UPLOAD_CACHE_BLOCKS, UPLOAD_CACHE_TIME};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::{Body, RequestBlocks};
+use mendlog_replication::log::{BlockServer, Log};
+use mendlog_replication::repair::{BucketSource, Repairer, StepId};
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_state::Epoch;
 use mendlog_store::Address;
 use mendlog_vsr::Node;
@@ -15,18 +24,9 @@ use super::cluster::Cluster;
 use crate::apply::{CheckpointSet, ReloadAction, Swept};
 use crate::archive::{Archiver, Conditions, Discovery, Pruner, ReplicaContext};
 use crate::budget::{Budget, Period, RateLimit};
-use crate::cluster::gossip::Peers;
-use crate::cluster::health::Health;
-use crate::config::{MAX_BLOCK_INDEX, MAX_UPLOAD_CACHE_BLOCKS, UPLOAD_CACHE_TIME};
-use crate::context::Context;
 use crate::fencing::Fencing;
-use crate::job::Finished;
-use crate::log::{BlockServer, Log};
-use crate::message::{Body, RequestBlocks};
 use crate::permits::Permits;
-use crate::repair::{BucketSource, Repairer, StepId};
 use crate::scrub::Scrubber;
-use crate::superblock_writer::SuperblockWriter;
 use crate::{CallToken, PruneReason, StopReason};
 
 /// Owns repair, scrubbing, the archive and pruning.

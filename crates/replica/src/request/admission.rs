@@ -30,10 +30,10 @@ use std::time::Duration;
 
 use mendlog_base::Instant;
 use mendlog_ledger::Request;
+use mendlog_replica_api::message::CallId;
 
 use super::congestion::{CongestionWindow, Departure, Target};
 use super::fair_queue::{PeakDelay, Size, Tenant};
-use crate::message::CallId;
 use crate::{QueueStatus, Tuning};
 
 /// A bank's transfers in flight may be up to this many times the unused part of the admission

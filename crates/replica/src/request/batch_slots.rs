@@ -8,12 +8,12 @@
 use std::collections::VecDeque;
 
 use mendlog_base::Head;
+use mendlog_replica_api::config::MAX_TRACKED_BATCHES;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, CallId, SlotList};
 use mendlog_state::{RequestResult, WriteAnswer};
 
 use super::{ByFrontend, Origin};
-use crate::config::MAX_TRACKED_BATCHES;
-use crate::context::Context;
-use crate::message::{Body, CallId, SlotList};
 
 /// On the primary, tells each other frontend which requests of the batch that ends at `head` are its own.
 pub(super) fn announce(cx: &mut Context, head: Head, origins: &[Origin]) {

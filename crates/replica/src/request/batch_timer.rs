@@ -21,12 +21,12 @@
 use std::time::Duration;
 
 use mendlog_base::Instant;
+use mendlog_replica_api::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
+use mendlog_replication::log::Log;
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Batch};
 
 use crate::Tuning;
-use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
-use crate::log::Log;
-use crate::superblock_writer::SuperblockWriter;
 
 /// How many batches the moving average of padding covers, approximately. The gap between batches is
 /// computed from that average. Even gaps give shorter waits than gaps that depend on each batch's

@@ -7,10 +7,9 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Gossip;
 use mendlog_vsr::TrustLevel;
-
-use crate::context::Context;
-use crate::message::Gossip;
 
 /// How long the denials stay fresh. It outlasts an ordinary view change, so that monitoring has no gap.
 const GRACE: Duration = Duration::from_secs(3);

@@ -1,4 +1,4 @@
-//! Keeps the division of a tight ID window in a [note](crate::note), so that it outlasts a restart
+//! Keeps the division of a tight ID window in a [note](mendlog_replica_api::note), so that it outlasts a restart
 //! of the whole cluster. Each new division would leave the busiest bank less room.
 //!
 //! A division from an earlier flood would be worse than a new one. So the note says at which
@@ -8,14 +8,14 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Position;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Division;
+use mendlog_replica_api::note::Note;
 use mendlog_state::StateMachine;
 use mendlog_store::NoteKind;
 
 use super::IdSpace;
 use crate::Lane;
-use crate::context::Context;
-use crate::message::Division;
-use crate::note::Note;
 
 /// The contents of the `division` note.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

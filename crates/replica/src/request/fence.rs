@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{Limits, Passage, Request, Restores, Transfer};
+use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
 
-use crate::context::Context;
 use crate::{Rejection, Unavailability};
 
 /// What a write brings to the fence besides its request.

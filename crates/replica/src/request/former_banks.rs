@@ -4,12 +4,11 @@
 //! [shared](mendlog_ledger::IdOwner) with any bank. If banks have used the ledger, the primary gives those
 //! requests an author with no name and the serial number 0. A ledger that never had banks pays nothing for this.
 
+use mendlog_cluster::clock::Arrival;
 use mendlog_ledger::{Author, Caller, CertificateSerial, Request};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::CallId;
 use mendlog_vsr::BootId;
-
-use crate::cluster::clock::Arrival;
-use crate::context::Context;
-use crate::message::CallId;
 
 /// Writes that one frontend has forwarded together.
 pub(crate) struct Forwarded {

@@ -22,6 +22,9 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Position, ReplicaId, Timestamp, View};
 use mendlog_ledger::{Caller, Credentials, Denials, Request};
+use mendlog_replica_api::config::MAX_FORWARD_BYTES;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, CallId, SlotList};
 use mendlog_state::{Query, StateMachine, WriteAnswer, weight};
 use mendlog_vsr::{Node, ReadId};
 
@@ -32,9 +35,6 @@ use super::repeats::{Next, Repeats};
 use super::timeline::Timeline;
 use super::{Lookup, Origin};
 use crate::apply::Applied;
-use crate::config::MAX_FORWARD_BYTES;
-use crate::context::Context;
-use crate::message::{Body, CallId, SlotList};
 use crate::{CallToken, Effect, Event, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The open calls at this replica.

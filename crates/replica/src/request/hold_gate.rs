@@ -10,13 +10,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_cluster::clock::{Arrival, Clocks, Time};
 use mendlog_ledger::{HoldStep, Request};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::CallId;
 use mendlog_state::StateMachine;
 use mendlog_vsr::BootId;
-
-use crate::cluster::clock::{Arrival, Clocks, Time};
-use crate::context::Context;
-use crate::message::CallId;
 
 /// The requests from one `Forward` message that need the same readings.
 pub(crate) struct WaitingHolds {

@@ -5,10 +5,10 @@
 //! IDs before they are logged, once it has no room for more. Other payments go on.
 
 use mendlog_ledger::{IdBudget, Request, Transfer};
+use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
 
 use crate::Rejection;
-use crate::context::Context;
 
 /// The memory that two undated IDs take, in bytes.
 const MEMORY_FOR_TWO_IDS: u64 = 5;

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::Request;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Division;
 use mendlog_state::StateMachine;
 
 use super::window_room::WindowReservations;
 use super::{IdRoom, WindowRoom};
 use crate::Rejection;
-use crate::context::Context;
-use crate::message::Division;
 
 /// The peers' memory for the ID window, the banks' reservations in it, and this disk's free space.
 #[derive(Default)]

@@ -7,10 +7,10 @@
 use hashbrown::HashTable;
 use mendlog_base::hash_table::Hasher;
 use mendlog_ledger::{Caller, Request, RequestId};
+use mendlog_replica_api::config::MAX_INFLIGHT_DUPLICATES;
+use mendlog_replica_api::context::Context;
 
 use super::Origin;
-use crate::config::MAX_INFLIGHT_DUPLICATES;
-use crate::context::Context;
 
 /// The requests in flight, each with the calls that are waiting as duplicates of it. The table is
 /// never iterated, so nothing depends on its order.

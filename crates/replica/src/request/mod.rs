@@ -43,6 +43,8 @@ mod window_room;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Caller, Request};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, CallId};
 use mendlog_state::{Query, WriteAnswer};
 use mendlog_vsr::BootId;
 
@@ -64,8 +66,6 @@ pub(crate) use undated_ids::{
 pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;
-use crate::context::Context;
-use crate::message::{Body, CallId};
 
 /// The replica, process and call to which a write's answer must be sent.
 #[derive(Clone, Copy, Debug)]

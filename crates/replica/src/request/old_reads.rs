@@ -11,13 +11,13 @@
 //! - A search loses nothing by an interruption, so it gives way to any other after its turn.
 
 use mendlog_base::Instant;
+use mendlog_replica_api::config::OLD_READ_TURN;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::CallId;
+use mendlog_replication::repair::StepId;
 use mendlog_store::Interrupt;
 
 use super::fair_queue::{FairQueue, Size, Tenant};
-use crate::config::OLD_READ_TURN;
-use crate::context::Context;
-use crate::message::CallId;
-use crate::repair::StepId;
 
 /// A queue of reads of pruned history, and the jobs that it has started.
 pub(super) struct OldReadQueue<T> {

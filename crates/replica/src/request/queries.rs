@@ -23,6 +23,14 @@ use std::collections::VecDeque;
 
 use mendlog_base::{Hash, Instant, Position};
 use mendlog_ledger::Caller;
+use mendlog_replica_api::config::{
+    MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_REPEAT_JOBS, MAX_SEARCH_JOBS,
+    MAX_SMALL_OLD_READ_ITEMS, SCAN_JOB_ITEMS,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Generation, Payload};
+use mendlog_replica_api::message::CallId;
+use mendlog_replication::repair::{Repairer, StepId};
 use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, SearchStep, Stage, StateMachine};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Interrupt, Store};
 
@@ -32,14 +40,6 @@ use super::page_limits::PageLimits;
 use super::searches::SavedSearches;
 use super::{Answers, Frontend, Lookup, Origin};
 use crate::apply::CheckpointSet;
-use crate::config::{
-    MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_REPEAT_JOBS, MAX_SEARCH_JOBS,
-    MAX_SMALL_OLD_READ_ITEMS, SCAN_JOB_ITEMS,
-};
-use crate::context::Context;
-use crate::job::{Finished, Generation, Payload};
-use crate::message::CallId;
-use crate::repair::{Repairer, StepId};
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The rejection for a look-up of pruned history that the archive cannot serve. If the look-up was

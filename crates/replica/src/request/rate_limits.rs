@@ -13,11 +13,11 @@ use std::time::Duration;
 use mendlog_base::hash_table::Hasher;
 use mendlog_base::{Instant, Rate, TokenBucket};
 use mendlog_ledger::{BankId, Caller, ClientId, Limit, Outcome, Request};
+use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
 
 use super::IdSpace;
 use crate::Rejection;
-use crate::context::Context;
 
 /// The period of the limit on transfers. A token bucket holds one period's allowance, which a bank
 /// may use in a burst.

@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use mendlog_base::{Instant, View};
 use mendlog_ledger::Request;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
 use mendlog_state::{KnownDuplicates, RetryLookup, StateMachine};
 
 use super::Origin;
 use super::fair_queue::{FairQueue, Tenant};
 use crate::Lane;
-use crate::context::Context;
-use crate::job::Finished;
 
 /// A request is screened if its IDs would take at least this many reads, or a few milliseconds.
 pub(super) const MIN_SCREENED_READS: u64 = 256;

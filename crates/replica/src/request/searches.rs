@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 
 use mendlog_base::{Hash, Instant};
 use mendlog_ledger::Caller;
+use mendlog_replica_api::config::{MAX_SAVED_SEARCHES, SAVED_SEARCH_BYTES, SAVED_SEARCH_LIFETIME};
 use mendlog_state::{SearchProgress, SearchStep};
-
-use crate::config::{MAX_SAVED_SEARCHES, SAVED_SEARCH_BYTES, SAVED_SEARCH_LIFETIME};
 
 /// The unfinished searches of every caller.
 #[derive(Default)]

@@ -7,12 +7,12 @@
 //! feed is allowed to lag and every applied entry is committed.
 
 use mendlog_base::{Head, Instant, Position};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Generation};
 use mendlog_state::StateMachine;
 use mendlog_state::feed::TailChunk;
 use mendlog_store::Damage;
 
-use crate::context::Context;
-use crate::job::{Finished, Generation};
 use crate::{CallToken, Effect, Lane, Rejection, Reply, Unavailability};
 
 /// The [`Call::Tail`](crate::Call::Tail)s that have not been answered.

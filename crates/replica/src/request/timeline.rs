@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 
 use mendlog_base::{Instant, Position};
 use mendlog_ledger::Request;
+use mendlog_replica_api::context::Context;
 
 use crate::SlowWrite;
-use crate::context::Context;
 
 /// The last few seconds of this replica's log.
 #[derive(Default)]

@@ -26,11 +26,11 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_ledger::Request;
+use mendlog_replica_api::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 
 use super::congestion::{CongestionWindow, Departure, Target};
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
-use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 
 /// The span of time from which the whole window's size is computed. A relayed batch commits in one
 /// and a half round trips. Allowing twice that leaves room to catch up after a stall.

@@ -14,10 +14,10 @@
 use std::sync::Arc;
 
 use mendlog_ledger::BankId;
+use mendlog_replica_api::message::Division;
 use mendlog_state::{StateMachine, WindowUse};
 
 use crate::Tuning;
-use crate::message::Division;
 
 /// How many entries a bank may have in the window, for each entry that the window has room for.
 const SHARE_PER_FREE_ENTRY: u64 = 8;

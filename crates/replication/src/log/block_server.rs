@@ -10,20 +10,20 @@ use std::ops::Range;
 
 use mendlog_base::{ReplicaId, View};
 use mendlog_datadir::walk::{walk_back, walk_overflow};
+use mendlog_replica_api::Lane;
+use mendlog_replica_api::config::{
+    MAX_DAMAGED_COPIES_PER_RESPONSE, MAX_QUEUED_BLOCK_REQUESTS, MAX_RESPONSE_BLOCKS,
+    MAX_SERVE_JOBS, URGENT_REQUEST_BLOCKS,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replica_api::message::{Blocks, Body, RequestBlocks};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{
     Address, Batch, Block, BlockRef, Damage, LogBlock, MAX_BATCH_BLOCKS, PruneFloor, Store,
 };
 
 use super::Log;
-use crate::Lane;
-use crate::config::{
-    MAX_DAMAGED_COPIES_PER_RESPONSE, MAX_QUEUED_BLOCK_REQUESTS, MAX_RESPONSE_BLOCKS,
-    MAX_SERVE_JOBS, URGENT_REQUEST_BLOCKS,
-};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::message::{Blocks, Body, RequestBlocks};
 
 /// The peers' requests that are waiting or being read from the disk.
 #[derive(Default)]

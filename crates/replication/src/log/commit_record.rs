@@ -8,12 +8,12 @@
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_datadir::superblock::State;
+use mendlog_replica_api::Message;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
 use mendlog_vsr::{BootId, Node, ReadId, RoleInfo};
 
 use super::Log;
-use crate::Message;
-use crate::context::Context;
-use crate::message::Body;
 
 /// This replica's part in recording commit points, as the primary or as a backup.
 #[derive(Default)]

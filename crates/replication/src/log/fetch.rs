@@ -10,13 +10,13 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, View};
+use mendlog_cluster::failure_detector::FailureDetector;
 use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back, walk_overflow};
+use mendlog_replica_api::Lane;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage, LogBlock};
 
-use crate::Lane;
-use crate::cluster::failure_detector::FailureDetector;
-use crate::context::Context;
-use crate::job::Finished;
 use crate::repair::{Cause, Collected, Repairer};
 
 /// One fetch of a chosen log.

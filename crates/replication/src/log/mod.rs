@@ -31,6 +31,10 @@ use mendlog_base::{Hash, Head, Instant, View};
 use mendlog_datadir::UNRECORDED_BLOCKS;
 use mendlog_datadir::superblock::{State, UsedBlocks};
 use mendlog_datadir::walk::{Walked, last_block, walk_durably};
+use mendlog_replica_api::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Purpose};
+use mendlog_replica_api::{Event, Lane};
 use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
@@ -43,11 +47,7 @@ pub use relay::{Audience, RelayPicker, pass_on};
 pub use shortage::Shortage;
 pub use tail::Tail;
 
-use crate::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
-use crate::context::Context;
-use crate::job::{Finished, Purpose};
 use crate::superblock_writer::LogActivity;
-use crate::{Event, Lane};
 
 /// The duration of a log write is averaged over about this many writes, so that one slow write
 /// changes the average little.

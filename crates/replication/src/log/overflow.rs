@@ -8,12 +8,12 @@
 use std::io;
 
 use mendlog_base::{Head, Instant, Level, View};
+use mendlog_replica_api::Lane;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
 use mendlog_store::{Batch, OVERFLOW_BLOCKS};
 
 use super::{Fetch, FetchResult};
-use crate::Lane;
-use crate::context::Context;
-use crate::job::Finished;
 use crate::repair::Repairer;
 
 /// The progress of storing the end of the current view's starting log.

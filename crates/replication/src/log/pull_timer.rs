@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, View};
+use mendlog_replica_api::config::{LARGE_PULL_BLOCKS, MAX_PULL_TIME, MAX_TIMED_PULLS};
 use mendlog_store::Batch;
-
-use crate::config::{LARGE_PULL_BLOCKS, MAX_PULL_TIME, MAX_TIMED_PULLS};
 
 /// How many times the timeout doubles as one pull is repeated to one peer.
 const MAX_DOUBLINGS: usize = 2;

@@ -10,6 +10,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, View};
+use mendlog_cluster::gossip::Peers;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
 use mendlog_store::{BLOCK_SIZE, Batch};
 
 use self::ahead::{ANSWER_BLOCKS, PullsAhead};
@@ -17,9 +20,6 @@ use super::Log;
 use super::pull_timer::PullTimer;
 use super::relay::PendingRelays;
 use super::shortage::seems_alive;
-use crate::cluster::gossip::Peers;
-use crate::context::Context;
-use crate::message::Body;
 use crate::rate_limit::RateLimit;
 
 /// A backup's state for receiving the log of one view.

@@ -23,13 +23,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_cluster::gossip::Peers;
+use mendlog_replica_api::Role;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, Gossip};
 use mendlog_store::Batch;
 use mendlog_vsr::Node;
-
-use crate::Role;
-use crate::cluster::gossip::Peers;
-use crate::context::Context;
-use crate::message::{Body, Gossip};
 
 /// What each sample in which a backup trails a neighbour adds to its demerits. Every sample takes
 /// off a 64th, so one such lapse is forgotten in about eight seconds of traffic.

@@ -2,11 +2,10 @@
 //! leave that for later. See "Skipping ahead" in `docs/design/protocol.md`.
 
 use mendlog_base::{Head, Level, ReplicaId, View};
+use mendlog_cluster::gossip::Peers;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Gossip;
 use mendlog_vsr::TrustLevel;
-
-use crate::cluster::gossip::Peers;
-use crate::context::Context;
-use crate::message::Gossip;
 
 /// A view that has no majority without this backup, while other replicas hold its committed log.
 #[derive(Clone, Copy)]

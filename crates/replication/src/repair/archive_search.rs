@@ -3,11 +3,10 @@
 
 use mendlog_archive::Archive;
 use mendlog_base::Instant;
+use mendlog_replica_api::ArchiveConfig;
+use mendlog_replica_api::config::ARCHIVE_FETCH_PERIOD;
+use mendlog_replica_api::context::Context;
 use mendlog_store::{Address, BlockRef};
-
-use crate::ArchiveConfig;
-use crate::config::ARCHIVE_FETCH_PERIOD;
-use crate::context::Context;
 
 /// One flag for each bucket.
 pub(super) type PerBucket = [bool; ArchiveConfig::MAX_BUCKETS];

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_replica_api::ArchiveConfig;
+use mendlog_replica_api::Event;
+use mendlog_replica_api::config::{
+    MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS, SPLICE_PIECE_BLOCKS,
+};
+use mendlog_replica_api::context::Context;
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
 use super::archive_search::{ArchiveSearch, BucketSource};
-use crate::ArchiveConfig;
-use crate::Event;
-use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS, SPLICE_PIECE_BLOCKS};
-use crate::context::Context;
 
 /// Why a block is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use mendlog_base::ReplicaId;
-
-use crate::config::{
+use mendlog_replica_api::config::{
     LARGE_PULL_BLOCKS, MAX_BLOCK_REQUESTS_PER_PEER, MAX_DEEP_BLOCK_REQUESTS, PROMPT_BLOCKS_TIME,
 };
 

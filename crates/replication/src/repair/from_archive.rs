@@ -14,14 +14,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mendlog_archive::{Archive, Miss};
+use mendlog_replica_api::Lane;
+use mendlog_replica_api::config::{MAX_ARCHIVE_FETCH_BLOCKS, SPLICE_DEPTHS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
 use mendlog_store::{Address, Block, BlockRef};
 
 use super::archive_search::{BucketSource, PerBucket};
 use super::block_repair::BlockRepair;
-use crate::Lane;
-use crate::config::{MAX_ARCHIVE_FETCH_BLOCKS, SPLICE_DEPTHS};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
 
 /// The repairer's jobs on the buckets.
 #[derive(Default)]

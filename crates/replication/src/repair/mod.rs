@@ -26,7 +26,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_cluster::failure_detector::FailureDetector;
+use mendlog_cluster::gossip::Peers;
 use mendlog_datadir::superblock::Loss;
+use mendlog_replica_api::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIRS};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
+use mendlog_replica_api::message::{Blocks, Body};
+use mendlog_replica_api::{Event, Lane};
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
@@ -38,14 +45,6 @@ pub use block_repair::{Cause, Examined};
 use from_archive::ArchiveFetcher;
 pub use from_archive::FetchedFromArchive;
 use requests::{BlockRequests, RepairPeers};
-
-use crate::cluster::failure_detector::FailureDetector;
-use crate::cluster::gossip::Peers;
-use crate::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIRS};
-use crate::context::Context;
-use crate::job::{Finished, Payload};
-use crate::message::{Blocks, Body};
-use crate::{Event, Lane};
 
 /// All the blocks that this replica is looking for, and its requests for them.
 #[derive(Default)]

@@ -11,17 +11,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_cluster::failure_detector::FailureDetector;
+use mendlog_replica_api::config::{
+    BULK_REQUEST_BLOCKS, MAX_BLOCK_REQUESTS_PER_PEER, RequestSize, SMALL_RESPONSE_ANCESTORS,
+    URGENT_REQUEST_BLOCKS,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, RequestBlocks};
 use mendlog_store::{Address, BlockRef, PruneFloor};
 
 use super::block_repair::{BlockRepair, RepairPhase, Stage};
 use super::depths::Depths;
-use crate::cluster::failure_detector::FailureDetector;
-use crate::config::{
-    BULK_REQUEST_BLOCKS, MAX_BLOCK_REQUESTS_PER_PEER, RequestSize, SMALL_RESPONSE_ANCESTORS,
-    URGENT_REQUEST_BLOCKS,
-};
-use crate::context::Context;
-use crate::message::{Body, RequestBlocks};
 
 /// The outstanding requests for blocks, by number.
 #[derive(Default)]

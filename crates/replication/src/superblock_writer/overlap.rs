@@ -7,9 +7,8 @@
 
 use std::time::Duration;
 
+use mendlog_replica_api::config::{MAX_WRITE_BLOCKS, Tuning};
 use mendlog_store::superblock::Change;
-
-use crate::config::{MAX_WRITE_BLOCKS, Tuning};
 
 /// The time to write a pair of slots is averaged over about this many superblocks. It is fewer than
 /// for appends, so that a disk which becomes slow at everything does not seem short of bandwidth.

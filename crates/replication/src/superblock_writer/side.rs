@@ -4,10 +4,9 @@ use std::io;
 
 use mendlog_base::{Head, Instant};
 use mendlog_datadir::superblock::{SideRecord, State};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Purpose;
 use mendlog_store::superblock::{DirectoryId, SideWriter};
-
-use crate::context::Context;
-use crate::job::Purpose;
 
 /// Writes one side record at a time.
 pub(super) struct SideRecorder {

@@ -11,12 +11,14 @@
 use mendlog_archive::{Anchor, BucketId, Record, Register};
 use mendlog_base::{Instant, MemberId, ReplicaSet, Timestamp};
 use mendlog_ledger::{StoreName, StoreSet, StoreState};
+use mendlog_replica_api::config::{
+    ANCHOR_RECORD_PERIOD, ANCHOR_WARNING_DELAY, MAX_BUCKET_RETRY_WAIT,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Verdict;
 
 use super::writing::Change;
 use super::{AnchorFacts, Anchors, Hosts};
-use crate::config::{ANCHOR_RECORD_PERIOD, ANCHOR_WARNING_DELAY, MAX_BUCKET_RETRY_WAIT};
-use crate::context::Context;
-use crate::message::Verdict;
 
 const ANOTHERS: &str = "the anchors say that this ledger runs on other machines, so this cluster may be a copy; \
     stop it, and give a copy no real store";

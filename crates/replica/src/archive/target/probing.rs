@@ -1,6 +1,12 @@
 //! Probes a bucket, and judges from that and from the peers' gossip whose it is and how healthy.
 
 use mendlog_archive::{BucketId, Identity, Outage, OutageCause};
+use mendlog_replica_api::config::{
+    BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, EPOCH_MARKER_OMISSIONS_TO_RESET,
+    MAX_BUCKET_RETRY_WAIT, UNSHARED_BUCKET_DELAY,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{BucketGossip, LogEnd};
 
 use super::{Outcome, Probing, Streak, Target, Twin};
 use crate::archive::epoch_markers::EpochMarkers;
@@ -9,12 +15,6 @@ use crate::archive::log_upload::LogUpload;
 use crate::archive::probe::{IfUnused, ProbeFailure, ProbeRequest, Probed};
 use crate::archive::turns::BucketPeers;
 use crate::archive::{Discovery, ReplicaContext, draw, pruned_epochs};
-use crate::config::{
-    BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, EPOCH_MARKER_OMISSIONS_TO_RESET,
-    MAX_BUCKET_RETRY_WAIT, UNSHARED_BUCKET_DELAY,
-};
-use crate::context::Context;
-use crate::message::{BucketGossip, LogEnd};
 use crate::{BucketHealth, Event};
 
 impl Target {

@@ -10,14 +10,14 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::Instant;
+use mendlog_replica_api::config::RECHECK_SHARED_FOR;
+use mendlog_replica_api::context::Context;
 use mendlog_state::Epoch;
 
 use super::Target;
 use crate::archive::draw;
 use crate::archive::news::{self, BucketNews};
 use crate::archive::task::{Goal, Work};
-use crate::config::RECHECK_SHARED_FOR;
-use crate::context::Context;
 
 /// What this replica knows of the rechecks of one bucket. Each epoch is given by its number.
 #[derive(Default)]

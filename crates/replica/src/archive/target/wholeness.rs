@@ -9,6 +9,10 @@ use std::collections::BTreeMap;
 use mendlog_archive::{BucketId, Outage, OutageCause};
 use mendlog_base::Instant;
 use mendlog_ledger::{StoreRecord, StoreState};
+use mendlog_replica_api::config::{
+    BUCKET_PROBE_PERIOD, PASS_CACHE_BLOCKS, UNREADABLE_REPORT_PERIOD,
+};
+use mendlog_replica_api::context::Context;
 
 use super::{Outcome, Target};
 use crate::archive::idle::Attention;
@@ -17,8 +21,6 @@ use crate::archive::news::{self, BucketNews};
 use crate::archive::passes::{Ending, Step};
 use crate::archive::task::{EpochContents, Goal, Tools};
 use crate::archive::{ReplicaContext, Sources};
-use crate::config::{BUCKET_PROBE_PERIOD, PASS_CACHE_BLOCKS, UNREADABLE_REPORT_PERIOD};
-use crate::context::Context;
 use crate::{BucketHealth, Event};
 
 /// What is known of whether one bucket is whole.

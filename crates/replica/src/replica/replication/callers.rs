@@ -7,11 +7,11 @@
 //! caller stops no start on right disks. See `docs/design/start-up.md#when-a-cluster-may-serve`.
 
 use mendlog_base::{Head, Instant, ReplicaId};
+use mendlog_cluster::failure_detector::is_recent;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
 
 use crate::Message;
-use crate::cluster::failure_detector::is_recent;
-use crate::context::Context;
-use crate::message::Body;
 
 /// What the processes that cannot be called back have said, by the seats that they claim.
 #[derive(Default)]

@@ -11,19 +11,18 @@ use std::collections::VecDeque;
 use std::io;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_cluster::failure_detector::is_recent;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::DiskReport;
+use mendlog_replication::log::{Fetch, FetchResult};
+use mendlog_replication::repair::Repairer;
 use mendlog_store::LedgerId;
 use mendlog_vsr::{
     BootId, Cause, Examined, Fetched, Node, Part, Reason, Report, Stalemate, TrustLevel, Witness,
 };
-
 use wait_note::WaitNote;
 
-use crate::cluster::failure_detector::is_recent;
-use crate::context::Context;
 use crate::fencing::{Check, Divergence, Inclusion, OwnLog};
-use crate::log::{Fetch, FetchResult};
-use crate::message::DiskReport;
-use crate::repair::Repairer;
 
 /// How many doubts are kept until one of them is confirmed. Each candidate may have its own.
 const MAX_UNCONFIRMED: usize = ReplicaId::LIMIT as usize;

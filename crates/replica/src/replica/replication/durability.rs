@@ -1,10 +1,10 @@
 //! The order of writes to the log and the superblock (rule 13), and what the superblock records.
 
+use mendlog_cluster::slow_disks::PendingWrites;
 use mendlog_datadir::superblock::{Critical, State};
+use mendlog_replica_api::context::Context;
 
 use super::Replication;
-use crate::cluster::slow_disks::PendingWrites;
-use crate::context::Context;
 use crate::members::MachineClaims;
 use crate::replica::support::Support;
 

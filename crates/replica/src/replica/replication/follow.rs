@@ -1,14 +1,14 @@
 //! How a backup gets the primary's log, and what a replica does if its disk has no room for it.
 
 use mendlog_base::Head;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Gossip;
+use mendlog_replication::log::Shortage;
+use mendlog_replication::repair::{Cause, Repairer};
 use mendlog_vsr::RoleInfo;
 
 use super::Replication;
 use crate::apply::{ReloadAction, ReloadActions};
-use crate::context::Context;
-use crate::log::Shortage;
-use crate::message::Gossip;
-use crate::repair::{Cause, Repairer};
 use crate::replica::support::Support;
 
 impl Replication {

@@ -16,25 +16,25 @@ mod follow;
 mod protocol;
 mod watermarks;
 
+use callers::Callers;
+use candidacy::Candidacy;
 use mendlog_base::{Head, ReplicaId, View};
+use mendlog_cluster::fitness::Condition;
+use mendlog_cluster::gossip::Peers;
 use mendlog_datadir::Shortfall;
 use mendlog_datadir::superblock::Remnants;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::{Body, Gossip};
+use mendlog_replication::log::{CommitRecorder, Log, LogPuller, Overflow, RelayPicker, pass_on};
+use mendlog_replication::repair::Repairer;
+use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{self as vsr, Node, Reason, RoleInfo, Stalemate};
 
 use super::cluster::Cluster;
 use super::support::Support;
-use crate::cluster::fitness::Condition;
-use crate::cluster::gossip::Peers;
-use crate::context::Context;
-use crate::job::Finished;
-use crate::log::{CommitRecorder, Log, LogPuller, Overflow, RelayPicker, pass_on};
-use crate::message::{Body, Gossip};
-use crate::repair::Repairer;
-use crate::superblock_writer::SuperblockWriter;
 use crate::{Event, Message};
-use callers::Callers;
-use candidacy::Candidacy;
 pub(super) use watermarks::Watermarks;
 
 /// Owns the protocol, the log and the superblock.

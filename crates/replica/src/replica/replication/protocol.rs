@@ -1,21 +1,21 @@
 //! Drives `mendlog_vsr`: tells it the state of the disk, and carries out its effects.
 
 use mendlog_base::{Head, ReplicaSet, View};
+use mendlog_cluster::failure_detector::is_recent;
+use mendlog_cluster::gossip::Peers;
+use mendlog_replica_api::config::FETCH_STALL_STEPS;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::note::Note;
+use mendlog_replication::log::{Audience, Fetch};
+use mendlog_replication::repair::Cause;
 use mendlog_store::Batch;
 use mendlog_vsr::{self as vsr, LogState, Reason, RoleInfo};
 
 use super::Leadership;
 use super::Replication;
 use crate::Event;
-use crate::cluster::failure_detector::is_recent;
-use crate::cluster::gossip::Peers;
-use crate::config::FETCH_STALL_STEPS;
-use crate::context::Context;
 use crate::fencing::{Fencing, OwnLog};
-use crate::log::{Audience, Fetch};
 use crate::members::Members;
-use crate::note::Note;
-use crate::repair::Cause;
 use crate::replica::support::Support;
 
 impl Replication {

@@ -8,13 +8,13 @@ use std::io;
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_datadir::{Shortfall, Watermark};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::{Body, WatermarkClaim};
+use mendlog_replica_api::note::Note;
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{BootId, Report};
 
-use crate::context::Context;
 use crate::fencing::{Divergence, Inclusion, OwnLog};
-use crate::message::{Body, WatermarkClaim};
-use crate::note::Note;
 use crate::{Lane, Message, WatermarkFile};
 
 /// What this machine and its peers remember apart from their disks.

@@ -9,7 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, View};
+use mendlog_cluster::clock::Arrival;
+use mendlog_cluster::straggling::LeftBehind;
 use mendlog_ledger::{Denials, Request};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
+use mendlog_replica_api::message::Body;
 use mendlog_store::NoteKind;
 use mendlog_vsr::Node;
 
@@ -18,11 +23,6 @@ use super::replication::{Leadership, Replication};
 use super::support::Support;
 use crate::apply::{Applied, Need};
 use crate::budget::Budget;
-use crate::cluster::clock::Arrival;
-use crate::cluster::straggling::LeftBehind;
-use crate::context::Context;
-use crate::job::Finished;
-use crate::message::Body;
 use crate::permits::Permits;
 use crate::request::{
     CallSource, Claim, DivisionNote, EarlyWrites, Forwarded, Frontend, IdSpace, NO_ARCHIVE,

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use mendlog_replica_api::context::Context;
 use mendlog_state::Query;
 use mendlog_vsr::RoleInfo;
 
 use super::Requests;
-use crate::context::Context;
 use crate::replica::replication::Replication;
 use crate::replica::support::Support;
 use crate::request::{Capacity, Lookup};

@@ -1,13 +1,13 @@
 //! Decides whether the primary may seal batches, and gathers what the sequencer needs to seal them.
 
 use mendlog_base::{Head, View};
+use mendlog_cluster::clock::Time;
 use mendlog_ledger::Control;
+use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
 use mendlog_vsr::RoleInfo;
 
 use super::Requests;
-use crate::cluster::clock::Time;
-use crate::context::Context;
 use crate::permits::Permits;
 use crate::replica::replication::Replication;
 use crate::replica::support::Support;

@@ -1,11 +1,11 @@
 //! The primary's part in a write, and the sharing of the ID window.
 
 use mendlog_base::Head;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
 use mendlog_state::StateMachine;
 
 use super::Requests;
-use crate::context::Context;
-use crate::message::Body;
 use crate::permits::Permits;
 use crate::replica::apply::Apply;
 use crate::replica::replication::Replication;

@@ -4,12 +4,12 @@ use std::io;
 use std::time::Duration;
 
 use mendlog_base::Instant;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::{Finished, Payload};
 use mendlog_state::{StateMachine, StatementIndexer};
 use mendlog_store::FileName;
 
 use crate::Lane;
-use crate::context::Context;
-use crate::job::{Finished, Payload};
 
 /// How long to wait after a step that failed, or found nothing to do.
 const REST: Duration = Duration::from_secs(1);

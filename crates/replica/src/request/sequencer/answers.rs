@@ -1,10 +1,10 @@
 //! Answers the calls whose requests have been applied, or will not be logged.
 
 use mendlog_ledger::Request;
+use mendlog_replica_api::context::Context;
 use mendlog_state::{RequestResult, StateMachine};
 
 use crate::Rejection;
-use crate::context::Context;
 use crate::request::inflight_dedup::InflightDedup;
 use crate::request::{Answers, Lookup, Origin, QueryScheduler};
 

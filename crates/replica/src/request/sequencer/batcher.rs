@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant};
 use mendlog_ledger::Request;
+use mendlog_replica_api::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
+use mendlog_replica_api::context::Context;
 use mendlog_store::Batch;
 
 use super::{PrimaryState, Taken};
-use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
-use crate::context::Context;
 use crate::request::Origin;
 use crate::request::batch_timer::BatchTimer;
 use crate::request::congestion::Departure;

@@ -7,11 +7,11 @@ use mendlog_ledger::{
     Control, CursorLimits, IdWindow, Limit, Operation, Request, RequestId, Restored, SetLimit,
     StoreState,
 };
+use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
 
 use super::PrimaryState;
 use crate::archive::Readiness;
-use crate::context::Context;
 use crate::request::Origin;
 use crate::{Founding, Rejection};
 

@@ -11,15 +11,15 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, View};
 use mendlog_ledger::{ExpiryCursor, QueueId, Transfer};
+use mendlog_replica_api::config::{
+    EXPIRY_BATCH_INTERVAL, LOGGED_EXPIRY_SIZE, NEAR_STALL_EXPIRIES, NEAR_STALL_EXPIRY_SHARES,
+};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::job::Finished;
 use mendlog_state::MAX_EXPIRIES;
 
 use super::PrimaryState;
 use crate::Lane;
-use crate::config::{
-    EXPIRY_BATCH_INTERVAL, LOGGED_EXPIRY_SIZE, NEAR_STALL_EXPIRIES, NEAR_STALL_EXPIRY_SHARES,
-};
-use crate::context::Context;
-use crate::job::Finished;
 
 /// The least time between two lots, on average. It limits expiries to 1.3 million a second.
 const LOT_INTERVAL: Duration = Duration::from_micros(1500);

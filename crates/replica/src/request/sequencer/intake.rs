@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use mendlog_base::{Instant, View};
 use mendlog_ledger::Request;
+use mendlog_replica_api::config::{LOGGED_ENTRY_OVERHEAD, NEAR_STALL_SHARES};
+use mendlog_replica_api::context::Context;
 use mendlog_state::{KnownDuplicates, StateMachine, WriteAnswer};
 use mendlog_store::BLOCK_SIZE;
 
 use super::PrimaryState;
 use crate::QueueStatus;
-use crate::config::{LOGGED_ENTRY_OVERHEAD, NEAR_STALL_SHARES};
-use crate::context::Context;
 use crate::request::IdSpace;
 use crate::request::Origin;
 use crate::request::fair_queue::{FairQueue, SMALL_ITEMS, Tenant};

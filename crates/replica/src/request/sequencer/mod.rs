@@ -26,7 +26,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_cluster::clock::{Clocks, Time};
+use mendlog_cluster::gossip::Peers;
 use mendlog_ledger::{Control, IdWindow, Operation, QueueId, Request, Transfer};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::CallId;
 use mendlog_state::{
     KnownDuplicates, RequestResult, Sealing, StateMachine, seal_control, seal_with,
 };
@@ -46,10 +50,6 @@ use super::batch_timer::DiskActivity;
 use super::hold_gate::{HoldGate, WaitingHolds};
 use super::{Answers, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
-use crate::cluster::clock::{Clocks, Time};
-use crate::cluster::gossip::Peers;
-use crate::context::Context;
-use crate::message::CallId;
 use crate::{Overload, QueueStatus, Rejection};
 
 /// The writes at the primary of one view.

@@ -2,12 +2,12 @@
 //! disagree. See `docs/design/time.md`.
 
 use mendlog_base::{Instant, Level, Timestamp};
+use mendlog_cluster::clock::Time;
 use mendlog_ledger::{Control, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Request};
+use mendlog_replica_api::config::DATE_ALLOWANCE_MARGIN;
+use mendlog_replica_api::context::Context;
 
 use super::{PrimaryState, Taken};
-use crate::cluster::clock::Time;
-use crate::config::DATE_ALLOWANCE_MARGIN;
-use crate::context::Context;
 use crate::request::Origin;
 use crate::request::late_posts::DoubtedTime;
 use crate::{Event, Rejection, Unavailability};

@@ -10,11 +10,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
+use mendlog_cluster::sites::Sites;
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::message::Body;
 use mendlog_store::{Batch, MAX_BATCH_BLOCKS};
-
-use crate::cluster::sites::Sites;
-use crate::context::Context;
-use crate::message::Body;
 
 /// How many pulls are in flight.
 const DEPTH: usize = 4;

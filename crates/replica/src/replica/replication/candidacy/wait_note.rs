@@ -6,12 +6,12 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_replica_api::context::Context;
+use mendlog_replica_api::note::Note;
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::{Stalemate, Witness};
 
 use crate::Lane;
-use crate::context::Context;
-use crate::note::Note;
 
 /// The wait that this disk remembers.
 pub(super) struct WaitNote {
