@@ -11,3 +11,4 @@ venv=$PWD/target/lint
 "$venv/bin/ruff" check --no-cache
 "$venv/bin/mypy" --strict --cache-dir "$venv/mypy" testing/gray/*.py testing/scale/*.py examples/iso20022/{demo,local_scheme}.py scripts/planted-bugs.py
 "$venv/bin/mypy" --strict --cache-dir "$venv/mypy" benchmarks/production/*.py
+"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" --follow-imports silent --allow-untyped-calls benchmarks/tigerbeetle.py
