@@ -33,7 +33,7 @@ def tigerbeetle_cluster() -> Iterator[str]:
             subprocess.run([TIGERBEETLE, "format", *identity, root / str(number)], check=True, capture_output=True)
         for number in range(REPLICAS):
             flags = [f"--addresses={addresses}", "--cache-grid=1GiB", *NO_STALLS]
-            start = [TIGERBEETLE, "start", *flags, root / str(number)]
+            start = [TIGERBEETLE, "start", *flags, str(root / str(number))]
             replica = stack.enter_context(subprocess.Popen(start, stderr=subprocess.DEVNULL))
             stack.callback(replica.kill)
         yield addresses
@@ -41,8 +41,15 @@ def tigerbeetle_cluster() -> Iterator[str]:
 
 def time_tigerbeetle(batch: int, clients: int, ids: str, transfers: int) -> tuple[int, float]:
     """Returns its transfers a second, and its p99 in milliseconds."""
-    load = {"account_count": ACCOUNTS, "transfer_count": transfers, "transfer_batch_count": batch, "clients": clients}
-    load |= {"id_order": "random" if ids == "random" else "sequential", "no_history": True, "query_count": 0}
+    load = {
+        "account_count": ACCOUNTS,
+        "transfer_count": transfers,
+        "transfer_batch_count": batch,
+        "clients": clients,
+        "id_order": "random" if ids == "random" else "sequential",
+        "no_history": True,
+        "query_count": 0,
+    }
     with tigerbeetle_cluster() as addresses:
         command = [TIGERBEETLE, "benchmark", *as_words({**load, "addresses": addresses})]
         report = subprocess.run(command, check=True, capture_output=True, text=True).stdout
