@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A large ledger's memory, disk use, and rebuild time. docs/sizing.md summarizes the results."""
+"""A large ledger's memory, disk use, and rebuild time. docs/performance.md summarizes the results."""
 
 import mmap
 import os

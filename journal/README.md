@@ -200,5 +200,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [verdict.md](verdict.md) | The verdict, comparing a copy with a busy cluster, and noticing a load balancer |
 | [init.md](init.md) | One command for each machine, which founds a cluster only once |
 | [no-service-below-level-5.md](no-service-below-level-5.md) | Serving only from level 5, and migrating older ledgers with a plan |
+| [the-manual.md](the-manual.md) | Halving the manual, and where each kind of fact went |
+| [release-notes.md](release-notes.md) | The full notes of each release |
 | [go-client.md](go-client.md) | A thin client in Go |
 | [loading.md](loading.md) | Loading another system's history with its times |

@@ -77,7 +77,7 @@ Run the example with `cargo run --release -p mendlog-server --features aged-wind
 
 ## A whole replica
 
-[Sizing](../docs/sizing.md#an-old-ledger) has every run of this, at 4aa5b7dd:
+[Sizing](../docs/performance.md#memory) has every run of this, at 4aa5b7dd:
 
     testing/scale/aged.py --load "--batch=8000 --clients=16 --accounts=1000000 --duration=8s --threads=12" random:0 random:13e9 version-7:0 version-7:50e9
 

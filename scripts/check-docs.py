@@ -8,6 +8,7 @@
 - The manual, which is the README, the changelog, docs/ and the clients' READMEs, may not have a commit hash or link to
   a dated run. Only docs/limitations.md may have a bug's number, or link to journal/bugs/. The README's
   known issues may begin with their numbers.
+- Each page of the manual must stay within its budget of words.
 """
 
 import functools
@@ -32,6 +33,45 @@ BUG = re.compile(r"\b[A-H]\d{1,3}\b|journal/bugs\b")
 # Hex with both a digit and a letter, unless it is part of a UUID or a key, or names the keys' algorithm.
 COMMIT = re.compile(r"(?<![\w+-])(?!ed25519\b)(?=[a-f]*\d)(?=\d*[a-f])[0-9a-f]{7,40}(?![\w+/-])")
 DATED_RUN = re.compile(r"journal/results/\d[\w.-]*")
+
+# The most words that each page may have, as `wc -w` counts them. When a page is full, cut repetition or move a corner
+# case to docs/reference.md, instead of compressing its sentences. Pages that are only for looking things up have none.
+WORD_BUDGETS: dict[str, int | None] = {
+    "README.md": 1499,
+    "CHANGELOG.md": 1900,
+    "docs/tutorial.md": 1900,
+    "docs/guarantees.md": 1400,
+    "docs/limitations.md": 2300,
+    "docs/clients.md": 4500,
+    "docs/import.md": 1200,
+    "docs/bank-controls.md": 3000,
+    "docs/disaster-recovery.md": 2250,
+    "docs/migration.md": 1050,
+    "docs/receipts.md": 1400,
+    "docs/export.md": 700,
+    "docs/deploying.md": 1750,
+    "docs/operations.md": 2300,
+    "docs/troubleshooting.md": 3800,
+    "docs/archive.md": 1800,
+    "docs/monitoring.md": 1500,
+    "docs/security.md": 2500,
+    "docs/performance.md": 2500,
+    "docs/comparison.md": 1000,
+    "docs/reference.md": None,
+    "docs/design/README.md": 370,
+    "docs/design/architecture.md": 2950,
+    "docs/design/protocol.md": 6300,
+    "docs/design/start-up.md": 4700,
+    "docs/design/write-path.md": 4200,
+    "docs/design/transfer-ids.md": 2850,
+    "docs/design/archive.md": 3150,
+    "docs/design/recovery.md": 2600,
+    "docs/design/time.md": 1260,
+    "docs/design/receipts.md": 1050,
+    "docs/design/upgrades.md": 750,
+    "docs/design/testing.md": 2600,
+    "docs/design/format.md": None,
+}
 
 
 def project_files():
@@ -95,6 +135,17 @@ def history() -> Iterator[tuple[Path, str]]:
         yield from ((page, mention) for mention in found)
 
 
+def overruns() -> Iterator[str]:
+    """Yields a sentence for each page that is over its budget of words, or is missing from the budgets."""
+    for page in sorted([ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md")]):
+        name = page.relative_to(ROOT).as_posix()
+        words = len(page.read_text(encoding="utf-8").split())
+        if name not in WORD_BUDGETS:
+            yield f"{name} has no budget of words in scripts/check-docs.py"
+        elif (budget := WORD_BUDGETS[name]) is not None and words > budget:
+            yield f"{name} has {words} words, which is over its budget of {budget}"
+
+
 def main():
     found = list(problems())
     for path, reference in found:
@@ -102,7 +153,10 @@ def main():
     mentions = list(history())
     for path, mention in mentions:
         print(f"error: {path.relative_to(ROOT)} mentions {mention}; state the fact, or link to docs/limitations.md")
-    return 1 if found or mentions else 0
+    too_long = list(overruns())
+    for problem in too_long:
+        print(f"error: {problem}")
+    return 1 if found or mentions or too_long else 0
 
 
 if __name__ == "__main__":

@@ -43,7 +43,7 @@ The most that any replica ever had resident, checkpoints included. Holds were fe
 | 40 million | 60 million | 150,000 a second, spread evenly | 3,569 | 5,509 | |
 | 40 million | 60 million | Replaying after a crash under that load | 3,960 | 5,509 | |
 
-An account takes 83 bytes, and 16 more go to keeping the newest of the index in memory ([journal](../accounts-in-memory.md)). An open hold takes about 110, most of which is kept for the next one when it closes, so count the most that are ever open. [Limits](../../docs/limits.md) bound how many banks may open. Old entries take 1.71 bytes each,
+An account takes 83 bytes, and 16 more go to keeping the newest of the index in memory ([journal](../accounts-in-memory.md)). An open hold takes about 110, most of which is kept for the next one when it closes, so count the most that are ever open. [Limits](../../docs/bank-controls.md#limits) bound how many banks may open. Old entries take 1.71 bytes each,
 all of it the ID index's filters ([journal](../id-index.md)). The margin is thinnest with few accounts and a long
 history written flat out, since a merge holds its inputs' filters as well as its own.
 

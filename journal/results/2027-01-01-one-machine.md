@@ -12,7 +12,7 @@ The rest of this page predates the present [flow control](../../docs/design/writ
 ## The machine
 
 A virtual machine with 32 cores (AMD EPYC) and one disk ran all six replicas and the load, and nothing else. Its host took away 0.1 to 2 cores over a run, and up to 10 for seconds on end.
-Alone, in one trial just after these runs, its disk took 20 GB at 820 MB/s, where the targets assume 2 GB/s. The replicas ran as root, and so could [raise their threads' priority](../../docs/operations.md#slow-writes).
+Alone, in one trial just after these runs, its disk took 20 GB at 820 MB/s, where the targets assume 2 GB/s. The replicas ran as root, and so could [raise their threads' priority](../../docs/troubleshooting.md#slow-writes).
 
 The load is an outside audit's, which knows mendlog only by its contract, and replays the whole log against every answer. Every promise held in every run, though the baseline's
 left out the closing scrub. The code is that of a5e3aa8 unless another commit is named. All its runs are shown, in order, but for a few with a profiler or with the data in memory, which are [in the journal](../peak-latency.md#the-load-stalls-too).
@@ -84,7 +84,7 @@ Three runs each, of `scripts/bench/overload.py`. [journal/overload.md](../overlo
 longest wait then was 416 to 496 ms (up to 1.3 s on busier hosts). **With no fault the median second's p99 was 53 to 57 ms, which misses the 35 aimed for.** It used to pass a second at times, because the load's
 machine dropped packets; it carried all 900 banks on one interface. See [performance-six-machines.md](2027-01-01-six-machines.md).
 
-Memory, disk, restarts and rebuilding are in [capacity.md](../../docs/sizing.md).
+Memory, disk, restarts and rebuilding are in [capacity.md](../../docs/performance.md#sizing).
 
 With TLS, `mendlog bench` kept 85% of its rate in single transfers (351,000 against 412,000 a second, medians of three alternate runs).
 A rolling restart of all six under 60,000 a second lost nothing, and paused for 72, 81 and 186 ms in three runs. Those are of ef2d973, on B.

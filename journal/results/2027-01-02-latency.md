@@ -55,7 +55,7 @@ e84d691 ran on another machine of the same kind, in turn with 0617046, which had
 - On six machines, four of the six runs were stopped during the audit's closing checks, so their answers are unchecked.
 - In the simulator, 195 of 200 runs met their requirements, against 188 before, so `make flow-control` still fails. Three floods missed the limit on
   the small bank's p99 by 1%, and two overloads missed theirs by 7% and 14%.
-- The attacks and the memory limits in [sizing](../../docs/sizing.md) were not measured again after the [allocator changed](../allocator.md).
+- The attacks and the memory limits in [sizing](../../docs/performance.md#sizing) were not measured again after the [allocator changed](../allocator.md).
 
 ## Later runs
 

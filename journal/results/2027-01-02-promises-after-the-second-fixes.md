@@ -31,7 +31,7 @@ These had TLS, an archive, pruning, followers, abandoned searches, and about 200
 None had `brim`, `crowd` or `revive`, and the second had only the recorder's own followers. The third did not try the peak, since the machine was shared.
 
 - **(a) D2, in the old release.** Each wrong look-up was answered by a replica that was running 2245b39e, and had a payment that was refused because an account did not exist yet. Most upgrades will fail so.
-- **(b) F6: the budget for memory is too low.** A million accounts and 28 million entries in full batches took 838 MiB, and 850 at 2245b39e. [The documents](../../docs/sizing.md#memory) gave 427, of a budget of 687.
+- **(b) F6: the budget for memory is too low.** A million accounts and 28 million entries in full batches took 838 MiB, and 850 at 2245b39e. [The documents](../../docs/performance.md#memory) gave 427, of a budget of 687.
   With a replica down, 110 million took 946 and 1,099 MiB, of about 850. Two other figures were missed. The typical p99 at the peak was 32 ms and not 26, on a machine that was not idle.
   A transfer took 97 bytes and not 86, of which about ten were files kept for reuse. The script now leaves those out, and has not been run since.
 - **(c) The lab said too little of two faults.** Two replicas had lost their superblocks when two others were cut off for 15 s. P47 excuses that, but the lab does not tell the checker, and still does not.

@@ -18,7 +18,7 @@ A later run of all three, at a load of up to 105, kept every promise too. It del
 
 ## The soak test
 
-Six replicas and 25 ID windows, just before commit 19e5e53, at a load of 120 to 240. **It passed.** The [samples](2027-01-02-soak.csv) are [plotted](../../docs/sizing.md#the-soak-test).
+Six replicas and 25 ID windows, just before commit 19e5e53, at a load of 120 to 240. **It passed.** The [samples](2027-01-02-soak.csv) are [plotted](../../docs/performance.md#the-soak-test).
 
 | | Second five windows | Last five | Within a tenth |
 |---|--:|--:|---|

@@ -1,12 +1,13 @@
 # Results
 
 Dated measurements, each with its commits and machines. A page describes the code as it was then, in the names used then
-([journal/names.md](../names.md) translates them). [docs/performance.md](../../docs/performance.md) and
-[docs/sizing.md](../../docs/sizing.md) summarize the latest. The reviewers on these pages were models.
+([journal/names.md](../names.md) translates them). [docs/performance.md](../../docs/performance.md)
+summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
 |---|---|---|
 | 2027-01-10 | [Beside TigerBeetle, on a real disk](2027-01-10-tigerbeetle.md) | Full and small batches with both kinds of ID, on an idle machine |
+| 2027-01-10 | [The manual's figures before it was shortened](2027-01-10-figures-of-the-manual.md) | Every figure and calculation of the old pages on performance and sizing |
 | 2027-01-10 | [Production on separate machines](2027-01-10-separate-machines.md) | A million a second with a site down, the loss and return of a site, and 9,000 banks |
 | 2027-01-10 | [The third tests of level 6](2027-01-10-third-tests-of-level-6.md) | Two independent tests of the new features, and a review of the changed tests |
 | 2027-01-10 | [Copies and second ledgers](2027-01-10-copies-finished.md) | The causes of the failed seeds, the outside scripts, and the size of the code |

@@ -15,7 +15,7 @@ The reviews of the level 2 release left these unproved, or listed them as admitt
 | `resubmit` reports a paid payment as refused | Proved and fixed: [C9](../bugs/C9.md) |
 | A stalled resolver outlasts Python's deadline | Proved and fixed: [E27](../bugs/E27.md) |
 | Java callbacks that wait take a thread each | True, as of any blocking code. Documented in [the client's README](../../clients/java/README.md#threads-and-limits) |
-| In Rust, a payment panics its caller if the client's runtime is shut down | True, by reading. It says nothing false. Documented in [clients.md](../../docs/clients.md#rust) |
+| In Rust, a payment panics its caller if the client's runtime is shut down | True, by reading. It says nothing false. Documented in [clients.md](../../docs/clients.md#the-libraries) |
 | **Ledger review** | |
 | One bank exhausts memory through the ID window | Proved and fixed from level 3: [D4](../bugs/D4.md), [D20](../bugs/D20.md), [D21](../bugs/D21.md) |
 | A payment that `recover` gives up can be returned | Proved and fixed: [A11](../bugs/A11.md). [A40](../bugs/A40.md) has the rest, below level 3 |
@@ -27,9 +27,9 @@ The reviews of the level 2 release left these unproved, or listed them as admitt
 | **Admitted limits** | |
 | An undated transfer in a new request is paid again after the window | Documented in [guarantees.md](../../docs/guarantees.md#once). Remembering every ID takes unbounded memory, and refusing undated transfers needs a new option |
 | One future date lengthens the ID window for good | Documented in [security.md](../../docs/security.md#what-is-not-defended). It is at most one hour, however often it is done |
-| One bank fills the disks | Documented in [limits.md](../../docs/limits.md#what-hostile-banks-can-still-do). From level 3 the ID window's bound stops it. Full disks lose nothing |
+| One bank fills the disks | Documented in [reference.md](../../docs/reference.md#what-hostile-banks-can-still-do). From level 3 the ID window's bound stops it. Full disks lose nothing |
 | A bank sees attempts to open its account numbers | Documented in security.md. The entry names the bank's own account, and only the other bank can choose to reveal it |
-| A copy of the disks signs receipts as the real ledger | Documented in [operations.md](../../docs/keys.md#receipt-keys). It has the keys of four replicas, as the promise requires, and only if `--receipt-key` is not used |
+| A copy of the disks signs receipts as the real ledger | Documented in [operations.md](../../docs/security.md#receipt-keys). It has the keys of four replicas, as the promise requires, and only if `--receipt-key` is not used |
 | A key named `replica-0-of-1` signs alone | Fixed: [D6](../bugs/D6.md) |
 | `receipt verify` exits with 0 for a refused payment | Documented in [receipts.md](../../docs/receipts.md). It prints the outcome and "moved nothing". Demanding a payment needs a new option |
 | Wide searches outlast the deadline | Searches by time resume, since E2. Old holds and long pages of old statements resume since [E74](../bugs/E74.md), as documented in [clients.md](../../docs/clients.md#enquiries). The next call gets further: `the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_again`. That is not shown for more history than the cache holds |

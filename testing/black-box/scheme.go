@@ -1,4 +1,4 @@
-// The model of controls, positions, settlement cycles and returns, written from docs/settlement.md and the comments
+// The model of controls, positions, settlement cycles and returns, written from docs/bank-controls.md and the comments
 // in ledger.proto.
 
 package main

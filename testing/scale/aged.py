@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures one replica's highest rate with a generated ID window. docs/sizing.md has the results.
+"""Measures one replica's highest rate with a generated ID window. docs/performance.md has the results.
 
     cargo build --release --features mendlog-server/aged-window --target-dir target/aged
     testing/scale/aged.py random:0 random:13e9 version-7:0 version-7:50e9

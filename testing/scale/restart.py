@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures checkpoints, restarts and rebuilds of a large ledger. docs/sizing.md has the results.
+"""Measures checkpoints, restarts and rebuilds of a large ledger. docs/performance.md has the results.
 
 Accounts are drawn evenly, which changes the most of them and so is the worst case for a checkpoint.
 MENDLOG names the binary, and DATA where the data goes. Each result is a line of JSON.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures storms of cold reads, and many banks with feeds, beside payments. docs/sizing.md has the results.
+"""Measures storms of cold reads, and many banks with feeds, beside payments. docs/performance.md has the results.
 
 First run `cargo build --release --workspace --bin mendlog --example read_storm`.
 MENDLOG names another binary, and DATA where the data goes. Each result is a line of JSON.

@@ -69,7 +69,7 @@ impl StateDirectory {
                 "both copies of the machine ID in {shown} are damaged"
             ))
             .help(format!(
-                "this machine can no longer be member {member}; replace that member, as docs/members.md describes"
+                "this machine can no longer be member {member}; replace that member, as docs/operations.md describes"
             ))
             .exit(Exit::Usage));
         };

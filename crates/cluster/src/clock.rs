@@ -268,7 +268,7 @@ impl Clocks {
         (lead > MAX_CLOCK_STEP).then(|| {
             format!(
                 "the log's time is {} s ahead of the clocks, so no hold expires until they reach it; if they are \
-                 right, see \"A wrong clock\" in docs/operations.md",
+                 right, see \"A wrong clock\" in docs/troubleshooting.md",
                 lead.as_secs()
             )
         })

@@ -844,7 +844,7 @@ impl StopReason {
             Self::OtherMachine { .. } | Self::NoMachine => {
                 "a copy of a member's files never serves. If this is the member's own machine, mount its state \
                  volume, and check --founding-file and the data disk. If that machine is gone, give this one the \
-                 next member's number and an empty directory, and run `mendlog member replace`; see docs/members.md. \
+                 next member's number and an empty directory, and run `mendlog member replace`; see docs/operations.md. \
                  To move a stopped cluster, or to rehearse on a copy, see docs/disaster-recovery.md"
             }
             Self::Unbound => {
@@ -853,7 +853,7 @@ impl StopReason {
             }
             Self::Sealed(_) => {
                 "finish the recovery or restore, as docs/disaster-recovery.md describes. If the rest of the cluster \
-                 is to go on instead, replace this member, as docs/members.md describes"
+                 is to go on instead, replace this member, as docs/operations.md describes"
             }
             Self::Removed => {
                 "its machine and its disk are no longer needed, and its number cannot be used again"

@@ -1,4 +1,4 @@
-"""Some of the figures of docs/performance.md and docs/sizing.md, and a replica that is 100 million entries behind.
+"""Some of the figures of docs/performance.md, and a replica that is 100 million entries behind.
 
 It judges times, so it runs alone. It needs 60 GB in TMPDIR. Each limit is the worst that the documents give.
 """

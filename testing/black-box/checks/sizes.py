@@ -1,4 +1,4 @@
-"""The disk that docs/sizing.md gives for a transfer with no date, which `mendlog bench` cannot send.
+"""The disk that docs/performance.md gives for a transfer with no date, which `mendlog bench` cannot send.
 
 `figures.py` measures dated ones. This needs 10 GB in TMPDIR.
 """

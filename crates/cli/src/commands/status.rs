@@ -102,7 +102,7 @@ pub async fn run(args: Args) -> Result {
             .any(|it| !it.trouble.is_empty())
         {
             true => {
-                "they say why above; docs/operations.md has more, under \"When writes are refused\""
+                "they say why above; docs/troubleshooting.md has more, under \"When writes are refused\""
             }
             false => {
                 "if --addresses gives all of them, they are choosing one: ask again in a moment"
@@ -537,7 +537,7 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
     }
     if !lines.is_empty() {
         lines.push(format!(
-            "erase no disk; docs/operations.md says what to do, under {MISMATCH_SECTION:?}"
+            "erase no disk; docs/troubleshooting.md says what to do, under {MISMATCH_SECTION:?}"
         ));
     }
     lines

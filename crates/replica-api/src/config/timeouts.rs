@@ -329,7 +329,7 @@ impl Tuning {
     }
 
     /// The bytes of memory that are left beside this many accounts and open holds and the `index`, by
-    /// the budget in `docs/sizing.md`. It is negative if they do not fit.
+    /// the budget in `docs/performance.md`. It is negative if they do not fit.
     pub fn spare_memory(&self, accounts_and_holds: u64, index: IndexFootprint) -> i64 {
         // The tenth leaves room for the directories' own tables, and for a compaction.
         let used = (512 << 20) + 128 * accounts_and_holds + index.bytes + index.bytes / 10;
@@ -339,7 +339,7 @@ impl Tuning {
     /// The most entries that may be in an ID window whose minimum size is `policy`, beside this many
     /// accounts and open holds.
     ///
-    /// By default it is what the memory has room for, by the budget in `docs/sizing.md`, if every
+    /// By default it is what the memory has room for, by the budget in `docs/performance.md`, if every
     /// entry that is not in the `index` yet has a random ID.
     /// It is at least 10 billion, which the planned 32 GiB hold. It is also well above the
     /// policy, since a window that cannot outgrow its minimum never moves.

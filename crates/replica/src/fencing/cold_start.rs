@@ -156,7 +156,8 @@ impl StartFacts {
             false => wait(
                 WaitKind::Store,
                 "",
-                doubt + "; if it is destroyed, see \"A start that waits\" in docs/operations.md",
+                doubt
+                    + "; if it is destroyed, see \"A start that waits\" in docs/troubleshooting.md",
             ),
         }
     }

@@ -1,5 +1,5 @@
 //! Tells the operator why no log can be chosen for a view, and what ends the wait.
-//! `docs/operations.md` quotes these messages.
+//! `docs/troubleshooting.md` quotes these messages.
 
 use std::time::{Duration, UNIX_EPOCH};
 

@@ -1,5 +1,5 @@
 //! Builds the status text that explains why writes are refused, and tells the operator what to do.
-//! `docs/operations.md` quotes these messages.
+//! `docs/troubleshooting.md` quotes these messages.
 
 use mendlog_base::{Level, Position, ReplicaSet};
 use mendlog_cluster::acks::AckFailure;
@@ -16,7 +16,7 @@ use crate::{Blocked, Role};
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
 const GONE_FOR_GOOD: &str =
-    "if those that are down are gone for good, see \"A lost site\" in docs/operations.md";
+    "if those that are down are gone for good, see \"A lost site\" in docs/troubleshooting.md";
 const SUPERBLOCK_LOST: &str =
     "this replica has lost its superblock but still has its log, so do not empty its directory";
 const KEEP_EVERYTHING: &str = "a replica may not start from it, so restart none, keep every disk and \
@@ -221,7 +221,7 @@ impl Replica {
             return Some(format!(
                 "the machine of replica {member} saw position {position} committed, or heard that from another, \
                  and no disk in touch has that entry, so they are old or a copy's; start any replica that is down, and check which disks are \
-                 mounted; if the right ones are gone for good, see \"Old disks\" in docs/operations.md"
+                 mounted; if the right ones are gone for good, see \"Old disks\" in docs/troubleshooting.md"
             ));
         }
         let present = self.in_touch();

@@ -89,7 +89,7 @@ pub(crate) fn unverifiable_notice(senders: &[UndatedIds], is_everyone: bool) -> 
     };
     Some(format!(
         "at level 6, once the ledger has forgotten random IDs from a lower level, it cannot tell whether an undated ID is \
-         new, and refuses those of {who}; {ADVICE}, or see \"IDs from before level 6\" in docs/limits.md"
+         new, and refuses those of {who}; {ADVICE}, or see \"IDs from before level 6\" in docs/bank-controls.md"
     ))
 }
 

@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn no_bank_is_refused_at_a_load_that_the_memory_was_sized_for() {
-        // From `docs/sizing.md`: a whole day at the peak, and a full disk with no archive.
+        // From `docs/performance.md`: a whole day at the peak, and a full disk with no archive.
         let below_level_4 = [(40, 14, 1.76), (48, 16, 1.76), (64, 24, 1.76)];
         let random_ids = [(48, 14, 2.3), (56, 16, 2.3), (80, 24, 2.3)];
         let version_7_ids = [(32, 14, 0.05), (32, 16, 0.05), (32, 50, 0.05)];

@@ -4,7 +4,7 @@
 //! A connection looks up its caller's [`CallerMetrics`] once, and after that each update is only an
 //! atomic addition. Every rule that rejects a connection or a call reports to
 //! [`CallerMetrics::refused`], which is the only source of `mendlog_refusals_total` and of
-//! `Refused` log lines. `docs/operations.md` lists the reasons.
+//! `Refused` log lines. `docs/reference.md` lists the reasons.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

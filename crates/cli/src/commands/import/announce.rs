@@ -227,7 +227,7 @@ pub async fn log(client: &Client, mut entries: Vec<Transfer>) -> Result {
     // These refusals leave their IDs unused, so a later run would not find the marker.
     if refusals.outcomes.contains(&Outcome::IdUnverifiable) {
         return Err(Error::new(Outcome::IdUnverifiable)
-            .help("see \"IDs from before level 6\" in docs/limits.md"));
+            .help("see \"IDs from before level 6\" in docs/bank-controls.md"));
     }
     if refusals.outcomes.contains(&Outcome::TooManyUndatedIds) {
         return Err(Error::new("you have reached your limit of undated IDs")

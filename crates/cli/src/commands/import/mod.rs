@@ -301,7 +301,7 @@ async fn import<T: Item>(
         return Err(Error::new(format!(
             "{unverifiable} of {lines} lines have IDs that may have been used under older rules, and did not run now"
         ))
-        .help("do not pay them under new IDs; see \"IDs from before level 6\" in docs/limits.md")
+        .help("do not pay them under new IDs; see \"IDs from before level 6\" in docs/bank-controls.md")
         .exit(Exit::IdConflict));
     }
     if over_limit > 0 {

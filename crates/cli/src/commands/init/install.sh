@@ -36,7 +36,7 @@ check_ca() {
     [ ! -e "${DESTDIR-}$1" ] ||
         certificates <"${DESTDIR-}$1" | grep -qxF "$(printf %s "$2" | certificates)" ||
         fail "this script has another CA than $1, so it would lock every bank out" \
-            "run mendlog init with the directory that it first wrote; to change the CA, follow docs/keys.md"
+            "run mendlog init with the directory that it first wrote; to change the CA, follow docs/security.md"
 }
 
 # put PATH TEXT: replaces the file whole, unless it has that text already.

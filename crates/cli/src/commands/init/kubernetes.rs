@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 const CLUSTER: &str = include_str!("../../../../../deploy/kubernetes/cluster.yaml");
 const MEMBER: &str = include_str!("../../../../../deploy/kubernetes/member.yaml");
 
-/// The sizes in `docs/sizing.md`.
+/// The sizes in `docs/performance.md`.
 const DEFAULTS: [(&str, &str); 3] = [("disk-size", "2Ti"), ("memory", "32Gi"), ("cpu", "8")];
 
 /// The longest name of a StatefulSet whose pods can be labelled with their revision.

@@ -213,7 +213,7 @@ impl Watermarks {
         let position = self.current(cx)?.lost?.position;
         Some(format!(
             "this machine saw entries up to position {position} committed that the ledger now lacks, so the cluster \
-             has been started on old disks; erase no disk or snapshot, and see \"Old disks\" in docs/operations.md"
+             has been started on old disks; erase no disk or snapshot, and see \"Old disks\" in docs/troubleshooting.md"
         ))
     }
 }
