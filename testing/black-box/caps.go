@@ -6,6 +6,7 @@ package main
 import (
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,14 @@ type Debt struct {
 	lowered bool // its cap has been set or lowered since then, which undoes nothing
 }
 
+// Exposure is what checkCap has seen of all the banks' debts.
+type Exposure struct {
+	debts       map[BankCurrency]*Debt
+	unsettled   Unsettled
+	closes      uint64
+	leavesDebts bool
+}
+
 func (r *Replay) debt(bank uint32, currency string) *Debt {
 	key := BankCurrency{bank, currency}
 	if r.debts[key] == nil {
@@ -40,7 +49,8 @@ func (r *Replay) debt(bank uint32, currency string) *Debt {
 	return r.debts[key]
 }
 
-// checkCap follows an accepted entry, and checks that a bank's net debit never exceeds a cap that was not lowered.
+// checkCap follows an accepted entry, and checks that a bank's net debit and its unsettled debts never exceed a
+// cap that was not lowered.
 func (r *Replay) checkCap(entry *api.Entry) {
 	if change := entry.GetControl().GetSetNetDebitCap(); change != nil {
 		debt := r.debt(change.Bank, change.Currency)
@@ -48,9 +58,20 @@ func (r *Replay) checkCap(entry *api.Entry) {
 		debt.cap, debt.lowered = change.Cap, debt.lowered || lowers && debt.hasPaid
 	}
 	if entry.GetControl().GetCloseCycle() != nil {
-		for _, debt := range r.debts {
+		r.closes++
+		for debtor, debt := range r.debts {
+			if r.leavesDebts {
+				r.unsettled.add(r.closes, debtor, &debt.net)
+			}
 			debt.net.SetUint64(0)
 		}
+	}
+	if change := entry.GetControl().GetSetLimit(); change.GetLimit() == api.Limit_LIMIT_UNSETTLED_CYCLES {
+		r.leavesDebts = change.GetValue() > 0
+	}
+	if settles(entry) {
+		r.Count("log: settlements", 1)
+		r.unsettled.settle(entry.GetControl().GetSettleCycle())
 	}
 	t := entry.TransferOrNote()
 	if t.GetFunding() {
@@ -71,8 +92,9 @@ func (r *Replay) checkCap(entry *api.Entry) {
 	if payer.cap == nil || payer.lowered {
 		return
 	}
-	if r.Count("log: payments under a cap that was never lowered", 1); payer.net.Cmp(new(big.Int).SetUint64(*payer.cap)) > 0 {
-		r.Break(Caps, "after position %d, bank %d owes %v in the cycle, and its cap is %d", entry.Position, from.Owner(), &payer.net, *payer.cap)
+	owed := r.unsettled.total(BankCurrency{from.Owner(), from.Account.Currency})
+	if r.Count("log: payments under a cap that was never lowered", 1); owed.Add(owed, &payer.net).Cmp(new(big.Int).SetUint64(*payer.cap)) > 0 {
+		r.Break(Caps, "after position %d, bank %d owes %v, and its cap is %d", entry.Position, from.Owner(), owed, *payer.cap)
 	}
 }
 
@@ -105,7 +127,7 @@ func (b *Writer) holdAcrossCycles() {
 			before, after = append(before, hold), append(after, post)
 		}
 		b.send(b.request(before...))
-		if b.sendControl(&api.Control{Kind: &api.Control_CloseCycle{CloseCycle: &api.CloseCycle{}}}) != nil {
+		if closed := b.sendControl(&api.Control{Kind: &api.Control_CloseCycle{CloseCycle: &api.CloseCycle{}}}); slices.Contains(closed.GetOutcomes(), accepted) {
 			b.closedCycles.Add(1)
 		}
 		b.send(b.request(after...))

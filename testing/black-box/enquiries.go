@@ -194,9 +194,15 @@ func (r *Replay) positions(only uint32) *api.GetPositionsResponse {
 		state := &api.BankState{Bank: number, Status: bank.status, OwnAccounts: r.model.limits.ownAccounts[number]}
 		state.FirstAccount, state.LastAccount = bank.firstAccount, bank.lastAccount
 		state.FirmOnly, state.SignedOff = bank.firmOnly, bank.signedOff
-		for _, currency := range slices.Sorted(maps.Keys(bank.positions)) {
+		currencies := slices.Sorted(maps.Keys(bank.positions))
+		state.Debts = scheme.unsettled.list(number, currencies)
+		for _, currency := range currencies {
 			if p := bank.positions[currency]; p.hasAccount || p.cap != nil {
-				state.Positions = append(state.Positions, &api.BankPosition{Totals: p.totals(number, currency), Held: p.held.String(), NetDebitCap: p.cap})
+				position := &api.BankPosition{Totals: p.totals(number, currency), Held: p.held.String(), NetDebitCap: p.cap}
+				if owed := scheme.unsettled.total(BankCurrency{number, currency}); owed.Sign() > 0 {
+					position.Unsettled = owed.String()
+				}
+				state.Positions = append(state.Positions, position)
 			}
 		}
 		if number == only || len(state.Positions) > 0 || bank.status != active || bank.firstAccount != 0 || bank.firmOnly || bank.signedOff {

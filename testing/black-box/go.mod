@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	github.com/anishathalye/porcupine v1.3.1
+	github.com/hanwen/go-fuse/v2 v2.12.1
 	golang.org/x/mod v0.43.0
 	golang.org/x/sys v0.48.0
 	google.golang.org/grpc v1.85.0

@@ -8,7 +8,7 @@ set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
-machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage ${STANDBYS:+replace replace lose interrupt}}
+machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage ${STANDBYS:+replace replace lose interrupt} ${DEVICES:+read-errors write-errors flush-errors drag}}
 network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
 first_faults=${FIRST:-} reserve_mib=${RESERVE_MIB:-512}
 store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
@@ -21,7 +21,7 @@ if [[ "$machine_faults $first_faults" =~ skew|mislead|relay ]]; then
     faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
 fi
 
-for part in membership gray exports; do source "$here/$part.sh"; done
+for part in membership gray exports devices; do source "$here/$part.sh"; done
 machines=$((6 + ${STANDBYS:-0})) next_member=6
 all=$(seq -s ' ' 0 $((machines - 1))) standbys=$(seq -s ' ' 6 $((machines - 1)))
 addresses=$(seq -s, -f 10.0.%g.2:7400 0 $((machines - 1))) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
@@ -65,13 +65,20 @@ build() {
     echo "$1" >"$home/member-$1"
     (($1 < 6)) || local PREVIOUS=
     ln -s "$(realpath "${PREVIOUS:-$MENDLOG}")" "$home/mendlog-$1"
-    truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
+    truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 -b 4096 "$home/image-$1" && mkdir "$home/disk-$1" || return
+    [ -z "${DEVICES:-}" ] || serve_device "$1" || return
+    plug "$1"
 }
 
 # Turn off the periodic commit of the ext4 journal, which would hide a missing flush.
-plug() { mount -o loop,commit=600 "$home/image-$1" "$home/disk-$1"; }
+plug() {
+    local image=$home/image-$1
+    ! has_device "$1" || image=$home/device-$1/image
+    drive "$1" plug && mount -o loop,commit=600,noinit_itable "$image" "$home/disk-$1"
+}
 
 cut_power() {
+    drive "$1" cut
     act "$1" freeze
     "$BLACKBOX" unplug --mount "$home/disk-$1"
     act "$1" kill
@@ -420,7 +427,7 @@ fault() {
     local struck=$who
     # These last longer, and each says for itself whom it strikes and when.
     local staged='astray|fork|zeroed|misdirected|brim|crowd|relay|mend|blind'
-    [[ ! $kind =~ skew|mislead|damage|fill|replace|lose|interrupt|lossy|narrow|distant|stutter|yield|$staged ]] || struck=
+    [[ ! $kind =~ skew|mislead|damage|fill|replace|lose|interrupt|lossy|narrow|distant|stutter|drag|yield|$staged ]] || struck=
     [[ ! $kind =~ $staged ]] || await_spare
     others=$(all_but "$who")
     others=${others:-$all}
@@ -443,6 +450,7 @@ fault() {
     mislead) mislead $who ;;
     strand) strand "$who" "$time" ;;
     lossy | narrow | distant | stutter) hamper "$kind" "$who" $((time * 3)) ;;
+    read-errors | write-errors | flush-errors | drag) fail_disks "$kind" "$who" "$time" ;;
     restore) restore "$(shuf -n 3 -e $(all_but "$standbys"))" ;;
     revive) restore "$(shuf -n 3 -e $(all_but "$standbys"))" revive ;;
     yield) decide hand-over 2>/dev/null || true ;;
@@ -523,6 +531,7 @@ clean_up() {
     for disk in "$home"/disk-?; do mountpoint -q "$disk" && fsfreeze --unfreeze "$disk" 2>/dev/null; done
     each "$all" act kill
     umount "$home"/disk-? "$home"/net-?
+    stop_devices
     rm -rf "$home"/image-? "$home"/notes-?/old-copy "$home/staging"
     [ -n "${held:-}" ] && rm -rf "$home" && echo "all held" || echo "FAILED: see $home"
 }
@@ -613,7 +622,7 @@ wait "${work[@]}"
 [ -z "${CLIENTS:-}" ] || cat "$home"/reports-* >"$home/reports"
 [ -z "${EXPORTS:-}" ] || finish_exports
 [ -z "${STATEMENT_INDEX:-}" ] || for replica in $all; do metrics "$replica" | grep ^mendlog_statement_index_entries; done
-"$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
+"$BLACKBOX" check --addresses "$addresses" --record "$home/record" --log "$home/log" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
     ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${CLIENTS:+--reports "$home/reports"} ${EXPORTS:+--exports "$home/exports"} || failed=1
 [[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
 [ -z "$standbys" ] || judge keys verify_with_extended_keys || failed=1

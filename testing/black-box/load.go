@@ -104,11 +104,16 @@ func (l *Load) Run(cluster *Cluster) error {
 		clients.Go(l.newWriter().applyControls)
 		clients.Go(l.newWriter().holdAcrossCycles)
 		clients.Go(l.chooseWhatToTake)
+		clients.Go(l.newWriter().recoverFromMule)
+		clients.Go(l.newWriter().settleCycles)
 		if l.denied != nil {
 			clients.Go(l.newWriter().denyAndAllow)
 		}
 	}
 	clients.Go(l.fund)
+	for range 4 {
+		clients.Go(l.shareIDs)
+	}
 	for i := range uint32(firmPayers) {
 		clients.Go(func() { l.payFirmly(1 + i%memberBanks) })
 	}
@@ -117,6 +122,7 @@ func (l *Load) Run(cluster *Cluster) error {
 		clients.Go(func() { l.read(replica) })
 		clients.Go(func() { l.readMuch(replica) })
 		clients.Go(func() { l.enquire(replica) })
+		clients.Go(func() { l.find(replica) })
 		clients.Go(func() { l.fetchReceipts(replica) })
 		clients.Go(func() { l.readOld(replica, early) })
 		for holder := range l.holders {

@@ -20,6 +20,7 @@ const usage = `usage: blackbox COMMAND [FLAGS]
   mangle   zero or misdirect the last writes of a stopped replica's superblock and log
   store    serve a directory as a slow S3 bucket
   unplug   cut the power of a file system in an image
+  device   serve an image as a disk that loses unflushed writes, fails or slows
   blur     delay, reorder, repeat and lose the packets of a TUN device
   distance delay them all alike, or as standard input says for each pair of sites
   probe    print each time that this machine delays a sleep or a flush
@@ -33,7 +34,7 @@ var errBroken = errors.New("a guarantee broke")
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
 		"record": recordCommand, "check": checkCommand, "restored": restoredCommand, "tamper": tamperCommand, "damage": damageCommand,
-		"mangle": mangleCommand, "store": storeCommand, "unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand, "probe": probeCommand,
+		"mangle": mangleCommand, "store": storeCommand, "unplug": unplugCommand, "device": deviceCommand, "blur": blurCommand, "distance": distanceCommand, "probe": probeCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
@@ -103,6 +104,7 @@ func checkCommand(flags *flag.FlagSet) func() error {
 	reports := flags.String("reports", "", "a file of what the client libraries and the command line told their callers")
 	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
 	releases := flags.String("releases", "", "a file like that of --faults, which has each start of a replica, and says whether it was of the previous release")
+	kept := flags.String("log", "", "a file in which to keep the log; if it exists, it is checked in place of the cluster's")
 	flags.StringVar(&given.exports, "exports", "", "a directory to which mendlog export followed the log, and wrote some cycles, as CSV")
 	return func() error {
 		cluster, err := dial()
@@ -129,6 +131,10 @@ func checkCommand(flags *flag.FlagSet) func() error {
 			}
 		}
 		history := NewHistory(calls)
-		return Check(history, cluster.Log(0, history.End()), given).Report(given.judged()...)
+		log := cluster.Log(0, history.End())
+		if *kept != "" {
+			log = keptIn(*kept, log)
+		}
+		return Check(history, log, given).Report(given.judged()...)
 	}
 }

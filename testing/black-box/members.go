@@ -24,7 +24,7 @@ func (b *Writer) actAsMember() {
 	for ; b.running(); time.Sleep(rand.N(memberGap)) {
 		transfers := make([]*api.Transfer, 1+rand.IntN(3))
 		for i := range transfers {
-			transfers[i] = b.memberPayment(bank)
+			transfers[i] = b.vary(b.memberPayment(bank), 12)
 			transfers[i].Linked = i+1 < len(transfers) && oneIn(4)
 		}
 		request := b.request(transfers...)

@@ -48,6 +48,7 @@ func digest(e *api.Entry) uint64 {
 	for _, number := range [...]uint64{
 		e.Position, e.Time, uint64(e.SenderBank), e.RequestNumber, uint64(e.Outcome), a.GetId(), uint64(a.GetBank()), a.GetOverdraftLimit(),
 		uint64(t.GetKind()), t.GetDebitAccount(), t.GetCreditAccount(), t.GetAmount(), uint64(t.GetTimeoutSeconds()), t.GetCreatedAt(),
+		t.GetUpTo(), e.LoadedAt,
 	} {
 		bytes = binary.AppendUvarint(bytes, number)
 	}
@@ -78,6 +79,12 @@ func digest(e *api.Entry) uint64 {
 	}
 	if t.GetFunding() {
 		bytes = append(bytes, 3)
+	}
+	if t.GetDespiteFreeze() {
+		bytes = append(bytes, 6)
+	}
+	if t.GetLoaded() {
+		bytes = append(bytes, 7)
 	}
 	return uint64(crc32.Checksum(bytes, castagnoli))
 }
@@ -149,9 +156,11 @@ type Model struct {
 	carried         [2]uint64               // the horizon at the raise to level 5, and the position of that raise
 	unsharedThrough uint64                  // the position of the raise to level 6
 
+	spent       map[SentID]bool // the IDs that a duplicate has kept for good, although their owners are forgotten
 	latePosts   int
-	keptAt      map[uint64]bool // the positions of transfers that own their IDs for good
-	ownsNothing map[uint64]bool // the positions of transfers that were refused at the limit of undated IDs, or for the operator's ID
+	swept       map[uint64]uint64 // what each sweep of the last request moves if it is accepted, by position
+	keptAt      map[uint64]bool   // the positions of transfers that own their IDs for good
+	ownsNothing map[uint64]bool   // the positions of transfers that were refused at the limit of undated IDs, or for the operator's ID
 }
 
 func NewModel(entries uint64, level uint32) *Model {
@@ -162,7 +171,7 @@ func NewModel(entries uint64, level uint32) *Model {
 		repeats: map[ID][]uint32{}, repeatedAt: map[SentID]uint64{}, earlyDebits: map[EarlyDebit][]uint64{},
 		lost: map[uint64]bool{}, toldToPayer: map[uint64]api.Outcome{},
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
-		keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
+		spent: map[SentID]bool{}, swept: map[uint64]uint64{}, keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
 	}
 }
 
@@ -202,6 +211,11 @@ func (m *Model) Run(items []Item) []api.Outcome {
 			m.failChain(outcomes[chain:i+1], refused-chain)
 		}
 		chain, refused, m.undo, m.total = i+1, -1, m.undo[:0], 0
+	}
+	for i, item := range items {
+		if outcomes[i] == duplicate && item.TransferOrNote() != nil && m.level >= machinesLevel {
+			m.makeFinal(item)
+		}
 	}
 	return outcomes
 }
@@ -247,6 +261,8 @@ func (m *Model) claim(item Item, refusesUndated bool, chainRefusal api.Outcome) 
 			m.accounts[onAccount.account].Owner() == item.SenderBank &&
 				slices.ContainsFunc(m.earlyDebits[onAccount], func(it uint64) bool { return m.remembers(item.id.id, it) })
 	}
+	isKeptIfLost := isLost && (m.level < machinesLevel || item.SenderBank != operator)
+	isLost = isLost || m.spent[m.decidingID(item)]
 	if !isLost && chainRefusal != accepted && (!m.window.IsBefore(item.Entry) || m.mayBeOperators(item)) {
 		m.ownsNothing[item.Position] = true
 		return chainRefusal
@@ -262,7 +278,7 @@ func (m *Model) claim(item Item, refusesUndated bool, chainRefusal api.Outcome) 
 		m.lost[item.Position] = true
 		_, hasDate := dateInID(item.Entry)
 		isOnAccount := item.SenderBank != operator && !m.isInUse(SentID{operator, item.id.id}, m.carried[1])
-		m.keptAt[item.Position] = (isShared || isOnAccount) && isUndated && !m.window.IsBefore(item.Entry) || isOnAccount && !hasDate
+		m.keptAt[item.Position] = isKeptIfLost && ((isShared || isOnAccount) && isUndated && !m.window.IsBefore(item.Entry) || isOnAccount && !hasDate)
 		return duplicate
 	}
 	if isShared {
@@ -407,7 +423,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if sender != operator && sender != from.Account.Bank && (t.HoldId == "" || sender != to.Account.Bank) {
 		return api.Outcome_OUTCOME_NOT_PERMITTED
 	}
-	if t.Funding && sender != operator {
+	if (t.Funding || t.DespiteFreeze) && sender != operator {
 		return api.Outcome_OUTCOME_NOT_PERMITTED
 	}
 	if from.Account.Currency != to.Account.Currency {
@@ -415,6 +431,10 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	}
 	if t.Kind == noteKind {
 		return accepted
+	}
+	if t.UpTo != 0 {
+		entry = m.sized(entry, from)
+		t = entry.GetTransfer()
 	}
 	holds, posts := t.Kind == api.TransferKind_TRANSFER_KIND_HOLD, t.Kind == api.TransferKind_TRANSFER_KIND_POST
 	moves, returns := movesMoney(t), t.Kind == api.TransferKind_TRANSFER_KIND_RETURN
@@ -444,9 +464,9 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
 	}
-	if outcome := blockage(sender, from, to); (moves || holds) && outcome != accepted {
+	if outcome := blockage(sender, t, from, to); (moves || holds) && outcome != accepted {
 		if bank := m.SentFor(entry); bank != operator && entry.CertificateSerial != "" {
-			m.toldToPayer[entry.Position] = blockage(bank, from, to)
+			m.toldToPayer[entry.Position] = blockage(bank, t, from, to)
 		}
 		return outcome
 	}
@@ -461,7 +481,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 			return outcome
 		}
 	}
-	if closed == nil && t.Amount > available(from) {
+	if closed == nil && lacksFunds(t, from) {
 		return api.Outcome_OUTCOME_INSUFFICIENT_FUNDS
 	}
 	if moves && to.Balance > math.MaxInt64-int64(t.Amount) {
@@ -480,7 +500,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if holds && m.holds[holdName(t)] != nil {
 		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
-	if closed == nil && !t.Funding && exceedsCap(from, to, t.Amount) || holds && m.level >= safeguardsLevel && holdsExceedCap(from, to, t.Amount) {
+	if closed == nil && !t.Funding && m.scheme.exceedsCap(from, to, t.Amount) || holds && m.level >= safeguardsLevel && m.scheme.holdsExceedCap(from, to, t.Amount) {
 		return api.Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED
 	}
 	if returns && m.scheme.returned[t.Original.Position] == 0 && m.limits.refusesReturn(sender) {

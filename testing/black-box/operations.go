@@ -179,10 +179,10 @@ func (b *Writer) returnPayments() {
 		if payment.GetOriginal() == nil || !b.shouldReturn(payment) {
 			continue
 		}
-		transfers := []*api.Transfer{returnOf(payment)}
+		transfers := []*api.Transfer{b.vary(returnOf(payment), 8)}
 		if oneIn(4) {
 			transfers[0].Linked = oneIn(2)
-			transfers = append(transfers, returnOf(payment))
+			transfers = append(transfers, b.vary(returnOf(payment), 8))
 		}
 		request := b.request(transfers...)
 		b.remember(request, b.send(request))

@@ -36,10 +36,13 @@ IN_LAB = {
     "serving": "P47",
     "reading": "P47",
     "verified": "P25 P29 P33",
-    "caps": "P67 P192",
-    "rules": "P66 P68 P80 P180 P182 P192 P197",
+    "caps": "P67 P192 P373",
+    "rules": "P66 P68 P80 P180 P182 P192 P197 P371 P372 P373",
+    "durable": "P371",
+    "once": "P371",
+    "ordered": "P373 P374",
 }
-WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148", "history": "P13 P89 P201", "archived": "P90 P96"}
+WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148 P375", "history": "P13 P89 P201", "archived": "P90 P96"}
 IN_REAL_TIME = {"expiry": "P57 P58 P61 P66 P179"}
 
 
@@ -170,6 +173,14 @@ def runs(new, old, rate):
             DURATION=300,
             FIRST="long-kill long-power long-freeze long-stall long-fill long-isolate long-deafen long-mute",
             MACHINE="long-kill long-power long-freeze long-stall long-fill long-isolate long-deafen long-mute",
+        ),
+        lab(
+            "lab-disks",
+            WITH_ARCHIVE,
+            {"durable": "P6 P376", "ordered": "P376", "serving": "P376"},
+            DEVICES=1,
+            FIRST="read-errors write-errors flush-errors drag",
+            MACHINE="power read-errors write-errors flush-errors drag",
         ),
         lab("lab-searches", WITH_ARCHIVE, STORE_DELAY="20ms", FIRST="skew", MACHINE="skew kill freeze"),
         lab(

@@ -102,11 +102,15 @@ func (r *Replay) isTrueRepeat(caller uint32, sent *api.Transfer, repeat *api.Rep
 		}
 		shown = r.shownToPayer(caller, first)
 	}
-	then, now := first.TransferOrNote(), sent
+	then, now := asSent(first.TransferOrNote()), sent
 	if idOf(then.GetId()) != idOf(now.Id) || shown.Outcome != repeat.FirstOutcome {
 		return false
 	}
 	isSame := then.Kind == now.Kind && then.DebitAccount == now.DebitAccount && then.CreditAccount == now.CreditAccount &&
-		then.Amount == now.Amount && then.Reference == now.Reference && idOf(then.HoldId) == idOf(now.HoldId)
+		then.Amount == now.Amount && then.Reference == now.Reference && idOf(then.HoldId) == idOf(now.HoldId) &&
+		then.UpTo == now.UpTo && then.DespiteFreeze == now.DespiteFreeze
+	if repeat.Kind == api.RepeatKind_REPEAT_KIND_SAME && repeat.FirstMoved != movedBy(first) {
+		return false
+	}
 	return isSame || repeat.Kind == api.RepeatKind_REPEAT_KIND_CONFLICT
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"blackbox/api"
@@ -18,13 +19,14 @@ const deadlineSlack = 2 * time.Second
 
 // A Report is what one call of a client said about one transfer.
 type Report struct {
-	Client    string
-	Reference string
-	Said      string // "accepted", "not run" or "unknown"
-	Position  uint64 // 0 if it gave none
-	Amount    uint64
-	LateMs    int64 `json:"late_ms"` // how long after its deadline the call ended
-	Detail    string
+	Client      string
+	Reference   string
+	Said        string // "accepted", "not run", "unknown" or "fenced"
+	Position    uint64 // 0 if it gave none
+	Amount      uint64
+	Incarnation uint64 // the one that a fence named, or 0 if the client does not say
+	LateMs      int64  `json:"late_ms"` // how long after its deadline the call ended
+	Detail      string
 }
 
 // ReadReports reads a file of JSON objects.
@@ -69,6 +71,9 @@ func (r *Replay) checkReports() {
 			isRight = len(entries) == 1 && entries[0].TransferOrNote().Amount == report.Amount && (report.Position == 0 || report.Position == entries[0].Position)
 		case "not run":
 			isRight = len(entries) == 0
+		case "fenced":
+			// A command that names the incarnation is sent again, and may then be accepted.
+			isRight = report.Incarnation == 0 && len(r.restores) > 0 && len(entries) == 0 || slices.Contains(r.restores, report.Incarnation) && isRight
 		case "unknown":
 		default:
 			isRight = false

@@ -57,6 +57,7 @@ type Scheme struct {
 	posts    map[uint64]uint64       // the position of each hold's post, by the hold's
 	returns  map[uint64][]*api.Entry // the accepted returns, by the payment's position
 
+	unsettled         Unsettled
 	closedBefore      uint64 // earlier payments have been too old to return
 	firstListedReturn uint64 // earlier returns were logged below level 4
 }
@@ -70,7 +71,7 @@ type SealName struct {
 func NewScheme(entries uint64) Scheme {
 	return Scheme{
 		payments: make([]Payment, 0, entries), banks: map[uint32]*Bank{}, returned: map[uint64]uint64{},
-		seals: map[SealName]uint64{}, posts: map[uint64]uint64{}, returns: map[uint64][]*api.Entry{},
+		seals: map[SealName]uint64{}, posts: map[uint64]uint64{}, returns: map[uint64][]*api.Entry{}, unsettled: Unsettled{},
 	}
 }
 
@@ -151,7 +152,15 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 		if asked := control.CloseCycle.Cycle; asked != 0 && asked != m.scheme.OpenCycle().Cycle {
 			return api.Outcome_OUTCOME_NOT_PERMITTED
 		}
-		m.scheme.closeCycle(entry)
+		limit := m.limits.Value(allBanks, api.Limit_LIMIT_UNSETTLED_CYCLES)
+		if limit > 0 && uint64(len(m.scheme.unsettled)) >= limit {
+			return tooManyUnsettled
+		}
+		m.scheme.closeCycle(entry, limit > 0)
+	case *api.Control_SettleCycle:
+		if !m.scheme.unsettled.settle(control.SettleCycle) {
+			return api.Outcome_OUTCOME_NOT_PERMITTED
+		}
 	}
 	return accepted
 }
@@ -178,7 +187,7 @@ func (m *Model) IsReleased(account uint64) bool {
 }
 
 // blockage returns the outcome that controls give to a transfer between two accounts, or accepted if none applies.
-func blockage(sender uint32, from, to *Account) api.Outcome {
+func blockage(sender uint32, t *api.Transfer, from, to *Account) api.Outcome {
 	of := func(state *Account, isFrozen bool) (outcome api.Outcome) {
 		switch {
 		case state.Closed:
@@ -195,7 +204,7 @@ func blockage(sender uint32, from, to *Account) api.Outcome {
 		}
 		return outcome
 	}
-	payer, payee := of(from, from.DebitsFrozen), of(to, to.CreditsFrozen)
+	payer, payee := of(from, from.DebitsFrozen && !t.DespiteFreeze), of(to, to.CreditsFrozen)
 	if payer == accepted || payee != accepted && payee < payer {
 		return payee
 	}
@@ -203,20 +212,20 @@ func blockage(sender uint32, from, to *Account) api.Outcome {
 }
 
 // exceedsCap reports whether a new payment or hold would take the payer's bank above its net debit cap.
-func exceedsCap(from, to *Account, amount uint64) bool {
+func (s *Scheme) exceedsCap(from, to *Account, amount uint64) bool {
 	p := from.position
 	if from.bank == to.bank || p.cap == nil {
 		return false
 	}
 	debit := new(big.Int).SetUint64(amount)
-	debit.Add(debit, &p.sent).Sub(debit, &p.received).Add(debit, &p.held)
+	debit.Add(debit, &p.sent).Sub(debit, &p.received).Add(debit, &p.held).Add(debit, s.owedBy(from))
 	return debit.Cmp(new(big.Int).SetUint64(*p.cap)) > 0
 }
 
-// holdsExceedCap reports whether a new hold would take the open holds of the payer's bank, alone, above its cap.
-func holdsExceedCap(from, to *Account, amount uint64) bool {
+// holdsExceedCap reports whether a new hold would take the open holds and the debts of the payer's bank, alone, above its cap.
+func (s *Scheme) holdsExceedCap(from, to *Account, amount uint64) bool {
 	p, held := from.position, new(big.Int).SetUint64(amount)
-	return from.bank != to.bank && p.cap != nil && held.Add(held, &p.held).Cmp(new(big.Int).SetUint64(*p.cap)) > 0
+	return from.bank != to.bank && p.cap != nil && held.Add(held, &p.held).Add(held, s.owedBy(from)).Cmp(new(big.Int).SetUint64(*p.cap)) > 0
 }
 
 // countPayment adds a payment to both banks' positions, or with a sign of -1 takes it away again.
@@ -254,7 +263,7 @@ func (s *Scheme) OpenCycle() *api.GetCycleResponse {
 	return &api.GetCycleResponse{Cycle: last.Cycle + 1, FirstPosition: last.LastPosition + 1, OpenedAt: last.ClosedAt}
 }
 
-func (s *Scheme) closeCycle(entry *api.Entry) {
+func (s *Scheme) closeCycle(entry *api.Entry, leavesDebts bool) {
 	cycle := s.OpenCycle()
 	cycle.LastPosition, cycle.ClosedAt = entry.Position, entry.Time
 	for _, number := range slices.Sorted(maps.Keys(s.banks)) {
@@ -263,6 +272,9 @@ func (s *Scheme) closeCycle(entry *api.Entry) {
 			p := positions[currency]
 			if p.sentCount+p.receivedCount > 0 {
 				cycle.Totals = append(cycle.Totals, p.totals(number, currency))
+			}
+			if leavesDebts {
+				s.unsettled.add(cycle.Cycle, BankCurrency{number, currency}, new(big.Int).Sub(&p.sent, &p.received))
 			}
 			p.sent, p.received, p.sentCount, p.receivedCount = big.Int{}, big.Int{}, 0, 0
 		}
@@ -291,7 +303,7 @@ func (s *Scheme) judgeReturn(entry *api.Entry) api.Outcome {
 	if seal, isKnown := s.seals[SealName{original.Position, id}]; *payment != claimed || isKnown && seal != original.Seal {
 		return api.Outcome_OUTCOME_ORIGINAL_NOT_FOUND
 	}
-	if t.Amount > payment.amount-s.returned[payment.position] {
+	if remaining := payment.amount - s.returned[payment.position]; remaining == 0 || t.Amount > remaining {
 		return api.Outcome_OUTCOME_RETURN_EXCEEDS_ORIGINAL
 	}
 	return accepted

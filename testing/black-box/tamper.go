@@ -317,6 +317,12 @@ func (e *Evidence) checkMutations() error {
 	if slices.ContainsFunc(e.log, funds) {
 		mutations = slices.Concat(mutations, fundingMutations)
 	}
+	if hasControls && slices.ContainsFunc(e.log, sweeps) {
+		mutations = slices.Concat(mutations, sweepMutations, settlementMutations, searchMutations)
+		if slices.ContainsFunc(e.log, denies) {
+			mutations = append(mutations, recoveryByBank)
+		}
+	}
 	if slices.ContainsFunc(e.log, hasAttachment) {
 		mutations = slices.Concat(mutations, messageMutations)
 	}

@@ -73,6 +73,8 @@ var serviceMutations = []mutation{
 	misinform("a client says that a payment did not run", 1, Report{Said: "not run"}),
 	misinform("a client invents a payment", 0, Report{Said: "accepted"}),
 	misinform("a client gives the wrong position", 1, Report{Said: "accepted", Position: 1}),
+	misinform("a client is fenced with no restore", 0, Report{Said: "fenced"}),
+	misinform("a command is fenced by a restore that the log lacks", 1, Report{Said: "fenced", Incarnation: 1}),
 	misinform("a client pays twice", 2, Report{Said: "unknown"}),
 	misinform("a client passes its deadline", 1, Report{Said: "unknown", LateMs: 5_000}),
 }

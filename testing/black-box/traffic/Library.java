@@ -60,6 +60,8 @@ public class Library {
     return client.pay(transfer).handle((receipt, error) -> {
       if (error == null) {
         report(payment, began, "accepted", receipt.position(), null);
+      } else if (error instanceof MendlogException.Precondition) {
+        report(payment, began, "fenced", 0, error);
       } else if (error instanceof MendlogException known) {
         report(payment, began, known.mayHaveRun() ? "unknown" : "not run", 0, error);
       } else {

@@ -31,20 +31,26 @@ def run(*arguments, seconds=60):
         return None, ""
 
 
-def send(*arguments):
-    """Like `run`. These senders never repeat what was refused, so they may name the incarnation that a restore's fence asks for."""
+def send(reference: str, *arguments: object) -> tuple[int | None, str]:
+    """Like `run`. These senders never repeat what was refused, so they may name the incarnation that a restore's fence asks for.
+
+    The fence is reported too, and the checker allows it only if the log has that restore.
+    """
     code, text = run(*arguments)
     fence = re.search(r"nothing ran: the ledger is in incarnation (\d+)", text)
-    return run(*arguments, "--incarnation", fence[1]) if fence else (code, text)
+    if not fence:
+        return code, text
+    report("command", reference, 0, "fenced", detail=text, incarnation=int(fence[1]))
+    return run(*arguments, "--incarnation", fence[1])
 
 
 def now():
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 
 
-def report(client, reference, amount, said, position=0, detail=""):
+def report(client, reference, amount, said, position=0, detail="", incarnation=0):
     line = dict(client=client, reference=reference, amount=amount, said=said, position=position, detail=detail[:150])
-    os.write(1, (json.dumps(line) + "\n").encode())
+    os.write(1, (json.dumps(line | dict(incarnation=incarnation)) + "\n").encode())
 
 
 class Command:
@@ -57,7 +63,7 @@ class Command:
 
     def run(self):
         """Returns the exit code, which is 3 for a refusal and 4 for no such hold. Both say that no money has moved."""
-        code, text = send(*self.arguments)
+        code, text = send(self.reference, *self.arguments)
         said = {0: "accepted", 3: "not run", 4: "not run", 5: "unknown", 6: "unknown"}.get(code, f"exit code {code}")
         position = re.search(r"at position (\d+)", text) if code == 0 else None
         report("command", self.reference, self.amount, said, int(position[1]) if position else 0, text)
@@ -101,7 +107,7 @@ def import_files():
             arguments += random.choice([[], ["--new"]])
             for _ in range(3):
                 run(*arguments, seconds=random.uniform(0.005, 0.08))
-            while (code := send(*arguments)[0]) == 5 and time.monotonic() < END:
+            while (code := send(f"{name}-0", *arguments)[0]) == 5 and time.monotonic() < END:
                 pass
         said = {0: "accepted", 5: "unknown", 6: "unknown"}.get(code, f"exit code {code}")
         for reference, amount in amounts.items():

@@ -16,7 +16,7 @@ import mendlog
 DEADLINE = 2.0
 THREADS = 8
 PAYER, PAYEE = 9_030_001, 9_040_001
-NOT_RUN = (mendlog.Refused, mendlog.Invalid, mendlog.Denied, mendlog.Unavailable, mendlog.Precondition)
+NOT_RUN = (mendlog.Refused, mendlog.Invalid, mendlog.Denied, mendlog.Unavailable)
 numbers = itertools.count()
 
 
@@ -39,6 +39,8 @@ def pay(client):
         report(transfer, began, "accepted", client.pay(transfer))
     except NOT_RUN as error:
         report(transfer, began, "not run", detail=error)
+    except mendlog.Precondition as error:
+        report(transfer, began, "fenced", detail=error)
     except mendlog.OutcomeUnknown as unknown:
         report(transfer, began, "unknown", detail=unknown)
         resolve(client, transfer, unknown)
