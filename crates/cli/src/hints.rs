@@ -66,6 +66,7 @@ mod tests {
                     | Rejection::EarlyIdsUnchecked
                     | Rejection::Fenced(_)
                     | Rejection::NotLoading
+                    | Rejection::HoldTooLong
                     | Rejection::ForgedReturn
             );
             let is_recognized = super::is_from_replica(&rejection.to_string());

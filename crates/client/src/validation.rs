@@ -8,7 +8,6 @@ use mendlog_api::{MAX_ATTACHMENT, MAX_ITEMS};
 use crate::error::require;
 use crate::{Account, Control, Error, Limit, MAX_REQUEST_SIZE, Result, Transfer, TransferKind};
 
-const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
 const MAX_REFERENCE_CHARACTERS: usize = 35;
 const MAX_REASON_BYTES: usize = 4;
 
@@ -193,8 +192,9 @@ impl Transfer {
                 )
             }
             TransferKind::Immediate => Ok(()),
+            // Only the ledger knows whether a longer hold repeats a loaded one.
             TransferKind::Hold { timeout_seconds } => require(
-                timeout_seconds > 0 && (timeout_seconds <= MAX_TIMEOUT_SECONDS || self.loaded),
+                timeout_seconds > 0,
                 "a hold's timeout must be from one second to 30 days",
             ),
             TransferKind::Post { hold_id } | TransferKind::Void { hold_id } => {

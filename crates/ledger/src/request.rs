@@ -70,6 +70,7 @@ struct Bulk {
     /// Whether a transfer is named by its date, or has a checked ID or terms.
     needs_level_6: bool,
     has_returns: bool,
+    has_long_holds: bool,
     is_loaded: bool,
 }
 
@@ -106,6 +107,7 @@ impl Sizes {
             transfer.named_by_date || transfer.id_checked || transfer.terms != crate::Terms::NONE;
         self.bulk.is_loaded = transfer.loaded;
         self.bulk.has_returns |= matches!(transfer.kind, TransferKind::Return { .. });
+        self.bulk.has_long_holds |= transfer.is_long_hold();
         let is_note = matches!(transfer.kind, TransferKind::Note);
         self.bulk.annex_bytes += annex.size() as u32;
         self.bulk.message_bytes +=
@@ -262,7 +264,7 @@ impl Request {
 
     /// The lowest level at which the request may be logged.
     pub fn level(&self) -> Level {
-        if self.bulk.needs_level_6 || self.bulk.is_loaded {
+        if self.bulk.needs_level_6 || self.bulk.is_loaded || self.bulk.has_long_holds {
             return Level::V6;
         }
         if self.bulk.needs_level_4 {
@@ -298,10 +300,15 @@ impl Request {
         self.id.caller == Caller::Operator && self.controls().any(is_change)
     }
 
-    /// Whether any of the request's transfers is a return.
+    /// Whether any of the request's transfers is a [long hold](Transfer::is_long_hold).
+    pub fn has_long_holds(&self) -> bool {
+        self.bulk.has_long_holds
+    }
+
+    /// Whether the request has a return or a long hold, whose validity depends on the log's history.
     #[inline]
-    pub fn has_returns(&self) -> bool {
-        self.bulk.has_returns
+    pub fn needs_history(&self) -> bool {
+        self.bulk.has_returns || self.bulk.has_long_holds
     }
 
     /// The earliest step of a hold that any of the request's transfers takes.

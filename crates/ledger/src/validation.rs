@@ -22,7 +22,7 @@ pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 /// which is still 720 trillion in a currency with two decimals.
 pub const MAX_BANK_AMOUNT: u64 = 1 << 56;
 
-/// The longest that a hold may stay open: 30 days.
+/// The longest that a new hold may stay open: 30 days. See [`Transfer::is_long_hold`].
 pub const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
 
 /// A description of what is invalid, which begins with the API's name for the field.
@@ -178,6 +178,13 @@ impl Settlement {
 }
 
 impl Transfer {
+    /// Whether this is a hold that only a load could place. It is not malformed, since it may repeat a
+    /// loaded hold, and must then get that hold's outcome. Only the ledger's state can tell.
+    #[inline]
+    pub fn is_long_hold(&self) -> bool {
+        self.kind.timeout_seconds() > Some(MAX_TIMEOUT_SECONDS) && !self.loaded
+    }
+
     /// Returns what is invalid about the transfer, if anything.
     #[inline(always)]
     pub(crate) fn flaw(&self) -> Option<Flaw> {
@@ -200,9 +207,8 @@ impl Transfer {
             _ if self.named_by_date && self.created_at.is_none() => {
                 "created_at must be set with named_by_date, to the original date of the message"
             }
-            TransferKind::Hold { timeout_seconds } | TransferKind::FirmHold { timeout_seconds }
-                if !(1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds) =>
-            {
+            TransferKind::Hold { timeout_seconds: 0 }
+            | TransferKind::FirmHold { timeout_seconds: 0 } => {
                 "timeout_seconds of a hold must be from 1 to 2592000, which is 30 days"
             }
             TransferKind::Return { original, .. } if original.id == TransferId::NIL => {

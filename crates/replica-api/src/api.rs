@@ -251,6 +251,12 @@ pub enum Rejection {
         "nothing ran: this client is not loading the ledger, because a transfer was refused, another load has begun, or the loading phase is over"
     )]
     NotLoading,
+    /// The request has a hold of over 30 days that is not a repeat. Clients get `INVALID_ARGUMENT`. No replica
+    /// sends this to another.
+    #[error(
+        "timeout_seconds of a hold must be from 1 to 2592000, which is 30 days, unless it repeats a loaded hold; nothing ran"
+    )]
+    HoldTooLong,
 }
 
 /// Which queue or quota had no room for a call.
@@ -356,13 +362,14 @@ impl Rejection {
             | Self::NotAnchored
             | Self::EarlyIdsUnchecked
             | Self::Fenced(_)
+            | Self::HoldTooLong
             | Self::ForgedReturn => false,
         }
     }
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 35] = [
+    pub const ALL: [Self; 36] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -398,6 +405,7 @@ impl Rejection {
         Self::EarlyIdsUnchecked,
         Self::Fenced(0),
         Self::NotLoading,
+        Self::HoldTooLong,
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -438,6 +446,7 @@ impl Rejection {
             Self::EarlyIdsUnchecked => "early_ids_unchecked",
             Self::Fenced(_) => "fenced",
             Self::NotLoading => "not_loading",
+            Self::HoldTooLong => "hold_too_long",
         }
     }
 }

@@ -480,7 +480,7 @@ impl Mark {
             | Rejection::EarlyIdsUnchecked => Self::RefusedRaise,
             Rejection::Fenced(_) => Self::RefusedFenced,
             Rejection::NotLoading => Self::RefusedNotLoading,
-            Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
+            Rejection::LevelTooLow(_) | Rejection::HoldTooLong => Self::RefusedUnavailable,
             Rejection::ForgedReturn => {
                 panic!("a return was called forged, but no client has the key")
             }

@@ -94,3 +94,23 @@ async fn a_reader_of_the_log_can_return_only_what_was_paid() {
     }
     assert_eq!(client.account(payee).await.unwrap().unwrap().balance, 100);
 }
+
+/// An earlier release accepted such returns, so its sender must not be told that nothing has run under the ID.
+#[tokio::test]
+async fn a_forged_return_whose_id_has_moved_money_is_told_so() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let paid = client
+        .pay(Transfer::new(AccountId(1), AccountId(2), 9))
+        .await;
+    let mut payment = client.returnable(paid.unwrap()).await.unwrap();
+    let key = key_from_the_log(&cluster, &payment).await;
+    let first = payment.pay_back(1);
+    client.pay(first.clone()).await.unwrap();
+
+    payment.original.amount = 50;
+    payment.original.seal = seal(&key, &payment);
+    let answer = client.pay(payment.pay_back(1).with_id(first.id)).await;
+    assert!(matches!(answer, Err(Error::IdConflict(_))), "{answer:?}");
+}

@@ -4,8 +4,9 @@ use std::fmt::Write;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
-use mendlog_client::{AccountId, Client, Outcome, Transfer, TransferKind, Uuid};
+use mendlog_client::{AccountId, Client, Error, Outcome, Transfer, TransferKind, Uuid};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, eventually};
@@ -289,4 +290,40 @@ async fn a_bad_line_is_named_and_the_load_goes_on_once_it_is_corrected() {
 {"account":4,"line":4,"field":"balance","file":"0","ledger":null}
 "#
     );
+}
+
+/// Bug S370.
+#[tokio::test]
+async fn a_loaded_hold_of_over_30_days_can_be_repeated_and_a_new_one_cannot_be_placed() {
+    let cluster = Cluster::of(1).await;
+    let hold = |nth| format!("{},1,2,5,hold,7776000\n", id(nth));
+    let header = "id,from,to,amount,kind,timeout_seconds\n";
+    write(&cluster, "a.csv", "id,bank,currency\n1,1,GBP\n2,2,GBP\n");
+    write(&cluster, "old.csv", [header, &hold(1)].concat());
+    write(&cluster, "new.csv", [header, &hold(1), &hold(2)].concat());
+    let load = "load a.csv old.csv --created-at 2024-01-01T00:00:00Z";
+    cluster.run(load).assert_ok();
+    cluster.run("open").assert_ok();
+
+    let client = cluster.client();
+    let long = Transfer::hold(
+        AccountId(1),
+        AccountId(2),
+        5,
+        Duration::from_secs(7_776_000),
+    );
+    let (again, new) = tokio::join!(client.pay(long.clone().with_id(id(1))), client.pay(long));
+    assert!(again.is_ok(), "{again:?}");
+    assert!(matches!(new, Err(Error::Invalid(_))), "{new:?}");
+
+    let command = "hold --from 1 --to 2 --amount 5 --timeout 90days";
+    cluster.run(command).assert_fails(2, "30 days");
+    cluster
+        .run(&format!("{command} --id {}", id(1)))
+        .assert_ok();
+    let said = cluster.run("import old.csv").assert_ok();
+    assert!(said.contains("1 accepted earlier"), "{said}");
+    cluster
+        .run("import new.csv")
+        .assert_fails(2, "line 3: a hold's timeout");
 }

@@ -18,8 +18,9 @@ use crate::id_use::Dating;
 use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{
-    BankId, Caller, Control, Ledger, Limit, LoadingPhase, MAX_AMOUNT, MAX_BANK_AMOUNT, Original,
-    Outcome, Posting, Prepared, PreparedTransfer, Side, StatementLink, Terms, Transfer, TransferId,
+    BankId, Caller, Control, Ledger, Limit, LoadingPhase, MAX_AMOUNT, MAX_BANK_AMOUNT,
+    MAX_TIMEOUT_SECONDS, Original, Outcome, Posting, Prepared, PreparedTransfer, Side,
+    StatementLink, Terms, Transfer, TransferId,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -475,6 +476,11 @@ impl Ledger {
 
         let opened = match kind {
             Kind::Hold | Kind::FirmHold => {
+                // A frontend lets a long hold through only as a repeat, which has been refused above.
+                refuse_if(
+                    transfer.detail > MAX_TIMEOUT_SECONDS && !is_loaded,
+                    Outcome::NotPermitted,
+                )?;
                 if let Caller::Bank(bank) = context.caller {
                     refuse_if(!self.has_room_for_hold(bank), Outcome::TooManyHolds)?;
                 }

@@ -7,8 +7,9 @@
 //! A refusal such as "the disks are full" is held back until a linearizable read has shown that the
 //! request has not run. The replica that refused it may be loading its state, or have been deposed.
 //!
-//! A write with returns is forwarded only once the payments that they quote have been read. Other
-//! writes pass it meanwhile, since that read may need the archive.
+//! A write with returns is forwarded only once the payments that they quote have been read, and one with
+//! a hold of over 30 days only if that is a repeat. Other writes pass it meanwhile, since those reads may
+//! need the archive.
 //!
 //! A write with a duplicate or a transfer that is too old stays open after its answer has come, while
 //! its [first outcomes](super::repeats) are read.
@@ -100,7 +101,7 @@ struct Open {
 
 /// What a call does once the state machine has reached its read index.
 enum Read {
-    /// Runs a client's query, looks up a refused write, or checks a write's returns.
+    /// Runs a client's query, looks up a refused write, or validates a write against history.
     Query(Lookup),
     /// Checks a write against the ledger's level and a restore's fence, since what this replica knew of
     /// those did not let it through.
@@ -190,10 +191,10 @@ impl Frontend {
             return None;
         }
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
-            if request.has_returns() {
+            if request.needs_history() {
                 // A payment may be later than this replica's state, so it needs a read index.
                 let call = self.hold(cx, source, &request);
-                let read = Read::Query(Lookup::Returns(call, request));
+                let read = Read::Query(Lookup::Validate(call, request));
                 self.ungranted.push_back((node.begin_query(), call, read));
             } else {
                 self.open(cx, source, Some(request));
@@ -554,7 +555,11 @@ impl Frontend {
                 (_, _, Read::Query(lookup)) => return Some(lookup),
                 (_, call, Read::Check(request, claim)) => {
                     if request.level() > state_machine.stats().level {
-                        self.answer(cx, call, Err(Rejection::LevelTooLow(request.level())));
+                        let refusal = match request.has_long_holds() {
+                            true => Rejection::HoldTooLong,
+                            false => Rejection::LevelTooLow(request.level()),
+                        };
+                        self.answer(cx, call, Err(refusal));
                     } else if let Some(refusal) = self.fence.refusal(&request, claim, state_machine)
                     {
                         if matches!(refusal, Rejection::Fenced(_)) && claim.incarnation.is_none() {
@@ -565,8 +570,8 @@ impl Frontend {
                             return Some(Lookup::Refused(call, request, refusal));
                         }
                         self.answer(cx, call, Err(refusal));
-                    } else if request.has_returns() {
-                        return Some(Lookup::Returns(call, request));
+                    } else if request.needs_history() {
+                        return Some(Lookup::Validate(call, request));
                     } else {
                         self.release(cx, call, request);
                     }

@@ -38,6 +38,7 @@ mod sequencer;
 mod tail;
 mod timeline;
 mod undated_ids;
+mod validation;
 mod window;
 mod window_room;
 
@@ -101,10 +102,10 @@ pub(crate) enum Lookup {
     Refused(CallId, Request, Rejection),
     /// A request that the host only wants looked up, whose read index has been applied.
     FirstAnswer(CallId, Request),
-    /// A write with returns, of this replica's own caller, whose read index has been applied. It gets
-    /// its original answer if it has run. Otherwise it is forwarded, unless a return is forged.
-    Returns(CallId, Request),
-    /// Like [`Self::Returns`], for a write that a restore's fence stops because of these transfers. It gets
+    /// A write with returns or long holds, of this replica's own caller, whose read index has been applied.
+    /// It gets its original answer if it has run. Otherwise it is forwarded, unless it is invalid.
+    Validate(CallId, Request),
+    /// Like [`Self::Validate`], for a write that a restore's fence stops because of these transfers. It gets
     /// this rejection unless the ledger is sure to refuse them all as repeats.
     Fenced(CallId, Request, Vec<mendlog_ledger::Transfer>, Rejection),
 }

@@ -38,6 +38,7 @@ use super::fair_queue::{FairQueue, SMALL_ITEMS, Size, Tenant};
 use super::old_reads::{OldReadJob, OldReadQueue};
 use super::page_limits::PageLimits;
 use super::searches::SavedSearches;
+use super::validation::validate;
 use super::{Answers, Frontend, Lookup, Origin};
 use crate::apply::CheckpointSet;
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
@@ -127,8 +128,8 @@ enum JobKind {
 enum Finding {
     Answer(Answer),
     Retry(RetryLookup),
-    /// A write that has not run has a return of a payment that the log lacks.
-    ForgedReturn,
+    /// A write that has not run is invalid, given the log's history.
+    Invalid(Rejection),
     /// A write that has not run has a transfer that a restore has fenced, and that might be paid.
     Payable,
     /// A read of pruned history was interrupted, or has more steps to do.
@@ -183,7 +184,7 @@ impl Lookup {
             | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _)
             | Self::Fenced(_, request, ..)
-            | Self::Returns(_, request) => request.count(),
+            | Self::Validate(_, request) => request.count(),
         }
     }
 
@@ -195,7 +196,7 @@ impl Lookup {
             | Self::FirstAnswer(_, request)
             | Self::Refused(_, request, _)
             | Self::Fenced(_, request, ..)
-            | Self::Returns(_, request) => Tenant::of(request),
+            | Self::Validate(_, request) => Tenant::of(request),
         }
     }
 
@@ -204,7 +205,7 @@ impl Lookup {
         match self {
             Self::Query(_, _, query) => Kind::of(query),
             _ if self.items() > MAX_POINT_READ_ITEMS => Kind::Scan,
-            Self::Returns(..) | Self::Fenced(..) => Kind::Entries,
+            Self::Validate(..) | Self::Fenced(..) => Kind::Entries,
             _ => Kind::Point,
         }
     }
@@ -223,7 +224,7 @@ impl Lookup {
     /// The call at this replica without which the look-up is pointless.
     fn call(&self) -> Option<CallId> {
         match *self {
-            Self::Query(call, ..) | Self::Returns(call, _) | Self::Fenced(call, ..) => Some(call),
+            Self::Query(call, ..) | Self::Validate(call, _) | Self::Fenced(call, ..) => Some(call),
             _ => None,
         }
     }
@@ -239,7 +240,7 @@ impl Lookup {
             | Self::Refused(_, request, _) => {
                 state_machine.look_up_retry(request).map(Finding::Retry)
             }
-            Self::Returns(_, request) | Self::Fenced(_, request, ..) => {
+            Self::Validate(_, request) | Self::Fenced(_, request, ..) => {
                 match state_machine.look_up_retry(request)? {
                     RetryLookup::NeverRan
                         if let Self::Fenced(.., old, _) = self
@@ -247,9 +248,8 @@ impl Lookup {
                     {
                         Ok(Finding::Payable)
                     }
-                    RetryLookup::NeverRan if state_machine.has_forged_return(request)? => {
-                        Ok(Finding::ForgedReturn)
-                    }
+                    RetryLookup::NeverRan => Ok(validate(request, state_machine)?
+                        .map_or(Finding::Retry(RetryLookup::NeverRan), Finding::Invalid)),
                     retry => Ok(Finding::Retry(retry)),
                 }
             }
@@ -290,18 +290,18 @@ impl Lookup {
                 frontend.answer(cx, call, Err(rejection))
             }
             (Self::Fenced(call, request, ..), finding) => {
-                Self::Returns(call, request).conclude(cx, finding, frontend, answers)
+                Self::Validate(call, request).conclude(cx, finding, frontend, answers)
             }
-            (Self::Returns(call, request), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
+            (Self::Validate(call, request), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.release(cx, call, request)
             }
-            (Self::Returns(call, _), Ok(Finding::ForgedReturn)) => {
-                frontend.answer(cx, call, Err(Rejection::ForgedReturn))
+            (Self::Validate(call, _), Ok(Finding::Invalid(rejection))) => {
+                frontend.answer(cx, call, Err(rejection))
             }
             (
                 Self::Refused(call, request, _)
                 | Self::FirstAnswer(call, request)
-                | Self::Returns(call, request),
+                | Self::Validate(call, request),
                 finding,
             ) => Self::Retry(Origin::local(cx, call), request)
                 .conclude(cx, finding, frontend, answers),

@@ -33,7 +33,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::Fenced(_)
         | Rejection::NotLoading
         | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
-        Rejection::ForgedReturn => ErrorCode::InvalidArgument,
+        Rejection::ForgedReturn | Rejection::HoldTooLong => ErrorCode::InvalidArgument,
         Rejection::DataLoss => ErrorCode::DataLoss,
     };
     ConnectError::new(code, refusal.to_string())

@@ -277,6 +277,7 @@ impl Asked<'_> {
             named_by_date,
             id_checked,
             loaded,
+            linked: it.linked || it.loaded && self.transfer.linked,
             ..it
         }) == Some(self.transfer)
             && entry.annex.get() == self.annex

@@ -1464,6 +1464,7 @@ impl Money {
                 Outcome::Overflow,
                 caller != Caller::Operator && beyond_banks,
             ),
+            (Outcome::NotPermitted, transfer.is_long_hold()),
             (
                 Outcome::TooManyHolds,
                 is_hold && self.is_at_hold_limit(caller),

@@ -111,6 +111,8 @@ impl Loader {
                 self.stop(request.id().client);
                 false
             }
+            // A restore has given up the loaded hold that it repeats.
+            (_, Err(Rejection::HoldTooLong)) => false,
             (Call::Write(request), Err(_)) => !self.stopped.contains(&request.id().client),
             (_, Ok(Reply::Read(answer))) => {
                 if let Found::Returnable(Some(it)) = answer.found {
@@ -220,6 +222,7 @@ impl Loader {
             named_by_date: is_named,
             created_at: loaded.created_at.filter(|_| is_dated),
             kind: match loaded.kind {
+                same if self.rng.one_in(2) => same,
                 TransferKind::Hold { .. } => TransferKind::Hold { timeout_seconds: 5 },
                 TransferKind::FirmHold { .. } => TransferKind::Immediate,
                 other => other,

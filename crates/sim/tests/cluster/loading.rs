@@ -267,3 +267,50 @@ fn no_restore_lets_an_opened_ledger_load_again() {
         }
     }
 }
+
+/// Bug S370.
+#[test]
+fn a_repeat_gets_its_first_outcome_even_if_only_a_load_could_have_placed_it() {
+    let (mut cluster, first) = loading(with_window());
+    let long = line(1, 9, hold(1, 2, 70, 90 * DAY));
+    let chain = [2, 3].map(|id| line(id, 8, transfer(1, 2, 5)));
+    let bank = RequestId {
+        caller: Caller::Bank(account(1).bank),
+        ..first
+    };
+    let sent = |it: Transfer| Transfer {
+        loaded: false,
+        created_at: None,
+        linked: it.id == chain[0].id,
+        ..it
+    };
+    let again = [long, chain[0], chain[1]].map(sent);
+    assert_eq!(
+        cluster.ask(A, Call::Write(request(bank, 1, &again))),
+        Err(Rejection::Unavailable(Unavailability::Loading))
+    );
+    let loaded = cluster.write(&request(first, 1, &[long, chain[0], chain[1]]));
+    cluster.end_loading();
+    for round in 1..=2 {
+        let call = cluster.call(B, Call::Write(request(bank, 2 * round, &again)));
+        cluster.response(call).unwrap();
+        let paid = |nth| {
+            (
+                nth,
+                FirstUse::Same(loaded.first + nth as u64, Outcome::Accepted),
+            )
+        };
+        assert_eq!(cluster.world.history.repeats(call), [0, 1, 2].map(paid));
+
+        let new = Transfer {
+            id: TransferId(9),
+            ..again[0]
+        };
+        let with_new = request(bank, 2 * round + 1, &[again[0], new]);
+        assert_eq!(
+            cluster.ask(B, Call::Write(with_new)),
+            Err(Rejection::HoldTooLong)
+        );
+        forget(&mut cluster);
+    }
+}

@@ -11,9 +11,9 @@ use super::returns::{accepted_transfer, entry_at};
 use crate::{Entry, StateMachine};
 
 impl StateMachine {
-    /// Whether the ledger could believe a return in `request` whose payment the applied log does
-    /// not have. A return that the ledger will refuse for its seal or its age costs no read.
-    pub fn has_forged_return(&self, request: &Request) -> Result<bool, Damage> {
+    /// The returns in `request` that the ledger could believe, although the applied log does not have
+    /// their payments. A return that the ledger will refuse for its seal or its age costs no read.
+    pub fn forged_returns(&self, request: &Request) -> Result<Vec<Transfer>, Damage> {
         let applied = self.position();
         let mut now = Default::default();
         if applied > Position(0)
@@ -42,10 +42,11 @@ impl StateMachine {
             let outcomes = records.iter().map(|it| it.outcome());
             reader.entries(&Vec::from_iter(positions.iter().copied().zip(outcomes)))
         })?;
-        Ok(returns.iter().any(|(original, transfer)| {
+        let forged = returns.iter().filter(|(original, transfer)| {
             let found = entries.binary_search_by_key(&original.position, |it| it.position);
             !found.is_ok_and(|nth| quotes(transfer, original, &entries[nth]))
-        }))
+        });
+        Ok(forged.map(|it| it.1).collect())
     }
 }
 

@@ -15,7 +15,7 @@ use super::records::Fault;
 use super::refused::Refused;
 use super::repeats::{self, Repeats};
 use super::resemblance::{self, History, Suspects};
-use super::sheet::{Lines, report};
+use super::sheet::{LONG_HOLD, Lines, is_long_hold, report};
 use super::uses::{Use, Uses, since, start_of_unmarked};
 use super::{LINES_PER_REQUEST, markers};
 use crate::error::{Error, Exit, Result};
@@ -79,6 +79,12 @@ impl Comparison<'_> {
         }
         let period = began.map(since);
 
+        let numbered = self.lines.numbers.iter().zip(lines);
+        let too_long = numbered.filter(|it| is_long_hold(it.1) && uses.of(it.1.id).is_none());
+        let too_long = Vec::from_iter(too_long.map(|it| (*it.0, LONG_HOLD.to_owned())));
+        if !too_long.is_empty() {
+            return Err(report(&too_long).help("correct them, and run the same command again"));
+        }
         let redated = self.redated(uses);
         if !redated.is_empty() {
             return Err(report(&redated)

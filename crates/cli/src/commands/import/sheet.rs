@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 
 use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
+use mendlog_ledger::MAX_TIMEOUT_SECONDS;
 
 use super::derived_id::{DerivedId, Ids};
 use super::records::{Fault, Records};
@@ -224,7 +225,18 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         Err("named_by_date needs the line's own id and created_at")?;
     }
     transfer.check().map_err(|error| error.to_string())?;
+    if derived.is_some() && is_long_hold(&transfer) {
+        Err(LONG_HOLD)?;
+    }
     Ok((transfer, derived))
+}
+
+/// What is wrong with a line that [is a long hold](is_long_hold), and repeats nothing.
+pub const LONG_HOLD: &str = "a hold's timeout must be from one second to 30 days";
+
+/// Whether a transfer is valid only as the repeat of a loaded hold.
+pub fn is_long_hold(transfer: &Transfer) -> bool {
+    matches!(transfer.kind, TransferKind::Hold { timeout_seconds } if timeout_seconds > MAX_TIMEOUT_SECONDS)
 }
 
 #[cfg(test)]

@@ -59,7 +59,7 @@ impl Requests {
                 // The server keeps the list of restores for as long as it runs, so it must not get
                 // one that is about to grow. That list also decides which seals of payments are valid.
                 Lookup::Query(call, _, Query::Restores)
-                | Lookup::Returns(call, _)
+                | Lookup::Validate(call, _)
                 | Lookup::Fenced(call, ..)
                     if support.apply.has_unlogged_recovery(cx, replication.node()) =>
                 {

@@ -40,6 +40,8 @@ impl Asked<'_> {
             named_by_date: self.transfer.named_by_date,
             id_checked: self.transfer.id_checked,
             loaded: self.transfer.loaded,
+            // A chain is loaded without its links.
+            linked: it.linked || it.loaded && self.transfer.linked,
             ..it.as_sent()
         });
         redated == Some(self.transfer)

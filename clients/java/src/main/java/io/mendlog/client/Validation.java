@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * but it would reject the whole request, which may be shared with other callers.
  */
 final class Validation {
-  private static final Duration MAX_HOLD = Duration.ofDays(30);
+  private static final long MAX_UINT32 = 0xffff_ffffL;
   private static final int MAX_REFERENCE_CHARACTERS = 35;
   private static final int MAX_ATTACHMENT = 4096;
   private static final Pattern REASON = Pattern.compile("[A-Z0-9]{1,4}");
@@ -129,7 +129,9 @@ final class Validation {
     }
   }
 
+  /** Only the ledger knows whether a hold of over 30 days repeats a loaded one. */
   private static boolean isHoldTimeout(Duration timeout) {
-    return timeout.getNano() == 0 && timeout.getSeconds() >= 1 && timeout.compareTo(MAX_HOLD) <= 0;
+    long seconds = timeout.getSeconds();
+    return timeout.getNano() == 0 && seconds >= 1 && seconds <= MAX_UINT32;
   }
 }

@@ -237,6 +237,7 @@ final class Wire {
   }
 
   static Transfer decode(io.mendlog.v1.Transfer wire) {
+    long timeoutSeconds = Integer.toUnsignedLong(wire.getTimeoutSeconds());
     return new Transfer(
         Compact.id(wire.getId(), wire.getBinaryId()).orElse(NIL),
         KINDS.decode(wire.getKind()),
@@ -244,7 +245,7 @@ final class Wire {
         wire.getCreditAccount(),
         wire.getAmount(),
         Compact.id(wire.getHoldId(), wire.getBinaryHoldId()),
-        when(wire.getTimeoutSeconds() != 0, () -> Duration.ofSeconds(wire.getTimeoutSeconds())),
+        when(timeoutSeconds != 0, () -> Duration.ofSeconds(timeoutSeconds)),
         wire.getFirm(),
         wire.getFunding(),
         when(wire.hasOriginal(), () -> decode(wire.getOriginal())),
