@@ -10,7 +10,7 @@ under the same CA, and a bank's retry of a paid transfer gets a final refusal.
 |---|---|
 | Format if the disk is empty and there is no founding file | It is safe for one machine, since founding takes all six. Six machines that lose both volumes found again, and deleting a namespace does exactly that |
 | A token in the machine's files, deleted on use | Secrets are read-only, and are applied again |
-| A command that the operator sends to the empty replicas, as CockroachDB's `init` is | A pipeline runs that again too, so the stores would have to be asked anyway. It also needs a new call, and a replica that formats its disk while it runs |
+| A command that the operator sends to the empty replicas, as CockroachDB's `init` is | A pipeline runs that again too, so the stores would have to be asked anyway. It was added later, [with a record](#the-operators-word) that makes it safe to repeat |
 | `init` writes a ticket to the stores | The operator's machine would need write access to them, and often cannot reach a share or a role |
 | Format if the stores hold no ledger | An unmounted share looks unused. And a ledger answers before it has uploaded anything |
 | **Each machine claims its seat in the stores, and waits to see all the claims** | Chosen |
@@ -18,15 +18,28 @@ under the same CA, and a bank's retry of a paid transfer gets a final refusal.
 A claim is a create-only object with the machine ID, which a new state directory cannot have. Waiting for all the claims was added for the unmounted share: each machine then writes to its own
 directory, and never sees another's claim. It also turns a wrong key or URL on one machine into a wait with a reason, before there is a ledger.
 
-Two smaller guards cover what the claims do not:
+A marker in the state directory covers a machine that keeps its state. Its claim is still its own, and the founding file is written up to 50 ms after the first answer.
 
-- **A marker in the state directory.** The claim of a machine that keeps its state is still its own, and the founding file is written up to 50 ms after the first answer.
-- **A deadline of seven days.** It is the only defence if the stores are emptied with the machines. A rerun of `init` does not extend it. The clock can only forbid a founding that the other rules allow.
+### The operator's word
 
-**What remains.** Within those seven days, losing every disk, state directory, store and anchor founds a second ledger. No record of the first is left, so nothing could tell.
+The claims are lost with the stores. The first defence against that was a deadline of seven days in the settings, and this page said that within them nothing could tell a total loss from a first start.
+That is true of the machines, and was wrong of the whole: the operator's directory survives, since it has the CA ([S371](bugs/S371.md)).
 
-**The cost.** A waiting machine does not listen, so `status` shows no answer and the reason is only in its log. Starting it as an empty replica meanwhile would have shown the reason, but it would then have
-to stop, format and start again while it may be joining. A cluster with no archive cannot be set up with `init`. The simulator does not draw the claims, which end before a replica exists.
+| Option | Why not |
+|---|---|
+| A shorter deadline | It narrows the window, and fails slow set-ups |
+| Run `init` again after the founding, to take the permission out of the settings | Whoever forgets that step has the bug |
+| A flag of the script, or a command in each pod, that leaves a permit in the state directory | Six more commands, and a pipeline repeats them |
+| **`mendlog found` reads each machine's ID, records it in the operator's directory, and only then allows that machine** | Chosen |
+
+A seat's record is created once, so a pipeline may repeat every step. The seats are recorded one by one, because through `kubectl port-forward` the operator reaches one pod at a time. For a trial on one machine, `init` does the same itself.
+
+A new machine must now listen before it has formatted, so it runs as an empty replica. A replica's threads last as long as its process, so once the stores agree, the process executes itself again, and formats if the disk is still blank.
+That also lets `found` show what each machine is waiting for, which used to be only in its log.
+
+**What remains** takes the operator's directory too: deleting its `founders`, or putting back a backup from before `found`, and then running `found` on empty machines and empty stores.
+
+**The cost** is one more command. A cluster with no archive cannot be set up with `init`. The simulator does not draw the claims, which end before a replica exists.
 A test runs a rival machine, or a failure, at every call of an attempt instead.
 
 ## Kubernetes

@@ -80,7 +80,7 @@ spec:
             - { name: clients, containerPort: 7400 }
             - { name: peers, containerPort: 7500 }
             - { name: http, containerPort: 7600 }
-          # A new machine listens only once all the founders have started, and a restart would not hasten that.
+          # A replica listens only once it has opened its disk, and a restart would not hasten that.
           startupProbe:
             httpGet: { path: /livez, port: http }
             periodSeconds: 2

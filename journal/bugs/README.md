@@ -855,8 +855,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |
 | [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |
-| [S340](S340.md) | `init` without its old directory makes a new CA, and its script locks every bank out | fixed under systemd |
+| [S340](S340.md) | `init` without its old directory makes a new CA, and its script locks every bank out | fixed |
 | [S342](S342.md) | `compare` gives up after two seconds, whatever its deadline | fixed |
 | [S320](S320.md) | A bank that repeats a loaded post is told that it never ran | fixed |
 | [S321](S321.md) | A look-up in a range of time misses a loaded transfer | fixed |
 | [S341](S341.md) | A file with no IDs is loaded twice | fixed |
+| [S370](S370.md) | A repeat of a loaded hold of over 30 days is called invalid | fixed |
+| [S371](S371.md) | `init`'s files found a second ledger after the loss of every machine and store | fixed |

@@ -205,8 +205,9 @@ def run(pods: list[Pod]) -> None:
     pods.extend(Pod(it) for it in objects if it["kind"] == "StatefulSet")
     apply(objects)
     restart(pods[:1])
-    pods[0].await_log("waiting to found")
+    assert mendlog("found", "--wait", "5s", "--deadline", "1s").returncode == 5
     restart(pods)
+    succeed("found")
     succeed("status --wait 60s")
     for bank in (1, 2):
         succeed(f"account create {bank} --bank {bank} --currency GBP --overdraft-limit 100")
@@ -231,15 +232,16 @@ def run(pods: list[Pod]) -> None:
 
     pods[3].lose("data", "state")
     restart(pods[3:4])
-    pods[3].await_log("is not formatted")
     pods[3].await_log("replace")
     succeed("pay --from 1 --to 2 --amount 1")
     print("ok: a pod with no volume left asks to be replaced, and the others serve")
 
     for pod in pods:
         pod.lose("data", "state")
+    sh("rm -r store/*")
     restart(pods)
-    founds_nothing("pods that have all lost their volumes found no second ledger")
+    assert mendlog("found").returncode == 3
+    founds_nothing("pods that have all lost their volumes and stores found no second ledger")
 
 
 def main() -> None:

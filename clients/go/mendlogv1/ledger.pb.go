@@ -900,7 +900,8 @@ type Transfer struct {
 	// The ID of the hold to close, a UUID other than nil. Set when, and only when, the entry closes a
 	// hold. With the two accounts, it names at most one open hold, whoever placed it.
 	HoldId string `protobuf:"bytes,6,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	// How long a hold stays open, at most 30 days. Set when, and only when, the entry is a hold.
+	// How long a hold stays open. Set when, and only when, the entry is a hold. It is at most 30 days, unless the
+	// hold is `loaded`, or its ID is sure to be refused as a repeat.
 	TimeoutSeconds uint32 `protobuf:"varint,7,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
 	// Chains this transfer to the next one in the request: all of a chain are accepted, or none.
 	// The last transfer of a request cannot be linked.
@@ -9291,6 +9292,96 @@ func (x *HandOverResponse) GetSuccessor() uint32 {
 	return 0
 }
 
+type AllowFoundingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The `machine` in this replica's status.
+	Machine       string `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowFoundingRequest) Reset() {
+	*x = AllowFoundingRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowFoundingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowFoundingRequest) ProtoMessage() {}
+
+func (x *AllowFoundingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowFoundingRequest.ProtoReflect.Descriptor instead.
+func (*AllowFoundingRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{110}
+}
+
+func (x *AllowFoundingRequest) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+type AllowFoundingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the machine is waiting for. Unset once it has a formatted disk.
+	WaitingFor    *string `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3,oneof" json:"waiting_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowFoundingResponse) Reset() {
+	*x = AllowFoundingResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowFoundingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowFoundingResponse) ProtoMessage() {}
+
+func (x *AllowFoundingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowFoundingResponse.ProtoReflect.Descriptor instead.
+func (*AllowFoundingResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{111}
+}
+
+func (x *AllowFoundingResponse) GetWaitingFor() string {
+	if x != nil && x.WaitingFor != nil {
+		return *x.WaitingFor
+	}
+	return ""
+}
+
 type ScrubRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -9299,7 +9390,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9311,7 +9402,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9324,7 +9415,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{110}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{112}
 }
 
 type ScrubResponse struct {
@@ -9339,7 +9430,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9351,7 +9442,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9364,7 +9455,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{111}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -10066,7 +10157,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x10HandOverResponse\x12!\n" +
 	"\tsuccessor\x18\x01 \x01(\rH\x00R\tsuccessor\x88\x01\x01B\f\n" +
 	"\n" +
-	"_successor\"\x0e\n" +
+	"_successor\"0\n" +
+	"\x14AllowFoundingRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\"M\n" +
+	"\x15AllowFoundingResponse\x12$\n" +
+	"\vwaiting_for\x18\x01 \x01(\tH\x00R\n" +
+	"waitingFor\x88\x01\x01B\x0e\n" +
+	"\f_waiting_for\"\x0e\n" +
 	"\fScrubRequest\"\x86\x01\n" +
 	"\rScrubResponse\x12%\n" +
 	"\x0echecked_blocks\x18\x01 \x01(\x04R\rcheckedBlocks\x12%\n" +
@@ -10194,14 +10291,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0eGetIncarnation\x12!.mendlog.v1.GetIncarnationRequest\x1a\".mendlog.v1.GetIncarnationResponse\x12K\n" +
 	"\n" +
 	"GetReceipt\x12\x1d.mendlog.v1.GetReceiptRequest\x1a\x1e.mendlog.v1.GetReceiptResponse\x12W\n" +
-	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xcc\x03\n" +
+	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xa2\x04\n" +
 	"\x0eReplicaService\x12H\n" +
 	"\tGetStatus\x12\x1c.mendlog.v1.GetStatusRequest\x1a\x1d.mendlog.v1.GetStatusResponse\x12Q\n" +
 	"\fGetStateHash\x12\x1f.mendlog.v1.GetStateHashRequest\x1a .mendlog.v1.GetStateHashResponse\x12<\n" +
 	"\x05Scrub\x12\x18.mendlog.v1.ScrubRequest\x1a\x19.mendlog.v1.ScrubResponse\x12B\n" +
 	"\aEndWait\x12\x1a.mendlog.v1.EndWaitRequest\x1a\x1b.mendlog.v1.EndWaitResponse\x12E\n" +
 	"\bHandOver\x12\x1b.mendlog.v1.HandOverRequest\x1a\x1c.mendlog.v1.HandOverResponse\x12T\n" +
-	"\rChangeMembers\x12 .mendlog.v1.ChangeMembersRequest\x1a!.mendlog.v1.ChangeMembersResponseB'\n" +
+	"\rChangeMembers\x12 .mendlog.v1.ChangeMembersRequest\x1a!.mendlog.v1.ChangeMembersResponse\x12T\n" +
+	"\rAllowFounding\x12 .mendlog.v1.AllowFoundingRequest\x1a!.mendlog.v1.AllowFoundingResponseB'\n" +
 	"\rio.mendlog.v1P\x01Z\x14mendlog/v1;mendlogv1b\x06proto3"
 
 var (
@@ -10217,7 +10315,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -10337,8 +10435,10 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*MemberStatus)(nil),           // 115: mendlog.v1.MemberStatus
 	(*HandOverRequest)(nil),        // 116: mendlog.v1.HandOverRequest
 	(*HandOverResponse)(nil),       // 117: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 118: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 119: mendlog.v1.ScrubResponse
+	(*AllowFoundingRequest)(nil),   // 118: mendlog.v1.AllowFoundingRequest
+	(*AllowFoundingResponse)(nil),  // 119: mendlog.v1.AllowFoundingResponse
+	(*ScrubRequest)(nil),           // 120: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 121: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	8,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
@@ -10461,43 +10561,45 @@ var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	98,  // 117: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
 	100, // 118: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
 	107, // 119: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	118, // 120: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	120, // 120: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
 	110, // 121: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
 	116, // 122: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
 	112, // 123: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	55,  // 124: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	55,  // 125: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	55,  // 126: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	55,  // 127: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	55,  // 128: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
-	55,  // 129: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
-	54,  // 130: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
-	61,  // 131: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	63,  // 132: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	58,  // 133: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
-	67,  // 134: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	69,  // 135: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	71,  // 136: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	73,  // 137: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	75,  // 138: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	77,  // 139: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	82,  // 140: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	87,  // 141: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	89,  // 142: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	91,  // 143: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	91,  // 144: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
-	93,  // 145: mendlog.v1.LedgerService.SearchLog:output_type -> mendlog.v1.SearchLogResponse
-	95,  // 146: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
-	97,  // 147: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	99,  // 148: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	101, // 149: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	108, // 150: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	119, // 151: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	111, // 152: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	117, // 153: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	114, // 154: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	124, // [124:155] is the sub-list for method output_type
-	93,  // [93:124] is the sub-list for method input_type
+	118, // 124: mendlog.v1.ReplicaService.AllowFounding:input_type -> mendlog.v1.AllowFoundingRequest
+	55,  // 125: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	55,  // 126: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	55,  // 127: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	55,  // 128: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	55,  // 129: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	55,  // 130: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	54,  // 131: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	61,  // 132: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	63,  // 133: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	58,  // 134: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
+	67,  // 135: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	69,  // 136: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	71,  // 137: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	73,  // 138: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	75,  // 139: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	77,  // 140: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	82,  // 141: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	87,  // 142: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	89,  // 143: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	91,  // 144: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	91,  // 145: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
+	93,  // 146: mendlog.v1.LedgerService.SearchLog:output_type -> mendlog.v1.SearchLogResponse
+	95,  // 147: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
+	97,  // 148: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	99,  // 149: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	101, // 150: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	108, // 151: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	121, // 152: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	111, // 153: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	117, // 154: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	114, // 155: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	119, // 156: mendlog.v1.ReplicaService.AllowFounding:output_type -> mendlog.v1.AllowFoundingResponse
+	125, // [125:157] is the sub-list for method output_type
+	93,  // [93:125] is the sub-list for method input_type
 	93,  // [93:93] is the sub-list for extension type_name
 	93,  // [93:93] is the sub-list for extension extendee
 	0,   // [0:93] is the sub-list for field type_name
@@ -10572,13 +10674,14 @@ func file_mendlog_v1_ledger_proto_init() {
 	file_mendlog_v1_ledger_proto_msgTypes[104].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[108].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[109].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[111].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   112,
+			NumMessages:   114,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

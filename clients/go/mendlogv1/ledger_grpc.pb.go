@@ -1119,6 +1119,7 @@ const (
 	ReplicaService_EndWait_FullMethodName       = "/mendlog.v1.ReplicaService/EndWait"
 	ReplicaService_HandOver_FullMethodName      = "/mendlog.v1.ReplicaService/HandOver"
 	ReplicaService_ChangeMembers_FullMethodName = "/mendlog.v1.ReplicaService/ChangeMembers"
+	ReplicaService_AllowFounding_FullMethodName = "/mendlog.v1.ReplicaService/AllowFounding"
 )
 
 // ReplicaServiceClient is the client API for ReplicaService service.
@@ -1139,6 +1140,10 @@ type ReplicaServiceClient interface {
 	// before the change has committed, so watch the status, and ask again if the view changes first. UNAVAILABLE means
 	// that the change may be possible in a moment, or at another replica. FAILED_PRECONDITION says why it is refused.
 	ChangeMembers(ctx context.Context, in *ChangeMembersRequest, opts ...grpc.CallOption) (*ChangeMembersResponse, error)
+	// Operator only. Allows a machine that has never had a disk to format one for a new cluster, which it does once every
+	// founding member has claimed its seat in an unused archive. Use `mendlog found`, which never allows two machines
+	// in one seat. FAILED_PRECONDITION says why this one will not format.
+	AllowFounding(ctx context.Context, in *AllowFoundingRequest, opts ...grpc.CallOption) (*AllowFoundingResponse, error)
 }
 
 type replicaServiceClient struct {
@@ -1209,6 +1214,16 @@ func (c *replicaServiceClient) ChangeMembers(ctx context.Context, in *ChangeMemb
 	return out, nil
 }
 
+func (c *replicaServiceClient) AllowFounding(ctx context.Context, in *AllowFoundingRequest, opts ...grpc.CallOption) (*AllowFoundingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AllowFoundingResponse)
+	err := c.cc.Invoke(ctx, ReplicaService_AllowFounding_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicaServiceServer is the server API for ReplicaService service.
 // All implementations must embed UnimplementedReplicaServiceServer
 // for forward compatibility.
@@ -1227,6 +1242,10 @@ type ReplicaServiceServer interface {
 	// before the change has committed, so watch the status, and ask again if the view changes first. UNAVAILABLE means
 	// that the change may be possible in a moment, or at another replica. FAILED_PRECONDITION says why it is refused.
 	ChangeMembers(context.Context, *ChangeMembersRequest) (*ChangeMembersResponse, error)
+	// Operator only. Allows a machine that has never had a disk to format one for a new cluster, which it does once every
+	// founding member has claimed its seat in an unused archive. Use `mendlog found`, which never allows two machines
+	// in one seat. FAILED_PRECONDITION says why this one will not format.
+	AllowFounding(context.Context, *AllowFoundingRequest) (*AllowFoundingResponse, error)
 	mustEmbedUnimplementedReplicaServiceServer()
 }
 
@@ -1254,6 +1273,9 @@ func (UnimplementedReplicaServiceServer) HandOver(context.Context, *HandOverRequ
 }
 func (UnimplementedReplicaServiceServer) ChangeMembers(context.Context, *ChangeMembersRequest) (*ChangeMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeMembers not implemented")
+}
+func (UnimplementedReplicaServiceServer) AllowFounding(context.Context, *AllowFoundingRequest) (*AllowFoundingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AllowFounding not implemented")
 }
 func (UnimplementedReplicaServiceServer) mustEmbedUnimplementedReplicaServiceServer() {}
 func (UnimplementedReplicaServiceServer) testEmbeddedByValue()                        {}
@@ -1384,6 +1406,24 @@ func _ReplicaService_ChangeMembers_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ReplicaService_AllowFounding_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AllowFoundingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServiceServer).AllowFounding(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReplicaService_AllowFounding_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServiceServer).AllowFounding(ctx, req.(*AllowFoundingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ReplicaService_ServiceDesc is the grpc.ServiceDesc for ReplicaService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1414,6 +1454,10 @@ var ReplicaService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeMembers",
 			Handler:    _ReplicaService_ChangeMembers_Handler,
+		},
+		{
+			MethodName: "AllowFounding",
+			Handler:    _ReplicaService_AllowFounding_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -13,6 +13,7 @@ mod connect;
 mod data;
 mod denials_file;
 mod error;
+mod founders;
 mod founding_file;
 mod hints;
 mod local;

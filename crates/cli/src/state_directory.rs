@@ -86,6 +86,11 @@ impl StateDirectory {
         self.machine
     }
 
+    /// The path of the file that says that the operator has allowed this machine to found a cluster.
+    pub fn founding_permit(&self) -> PathBuf {
+        self.member_file("may-found")
+    }
+
     /// The path of the founding file, with one more extension.
     pub fn sibling(&self, extension: &str) -> PathBuf {
         self.founding_file.with_added_extension(extension)

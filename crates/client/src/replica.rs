@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_api::{
-    ChangeMembersRequest, EndWaitRequest, GetStateHashResponse, GetStatusResponse, HandOverRequest,
-    HandOverResponse, ScrubResponse,
+    AllowFoundingRequest, ChangeMembersRequest, EndWaitRequest, GetStateHashResponse,
+    GetStatusResponse, HandOverRequest, HandOverResponse, ScrubResponse,
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -123,6 +123,23 @@ impl Replica {
         });
         let silent = || Failure::Silent(self.deadline).into_error(&self.address);
         timeout(self.deadline, proposed)
+            .await
+            .map_err(|_| silent())?
+    }
+
+    /// Allows this replica's machine, whose ID is in its status, to format its disk for a new cluster.
+    /// Returns what it is waiting for, or `None` once it has a disk.
+    pub async fn allow_founding(&self, machine: &str) -> Result<Option<String>> {
+        let allowed = self.call(|services| async move {
+            let request = AllowFoundingRequest {
+                machine: machine.to_owned(),
+                ..Default::default()
+            };
+            let response = services.replica.allow_founding(request).await?;
+            Ok(response.into_owned().waiting_for)
+        });
+        let silent = || Failure::Silent(self.deadline).into_error(&self.address);
+        timeout(self.deadline, allowed)
             .await
             .map_err(|_| silent())?
     }

@@ -413,7 +413,7 @@ impl Founder {
             Some(format!(
                 "no replica holds a ledger, and replicas {empty:?} were started on empty directories, which never \
                  found one; if this cluster has ever run, check --data and that its disks are mounted, or \
-                 use `mendlog restore` if they are lost; if it is new, see \"Founding a cluster\" in docs/deploying.md"
+                 use `mendlog restore` if they are lost; if it is new, run `mendlog found`, as in \"Founding a cluster\" in docs/deploying.md"
             ))
         } else {
             None

@@ -30,6 +30,7 @@ mod directory_watch;
 mod disk;
 pub mod event_names;
 mod file_reader;
+mod founding;
 mod inbox;
 mod log_rate_limiter;
 mod logged_denials;
@@ -52,6 +53,7 @@ pub use disk::{
     ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode, WATERMARK_PATH_FILE,
     read_watermark_file,
 };
+pub use founding::{Enrolment, Founder};
 pub use inbox::Handle;
 pub use net::knock::{Listening, knock};
 pub use net::peers::AddressBook;

@@ -31,7 +31,9 @@ use crate::net::security::TlsError;
 use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
 use crate::threads::{ThreadPriority, spawn_prefaulters, spawn_purger, spawn_runtime};
-use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
+use crate::{
+    DirectoryError, FileDisk, Founder, IoInUse, IoMode, Security, net::handshakes, observe, rpc,
+};
 
 /// Everything that is needed to start a replica.
 pub struct Options {
@@ -105,7 +107,7 @@ pub struct Server {
 
 impl Server {
     /// Starts a replica on threads of its own.
-    pub async fn start(options: Options) -> Result<Self, StartError> {
+    pub async fn start(options: Options, founder: Arc<dyn Founder>) -> Result<Self, StartError> {
         let Options {
             mut config,
             data,
@@ -184,6 +186,7 @@ impl Server {
             watch.clone(),
             rpc::OpenGate::new(disk.clone()),
             peers.clone(),
+            founder,
         );
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let placement = rpc::Placement::new(client_threads, cores, open_files);

@@ -11,7 +11,7 @@ use crate::output::print;
 ///
 /// A cluster is founded by formatting and starting all of its replicas, and then gets a random
 /// identity. Never format again: to replace a disk, start the replica on an empty directory, and it
-/// rebuilds from its peers. The machines that `mendlog init` sets up do not need this command.
+/// rebuilds from its peers. The machines that `mendlog init` sets up use `mendlog found` instead.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -22,6 +22,7 @@ mod end_wait;
 mod export;
 mod find;
 mod format;
+mod found;
 mod hand_over;
 mod hold;
 mod holds;
@@ -84,6 +85,7 @@ pub enum Command {
     Export(export::Args),
     Limits(limits::Args),
     Init(init::Args),
+    Found(found::Args),
     Certs(certs::Args),
     Access(access::Args),
     Approval(approval::Args),
@@ -142,6 +144,7 @@ impl Command {
             Self::Access(args) => block_on(access::run(args)),
             Self::Approval(args) => block_on(approval::run(args)),
             Self::Init(args) => init::run(args),
+            Self::Found(args) => block_on(found::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),

@@ -2,13 +2,16 @@
 
 mod address_file;
 mod first_start;
+mod known_cas;
 mod name_file;
 pub mod peers;
 mod settings_notes;
 
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,14 +34,14 @@ use crate::signals;
 use crate::state_directory::StateDirectory;
 use crate::tuning::TuningFlags;
 use crate::watermark_file::WatermarkWriter;
-use first_start::FirstStart;
+use first_start::{Candidate, FirstStart};
 use name_file::NameFile;
 use peers::{PeerFlags, address};
 
 /// Run one replica in the foreground, until SIGTERM or SIGINT
 ///
 /// On an empty or absent directory it rebuilds from its peers. It founds a cluster only on disks
-/// that `format` has prepared, or with --found-before.
+/// that `format` has prepared, or after `mendlog found`.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -134,14 +137,37 @@ struct SecurityFlags {
     /// `mendlog access allow`
     #[arg(long, value_name = "FILE", env = "MENDLOG_DENY_LIST")]
     deny_list: Option<PathBuf>,
+    /// Refuse a --tls-ca that has none of the CAs which this replica last trusted, even after a restart.
+    /// `mendlog init` sets it
+    #[arg(long, env = "MENDLOG_KEEP_CA", value_parser = clap::builder::BoolishValueParser::new())]
+    keep_ca: bool,
     /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
     #[arg(long, env = "MENDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
 }
 
+/// Why a replica has stopped without an error.
+enum Ending {
+    Signalled,
+    /// The machine may now format its disk, which takes a new process.
+    Enrolled,
+}
+
 /// Runs `mendlog start`.
 pub async fn run(args: Args) -> Result {
-    let _log = args.logging.start();
+    let log = args.logging.start();
+    match run_replica(args).await? {
+        Ending::Signalled => Ok(()),
+        Ending::Enrolled => {
+            drop(log);
+            let mut again = Command::new(std::env::current_exe()?);
+            let failure = again.args(std::env::args_os().skip(1)).exec();
+            Err(Error::from(failure).during("cannot start again, to format the disk"))
+        }
+    }
+}
+
+async fn run_replica(args: Args) -> Result<Ending> {
     let mut options = args.options()?;
     args.require_archive()?;
     let founding_file = args.founding_file()?;
@@ -178,6 +204,13 @@ pub async fn run(args: Args) -> Result {
         .unwrap_or_default();
     let security = options.security.clone();
     security.remember_denied(&denied);
+    let ca_file = state.as_ref().filter(|_| args.security.keep_ca);
+    if let Some(path) = ca_file.map(|it| it.member_file("cas")) {
+        if options.config.expected_founding.is_some() {
+            known_cas::check(&path, &security)?;
+        }
+        tokio::spawn(known_cas::keep(path, security.clone()));
+    }
 
     let cluster = options.config.cluster.clone();
     let buckets = options.config.archive.buckets.clone();
@@ -185,13 +218,15 @@ pub async fn run(args: Args) -> Result {
 
     let start = async {
         let first_start = &args.first_start;
-        (first_start.format_if_due(&args.member, state.as_ref(), &options.config)).await?;
-        let started = Server::start(options).await;
-        started.map_err(|error| explain(&args, &cluster, error))
+        let due = first_start.format_if_due(&args.member, state.as_ref(), &options.config);
+        let candidate = due.await?;
+        let started = Server::start(options, candidate.clone()).await;
+        let server = started.map_err(|error| explain(&args, &cluster, error))?;
+        Ok::<_, Error>((server, candidate))
     };
-    let server = tokio::select! {
+    let (server, candidate) = tokio::select! {
         started = start => started?,
-        () = &mut stop => return Ok(()),
+        () = &mut stop => return Ok(Ending::Signalled),
     };
     let version = crate::VERSION;
     let listen = server.address();
@@ -231,7 +266,7 @@ pub async fn run(args: Args) -> Result {
     }
     let replica = server.handle();
     let keeper = (watermark_file.clone()).map(|it| tokio::spawn(it.keep(server.handle())));
-    let result = serve(server, &args.member, &buckets, stop).await;
+    let result = serve(server, &args.member, &buckets, &candidate, stop).await;
     if let Some((file, keeper)) = watermark_file.zip(keeper) {
         keeper.abort();
         file.finish(&replica).await;
@@ -244,10 +279,12 @@ async fn serve(
     server: Server,
     member: &Member,
     buckets: &[Arc<dyn Bucket>],
+    candidate: &Arc<Candidate>,
     stop: impl Future<Output = ()>,
-) -> Result {
+) -> Result<Ending> {
     tokio::select! {
         () = stop => {}
+        () = candidate.enrolled() => return Ok(Ending::Enrolled),
         error = find_foreign_store(buckets, server.handle()) => return Err(error),
         () = server.directory_replaced() => {
             server.retire().await;
@@ -264,7 +301,7 @@ async fn serve(
     }
     server.retire().await;
     tracing::info!("stopped");
-    Ok(())
+    Ok(Ending::Signalled)
 }
 
 impl Args {
@@ -402,11 +439,12 @@ impl SecurityFlags {
             tls_cert,
             tls_key,
             deny_list,
+            keep_ca,
             insecure,
         } = self.clone();
         let error = match (tls_ca, tls_cert, tls_key, insecure) {
             (Some(ca), Some(cert), Some(key), false) => {
-                let files = TlsFiles { ca, cert, key, deny_list };
+                let files = TlsFiles { ca, cert, key, deny_list, keeps_a_ca: keep_ca };
                 return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
                     Error::new(&error)
                         .hint(&error.to_string())

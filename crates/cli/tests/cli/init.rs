@@ -14,6 +14,8 @@ use crate::s3::{Fault, S3Server};
 
 const NOT_FORMATTED: &str = "is empty, and is not formatted, since";
 
+const ANOTHER_MACHINE: &str = "another machine has been allowed to found";
+
 const THREE_MACHINES: &str = "\
 cluster = \"harrowgate\"
 hosts = [\"ledger-0\", \"ledger-1\", \"ledger-2\"]
@@ -112,6 +114,12 @@ impl Site {
             fs::remove_dir_all(&path).unwrap();
             fs::create_dir(&path).unwrap();
         }
+        self
+    }
+
+    /// Deletes the operator's record of the founders, as only a new ledger may.
+    fn forget_founders(&mut self) -> &mut Self {
+        fs::remove_dir_all(self.path("c/founders")).unwrap();
         self
     }
 
@@ -217,28 +225,80 @@ async fn machines_that_come_back_empty_with_the_same_files_found_no_second_ledge
     eventually(async || fs::read(&identity).map_err(|it| it.to_string())).await;
 
     site.kill(0..3).empty(0..3, "data").start(0..3);
+    site.run("found").assert_fails(3, "has served a ledger");
     site.assert_founds_nothing().await;
 
     site.kill(0..3).empty(0..3, "state").start(0..3);
+    site.run("found").assert_fails(3, ANOTHER_MACHINE);
+    let ran = site.forget_founders().run("found");
+    ran.assert_fails(3, "holds a ledger");
     site.logs(0..3, NOT_FORMATTED).await;
     site.assert_founds_nothing().await;
 
     site.kill(0..3).empty(0..3, "state");
     fs::remove_dir_all(site.path("c/store-0")).unwrap();
+    site.forget_founders().init().assert_ok();
     site.start(0..3).logs(0..3, "store-1 holds a ledger").await;
     site.assert_founds_nothing().await;
+}
 
-    site.kill(0..3).empty(0..3, "state");
-    fs::remove_dir_all(site.path("c/store-1")).unwrap();
-    fs::write(site.path("c/found-before"), "2020-01-01").unwrap();
+/// Bug S371.
+#[tokio::test]
+async fn repeating_every_step_after_the_loss_of_every_machine_and_store_founds_no_second_ledger() {
+    let mut site = Site::local(3);
+    site.start(0..3).open_and_pay().await;
+    site.kill(0..3).empty(0..3, "data").empty(0..3, "state");
+    for store in ["c/store-0", "c/store-1"] {
+        fs::remove_dir_all(site.path(store)).unwrap();
+    }
     site.init().assert_ok();
-    site.start(0..3).logs(0..3, "which has passed").await;
+    site.start(0..3).assert_founds_nothing().await;
+    site.run("found").assert_fails(3, ANOTHER_MACHINE);
     site.assert_founds_nothing().await;
 
-    // Only the operator can allow another founding.
-    fs::remove_file(site.path("c/found-before")).unwrap();
-    site.init().assert_ok();
-    site.kill(0..3).start(0..3).open_and_pay().await;
+    // Only the operator can allow another founding, which waits for every machine.
+    let ran = site.forget_founders().kill([2]).run("found --wait 1s");
+    ran.assert_fails(5, "not founded yet");
+    site.kill([0]).start([0, 2]).run("found").assert_ok();
+    site.open_and_pay().await;
+    site.run("found").assert_ok();
+    site.assert_has_the_payment();
+}
+
+/// Bug S340, where no script stands between `init`'s files and the replica.
+#[tokio::test]
+async fn a_replica_refuses_files_with_a_new_ca_and_takes_each_step_of_a_change() {
+    let mut site = Site::local(1);
+    site.start([0]).open_and_pay().await;
+    site.run("init c.toml --dir other").assert_ok();
+    let install = |site: &Site, from: &str, names: &[&str]| {
+        for name in names {
+            let text = site.read(&format!("{from}/certs/{name}"));
+            fs::write(site.path(&format!("c/replica-0/{name}")), text).unwrap();
+        }
+    };
+    let all = ["ca.pem", "replica-0.pem", "replica-0.key"];
+    install(&site, "other", &all);
+    site.logs([0], "none of the CAs in force").await;
+    site.run("account show 2").assert_ok();
+    site.kill([0]).start([0]);
+    site.logs([0], "none of the CAs that this replica last")
+        .await;
+
+    let both = site.read("c/certs/ca.pem") + &site.read("other/certs/ca.pem");
+    fs::write(site.path("c/replica-0/ca.pem"), both).unwrap();
+    site.kill([0]).start([0]);
+    let known = "c/replica-0/state/replica.founding.cas-0";
+    eventually(async || match site.read(known) {
+        text if text.lines().count() == 2 => Ok(()),
+        text => Err(text),
+    })
+    .await;
+    install(&site, "other", &all);
+    site.logs([0], "CertificatesChanged").await;
+    site.kill([0]).start([0]);
+    site.run("account show 2 --config other/operator.toml")
+        .assert_ok();
 }
 
 #[tokio::test]
@@ -262,6 +322,7 @@ async fn a_founding_waits_until_its_s3_store_works() {
     s3.set_fault(None);
     site.kill([0]).start([0]).open_and_pay().await;
     site.kill([0]).empty([0], "data").empty([0], "state");
+    site.forget_founders().init().assert_ok();
     site.start([0]).logs([0], NOT_FORMATTED).await;
 }
 
@@ -281,7 +342,9 @@ async fn a_ledger_that_is_lost_in_its_first_moment_is_not_founded_again() {
     site.start([0]).logs([0], "says that it has had one").await;
     site.assert_founds_nothing().await;
 
-    site.kill([0]).empty([0], "state").start([0]);
+    site.kill([0]).empty([0], "state");
+    site.forget_founders().init().assert_ok();
+    site.start([0]);
     site.logs([0], "another machine has been given").await;
     site.assert_founds_nothing().await;
 }
@@ -291,8 +354,8 @@ async fn a_machine_that_has_lost_its_state_is_replaced_by_a_new_member_of_the_de
     let mut site = Site::local(5);
     site.start(0..5).open_and_pay().await;
     site.kill([4]).empty([4], "data").empty([4], "state");
-    site.start([4]).logs([4], NOT_FORMATTED).await;
-    site.logs([4], "replace").await;
+    site.start([4]).logs([4], "replace").await;
+    assert!(!site.read("4.log").contains("for a new cluster"));
     site.kill([4]);
 
     site.describe(&format!("standbys = ['5={}']\n", host()));
@@ -307,11 +370,6 @@ async fn a_machine_that_has_lost_its_state_is_replaced_by_a_new_member_of_the_de
     let seated = seated.replace(&format!("\"{}\"]", host()), &format!("'5={}']", host()));
     fs::write(site.path("c.toml"), seated).unwrap();
     site.init().assert_ok();
-    assert!(
-        !site
-            .read("c/replica-0/replica.toml")
-            .contains("found-before")
-    );
     site.kill([5]).start([5]).assert_has_the_payment();
 }
 

@@ -55,7 +55,11 @@ async fn each_holder_may_make_exactly_its_own_calls() {
             &[operator, bank][..],
         ),
         ("Ledger", reads, &[operator, auditor, bank, reader]),
-        ("Replica", "Scrub EndWait HandOver", &[operator]),
+        (
+            "Replica",
+            "Scrub EndWait HandOver AllowFounding",
+            &[operator],
+        ),
         ("Ledger", "Propose Approve", &[operator]),
         ("Ledger", "ListProposals", &[operator, auditor]),
         ("Replica", "GetStateHash", &[operator, auditor]),

@@ -486,6 +486,7 @@ impl ReplicaService for Replica {
         scrub(ScrubRequest) -> ScrubResponse;
         hand_over(HandOverRequest) -> HandOverResponse;
         change_members(ChangeMembersRequest) -> ChangeMembersResponse;
+        allow_founding(AllowFoundingRequest) -> AllowFoundingResponse;
         end_wait(EndWaitRequest) -> EndWaitResponse;
     }
 }

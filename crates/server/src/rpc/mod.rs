@@ -124,6 +124,7 @@ pub struct Shared {
     directory: DirectoryWatch,
     open_gate: OpenGate,
     peers: crate::AddressBook,
+    founder: Arc<dyn crate::Founder>,
 }
 
 impl Shared {
@@ -140,6 +141,7 @@ impl Shared {
         directory: DirectoryWatch,
         open_gate: OpenGate,
         peers: crate::AddressBook,
+        founder: Arc<dyn crate::Founder>,
     ) -> Arc<Self> {
         Arc::new(Self {
             config,
@@ -152,6 +154,7 @@ impl Shared {
             directory,
             open_gate,
             peers,
+            founder,
         })
     }
 }

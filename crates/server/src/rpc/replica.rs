@@ -21,6 +21,7 @@ use mendlog_replica::{
 
 use super::dispatch::Dispatcher;
 use super::{CallerContext, Right, Shared, encode, members};
+use crate::Enrolment;
 use crate::status_cache::StatusCache;
 
 /// One client thread's instance of `ReplicaService`.
@@ -172,6 +173,32 @@ impl api::ReplicaService for Replica {
         };
         Response::ok(api::ChangeMembersResponse {
             serial: proposed.map_err(members::refusal)?.serial,
+            ..Default::default()
+        })
+    }
+
+    async fn allow_founding(
+        &self,
+        _context: RequestContext,
+        request: ServiceRequest<'_, api::AllowFoundingRequest>,
+    ) -> ServiceResult<api::AllowFoundingResponse> {
+        super::decode::check_known(request.view())?;
+        if self.status.fresh().await.founding.is_some() {
+            return Response::ok(api::AllowFoundingResponse::default());
+        }
+        let founder = self.shared.founder.clone();
+        let machine = request.machine.to_owned();
+        let allowed = tokio::task::spawn_blocking(move || founder.allow(&machine)).await;
+        let waiting_for = match allowed.map_err(|it| ConnectError::internal(it.to_string()))? {
+            Enrolment::Done => None,
+            Enrolment::Waiting(why) => Some(why),
+            Enrolment::Refused(why) => {
+                let message = format!("this machine will not format a disk, since {why}");
+                return Err(ConnectError::failed_precondition(message));
+            }
+        };
+        Response::ok(api::AllowFoundingResponse {
+            waiting_for,
             ..Default::default()
         })
     }

@@ -47,6 +47,7 @@ const ROUTES: &[(&str, Right)] = &[
     ("/mendlog.v1.ReplicaService/EndWait", Right::Operate),
     ("/mendlog.v1.ReplicaService/HandOver", Right::Operate),
     ("/mendlog.v1.ReplicaService/ChangeMembers", Right::Operate),
+    ("/mendlog.v1.ReplicaService/AllowFounding", Right::Operate),
 
     ("/grpc.health.v1.Health/Check", Right::Connect),
     ("/grpc.health.v1.Health/Watch", Right::Connect),

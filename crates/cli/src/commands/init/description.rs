@@ -58,7 +58,7 @@ const RESERVED_KEYS: [&str; 14] = [
     "tls-key",
     "deny-list",
     "founding-file",
-    "found-before",
+    "keep-ca",
     "insecure",
     "allow-no-archive",
 ];

@@ -14,6 +14,9 @@ pub const CONFIG_DIRECTORY: &str = "/etc/mendlog";
 /// The name of a machine's settings, among its files.
 pub const SETTINGS_FILE: &str = "replica.toml";
 
+/// The name of a machine's founding file, in its state directory.
+pub const FOUNDING_FILE: &str = "replica.founding";
+
 /// How far above the port for clients are the ports for peers and for HTTP, as in `mendlog dev`.
 const PEER_OFFSET: u16 = 100;
 const HTTP_OFFSET: u16 = 200;
@@ -32,14 +35,17 @@ pub struct Plan {
     pub source: PathBuf,
     /// The absolute path of the directory that `init` writes.
     pub out: PathBuf,
-    /// The value of `found-before`.
-    pub found_before: String,
 }
 
 impl Plan {
     /// The directory of the CA and of all certificates.
     pub fn certs(&self) -> PathBuf {
         self.out.join("certs")
+    }
+
+    /// The [record](crate::founders) of the machines that may found the cluster.
+    pub fn founders(&self) -> PathBuf {
+        self.out.join("founders")
     }
 
     /// The directory to which `init` writes a member's files.
@@ -188,10 +194,7 @@ impl Plan {
             ("cluster", quoted(&description.cluster)),
             ("replica", member.id.to_string()),
             ("data", quoted_path(&data)),
-            (
-                "founding-file",
-                quoted_path(&state.join("replica.founding")),
-            ),
+            ("founding-file", quoted_path(&state.join(FOUNDING_FILE))),
             (
                 "peers",
                 array(description.seated.iter().enumerate().map(peer)),
@@ -202,6 +205,7 @@ impl Plan {
             ("tls-ca", quoted_path(&ca)),
             ("tls-cert", quoted_path(&cert)),
             ("tls-key", quoted_path(&key)),
+            ("keep-ca", "true".into()),
         ];
         if description.platform == Platform::Systemd {
             settings.push(("deny-list", quoted_path(&config.join("deny-list"))));
@@ -212,7 +216,6 @@ impl Plan {
         if !description.seated.iter().any(|it| it.id == member.id) {
             settings.push(("peer-address", quoted(&self.address(member, PEER_OFFSET))));
         } else if description.has_all_founders() {
-            settings.push(("found-before", quoted(&self.found_before)));
             settings.push(("first-unsettled-cycles", UNSETTLED_CYCLES.to_string()));
         }
         if member.is_preferred {
@@ -253,6 +256,7 @@ impl Plan {
             ("tls-ca", file("ca.pem")),
             ("tls-cert", file("operator.pem")),
             ("tls-key", file("operator.key")),
+            ("founders", quoted_path(&self.founders())),
         ];
         settings.extend(self.archive_settings(|_, source| Ok(source))?);
         Ok(toml(&settings))

@@ -1,7 +1,7 @@
 //! `mendlog init`: turns a short description of a cluster into each machine's files.
 //!
-//! It only writes files on the operator's machine. What keeps those files from founding a second
-//! ledger is in `start/first_start.rs`.
+//! It only writes files on the operator's machine. Those files found no ledger until `mendlog found`
+//! allows it, except in a trial, whose machine is the operator's.
 
 mod description;
 mod kubernetes;
@@ -10,7 +10,6 @@ mod systemd;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
 use mendlog_server::Identity;
 
@@ -18,17 +17,11 @@ use super::certs::{self, Wanted};
 use super::start;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{create_directory, print, replace_file};
-use crate::settings;
+use crate::state_directory::StateDirectory;
+use crate::{founders, settings};
 use description::{Description, Member, Platform};
-use machine::{Files, Plan, SETTINGS_FILE};
+use machine::{FOUNDING_FILE, Files, Plan, SETTINGS_FILE};
 use systemd::word;
-
-/// How long after the first `init` its files can found the cluster. After that they cannot, even if
-/// every machine and every store is emptied.
-const FOUNDING_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
-
-/// The file that keeps the end of that period, so that a later run does not extend it.
-const FOUND_BEFORE_FILE: &str = "found-before";
 
 /// The file that keeps the settings which a cluster cannot change, so that a later run can refuse to.
 const FIXED_FILE: &str = "fixed-settings";
@@ -85,20 +78,19 @@ pub fn run(args: Args) -> Result {
     let mut machines = checked_machines(&plan).map_err(unusable)?;
     let operator = plan.operator_settings().map_err(unusable)?;
     let fixed = checked_fixed_settings(&plan).map_err(unusable)?;
+    let is_first_run = !plan.founders().exists();
     let makes_ca = !plan.certs().join("ca.pem").exists();
 
     let shown = plan.out.display();
     create_directory(&plan.out, 0o700).context(format!("cannot make {shown}"))?;
     let issued = issue_certificates(&plan, args.renew)?;
-    write(
-        &plan.out.join(FOUND_BEFORE_FILE),
-        &format!("{}\n", plan.found_before),
-        0o644,
-    )?;
     write(&plan.out.join(FIXED_FILE), &fixed, 0o644)?;
     write(&plan.out.join(OPERATOR_FILE), &operator, 0o644)?;
     for (member, files) in &mut machines {
         write_machine(&plan, member, files)?;
+    }
+    if plan.description.platform == Platform::ThisMachine && is_first_run {
+        allow_founding(&plan)?;
     }
     if plan.description.platform == Platform::Kubernetes {
         let manifest = kubernetes::manifest(&plan, &machines);
@@ -128,20 +120,8 @@ impl Args {
         Ok(Plan {
             description,
             source: path.parent().unwrap_or(&path).into(),
-            found_before: found_before(&out.join(FOUND_BEFORE_FILE))?,
             out,
         })
-    }
-}
-
-/// The time in the file at `path`, or the end of a new period if there is no such file.
-fn found_before(path: &Path) -> Result<String> {
-    match mendlog_text::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            let end = SystemTime::now() + FOUNDING_PERIOD;
-            Ok(humantime::format_rfc3339_seconds(end).to_string())
-        }
-        read => Ok(read.context(path.display())?.trim().into()),
     }
 }
 
@@ -228,6 +208,18 @@ fn write_machine(plan: &Plan, member: &Member, files: &mut Files) -> Result {
     }
 }
 
+/// Does what `mendlog found` would, for the replicas of a trial.
+fn allow_founding(plan: &Plan) -> Result {
+    for member in &plan.description.seated {
+        let [_, _, state] = plan.paths(member);
+        let state = StateDirectory::open(&state.join(FOUNDING_FILE), member.id)?;
+        if founders::claim(&plan.founders(), member.id, state.machine_id())? == state.machine_id() {
+            replace_file(&state.founding_permit(), "", 0o644)?;
+        }
+    }
+    Ok(())
+}
+
 /// Replaces a file, unless it has this text already.
 fn write(path: &Path, text: &str, mode: u32) -> Result {
     if std::fs::read(path).is_ok_and(|old| old == text.as_bytes()) {
@@ -285,21 +277,22 @@ fn next_steps(plan: &Plan, issued: usize) -> String {
             ));
         }
     }
-    lines.push("\nThen, to see that it serves:".into());
+    let awaits_founding = !plan.founders().exists();
+    lines.push(match awaits_founding {
+        true => "\nThen, to found the cluster and see that it serves:".into(),
+        false => "\nThen, to see that it serves:".into(),
+    });
     lines.push(format!(
         "  export MENDLOG_CONFIG={}",
         path(plan.out.join(OPERATOR_FILE))
     ));
+    lines.extend(awaits_founding.then(|| "  mendlog found".into()));
     lines.push("  mendlog status --wait 5m".into());
     if description.has_all_founders() {
         lines.push(
             "To move another system's ledger in, run `mendlog load` before you open any account."
                 .into(),
         );
-        lines.push(format!(
-            "\nThese files can found a new cluster once, and only before {}.",
-            plan.found_before
-        ));
     }
     lines.join("\n")
 }

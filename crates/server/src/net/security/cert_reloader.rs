@@ -423,6 +423,10 @@ impl Reader {
     /// Fails if `renewal` gives clients a new reason to refuse this replica. A flaw that `in_use`
     /// has too only gets a warning, so that it blocks neither a renewal nor a change of CAs.
     fn check_renewal(&self, in_use: &Keys, renewal: &Keys) -> Result<ClientView, TlsError> {
+        if self.files.keeps_a_ca && in_use.ca_digests().is_disjoint(&renewal.ca_digests()) {
+            let why = "it has none of the CAs in force, so it would lock every bank out";
+            return Err(TlsError::about(&self.files.ca)(why));
+        }
         let (old, new) = (self.client_view(in_use)?, self.client_view(renewal)?);
         let added = new.flaws.iter().filter(|flaw| !old.flaws.contains(flaw));
         if let Some(why) = client_view::describe(added) {

@@ -12,6 +12,7 @@ mod identity;
 mod socket;
 mod trust;
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -53,6 +54,8 @@ pub struct TlsFiles {
     pub key: PathBuf,
     /// The deny list, if there is one.
     pub deny_list: Option<PathBuf>,
+    /// Whether a changed file of CAs is ignored unless it has one of those in force.
+    pub keeps_a_ca: bool,
 }
 
 impl TlsFiles {
@@ -98,6 +101,12 @@ impl Security {
     /// Why one of the TLS files or the deny list is unusable, if one is.
     pub(crate) fn problem(&self) -> Option<String> {
         self.0.as_ref()?.problem()
+    }
+
+    /// A digest of the public key of each CA in force.
+    pub fn ca_digests(&self) -> BTreeSet<String> {
+        let of_keys = self.0.as_ref().map(|it| it.trust().keys.ca_digests());
+        of_keys.unwrap_or_default()
     }
 
     /// Why some clients would refuse this replica's certificate.

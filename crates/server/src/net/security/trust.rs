@@ -105,6 +105,12 @@ impl Keys {
         &self.ca
     }
 
+    /// A digest of each trusted CA's public key, which outlasts a renewal of its certificate.
+    pub fn ca_digests(&self) -> BTreeSet<String> {
+        let digest = |ca: &X509Certificate| mendlog_base::Hash::of(ca.public_key().raw).to_string();
+        parse_all(&self.ca).iter().map(digest).collect()
+    }
+
     /// The times at which `chain` may stop being valid: its certificates' expiries, and the CAs'.
     pub fn expiries(&self, chain: &[CertificateDer]) -> Vec<SystemTime> {
         let of_roots = self.roots.iter().map(|it| it.0);
