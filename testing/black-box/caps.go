@@ -79,7 +79,7 @@ func (r *Replay) checkCap(entry *api.Entry) {
 		return
 	}
 	from, to := r.model.accounts[t.GetDebitAccount()], r.model.accounts[t.GetCreditAccount()]
-	if t == nil || from == nil || to == nil || from.Owner() == to.Owner() {
+	if t == nil || t.Loaded || from == nil || to == nil || from.Owner() == to.Owner() {
 		return
 	}
 	payer, payee := r.debt(from.Owner(), from.Account.Currency), r.debt(to.Owner(), to.Account.Currency)

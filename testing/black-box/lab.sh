@@ -511,6 +511,17 @@ traffic() {
         echo "error: the traffic of the $1 client ended with $?" | tee -a "$home/errors"
 }
 
+# Fills the new ledger with another system's history, while some or all of its machines lose power.
+load_history() {
+    MENDLOG_ADDRESSES=$addresses python3 "$here/traffic/loading.py" "$LOAD" "$home" >"$home/reports-loading" &
+    local loader=$!
+    while kill -0 $loader 2>/dev/null; do
+        sleep $((1 + RANDOM % 4))
+        [ ! -e "$home/loading" ] || { fault power "$(target $((RANDOM % 6)) $((RANDOM % 6)))" 1 && await_spare; }
+    done
+    wait $loader && await_spare
+}
+
 # Waits for the replicas to repair the store that has lost data, which their closing scrubs have looked at.
 await_repair() {
     for _ in {1..30}; do
@@ -572,6 +583,7 @@ fi
 each "0 1 2 3 4 5" act found 6 && sync -f "$home"/disk-? || exit 2
 each "$standbys" tell unseated
 if [ -n "${PREVIOUS:-}" ]; then each "$standbys" tell struck; else open_membership || exit 2; fi
+[ -z "${LOAD:-}" ] || load_history || exit 1
 
 # The checker's controls would hit the banks of `mendlog bench`, unless it is given others.
 [[ $singles = 0 || ${BENCH:-} = *--first-bank* ]] && controls=true || controls=false
@@ -619,11 +631,12 @@ else
     once_each ${LAST:-}
 fi
 wait "${work[@]}"
-[ -z "${CLIENTS:-}" ] || cat "$home"/reports-* >"$home/reports"
+reports=${CLIENTS:-}${LOAD:-}
+[ -z "$reports" ] || cat "$home"/reports-* >"$home/reports"
 [ -z "${EXPORTS:-}" ] || finish_exports
 [ -z "${STATEMENT_INDEX:-}" ] || for replica in $all; do metrics "$replica" | grep ^mendlog_statement_index_entries; done
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --log "$home/log" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
-    ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${CLIENTS:+--reports "$home/reports"} ${EXPORTS:+--exports "$home/exports"} || failed=1
+    ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${reports:+--reports "$home/reports"} ${EXPORTS:+--exports "$home/exports"} || failed=1
 [[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
 [ -z "$standbys" ] || judge keys verify_with_extended_keys || failed=1
 judge verified each "$all" act finish || failed=1

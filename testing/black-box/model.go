@@ -145,6 +145,7 @@ type Model struct {
 	limits   Limits
 	window   *Window
 	scheme   Scheme
+	loading  Loading
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
@@ -177,6 +178,9 @@ func NewModel(entries uint64, level uint32) *Model {
 
 // Run applies one request's entries, or an expiry, and returns the outcomes that they should have.
 func (m *Model) Run(items []Item) []api.Outcome {
+	if isLoaded(items[0].Entry) {
+		return m.load(items)
+	}
 	outcomes := make([]api.Outcome, len(items))
 	// A hold owns its ID throughout a request that begins while it is open.
 	for i, item := range items {
@@ -357,6 +361,10 @@ func (m *Model) mayBeOperators(item Item) bool {
 	if usedAt == 0 || usedAt > m.unsharedThrough || !m.remembers(item.id.id, usedAt) {
 		return false
 	}
+	// Level 5 may have refused the operator that ID for this bank, which took none of the bank's IDs.
+	if at := m.repeatedAt[item.id]; at != 0 && at <= m.unsharedThrough {
+		return true
+	}
 	for bank := range m.scheme.banks {
 		if bank != operator && usedAt > m.carried[1] && m.isInUse(SentID{bank, item.id.id}, usedAt+1) {
 			return false
@@ -481,7 +489,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 			return outcome
 		}
 	}
-	if closed == nil && lacksFunds(t, from) {
+	if closed == nil && !t.Loaded && lacksFunds(t, from) {
 		return api.Outcome_OUTCOME_INSUFFICIENT_FUNDS
 	}
 	if moves && to.Balance > math.MaxInt64-int64(t.Amount) {
@@ -549,7 +557,7 @@ func available(state *Account) uint64 {
 func (m *Model) move(from, to *Account, t *api.Transfer, sign int64) {
 	from.Balance -= sign * int64(t.Amount)
 	to.Balance += sign * int64(t.Amount)
-	if !t.Funding {
+	if !t.Funding && !t.Loaded {
 		countPayment(from, to, t.Amount, sign)
 	}
 }

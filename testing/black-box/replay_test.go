@@ -97,22 +97,24 @@ func TestDatesAreAllowedOnlyForSlowClocks(t *testing.T) {
 // Replica 0 is restarted at 50 with another release.
 func TestOnlyTheOldReleasesOwnAnswersAreExcused(t *testing.T) {
 	for _, it := range []struct {
-		before, after string
-		sent, done    int64
-		isExcused     bool
+		before, after         string
+		connected, sent, done int64
+		isExcused             bool
 	}{
-		{"previous", "current", 20, 30, true},
-		{"previous", "current", 40, 60, true},
-		{"previous", "current", 40, 50 + answerDelay, false},
-		{"previous", "current", 60, 70, false},
-		{"current", "previous", 20, 30, false},
-		{"current", "previous", 40, 60, true},
-		{"current", "previous", 60, 70, true},
-		{"current", "current", 40, 60, false},
+		{"previous", "current", 10, 20, 30, true},
+		{"previous", "current", 10, 40, 60, true},
+		{"previous", "current", 10, 40, 1e10, true},
+		{"previous", "current", 55, 40, 60, false},
+		{"previous", "current", 55, 60, 70, false},
+		{"current", "previous", 10, 20, 30, false},
+		{"current", "previous", 10, 40, 60, false},
+		{"current", "previous", 55, 40, 60, true},
+		{"current", "previous", 55, 60, 70, true},
+		{"current", "current", 55, 40, 60, false},
 	} {
 		starts := Faults{{at: 1, kind: it.before}, {at: 15, kind: "previous", replica: 1}, {at: 50, kind: it.after}}
 		r := &Replay{Given: Given{releases: starts}}
-		if r.mayBePrevious(&Call{Sent: it.sent, Done: it.done}) != it.isExcused {
+		if r.mayBePrevious(&Call{Connected: it.connected, Sent: it.sent, Done: it.done}) != it.isExcused {
 			t.Errorf("%+v is judged wrongly", it)
 		}
 	}

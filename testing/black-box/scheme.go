@@ -98,6 +98,10 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 			m.closeOldPayments(entry.Time)
 		}
 		m.limits.set(control.SetLimit)
+	case *api.Control_BeginLoading:
+		return m.beginLoading(control.BeginLoading.ClientId)
+	case *api.Control_EndLoading:
+		return m.endLoading(entry.Time)
 	case *api.Control_SetReceiving:
 		return m.setReceiving(entry.SenderBank, control.SetReceiving)
 	case *api.Control_FreezeAccount:

@@ -256,7 +256,8 @@ var mutations = []mutation{
 	}},
 	{"four that doubt the time serve nothing", Serving, func(e *Evidence) { e.keepWaiting(inPair, 60, 60) }},
 	{"four that know the time serve no holds", Serving, func(e *Evidence) {
-		e.keepWaiting(placesHold, 60, -60)
+		// The copies below have no transfers, so their answer must not explain any.
+		e.keepWaiting(func(c *Call) bool { return placesHold(c) && len(decode[api.WriteResponse](c.Reply).Repeats) == 0 }, 60, -60)
 		for range 11 {
 			payment := *e.calls[len(e.calls)-1]
 			payment.Name, payment.Request, payment.Done = Name{newID(), 1}, nil, payment.Done-int64(5*time.Second)

@@ -112,6 +112,9 @@ for replica in {0..5}; do act "$replica" found 6; done
 act 6 start
 [ -z "${TLS:-}" ] || as_alice "$old" limits set --bank 999 --open-holds 7 --propose >/dev/null
 await_spare
+# It prints each stall of the machine itself, which a pause that is too long can then be compared with.
+"$BLACKBOX" probe --file "$home/probe" &
+probe=$!
 end=$((SECONDS + seconds))
 "$BLACKBOX" record --addresses "$MENDLOG_ADDRESSES" --record "$home/record" --duration "${seconds}s" \
     --rate "$recorded_rate" --clients 900 --abandon=false "${as_banks[@]}" &
@@ -141,7 +144,7 @@ expect_refusal
 wait $bench && echo "held    bench" || { echo "BROKEN  bench" && failure="mendlog bench failed"; }
 cat "$home/bench"
 wait $recorder
-"$BLACKBOX" check --upgrade --releases "$RELEASES" --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
+"$BLACKBOX" check --upgrade --releases "$RELEASES" --addresses "$MENDLOG_ADDRESSES" --record "$home/record" --log "$home/log" | tee "$home/verdict" || failure="a guarantee broke"
 for replica in "${all[@]}"; do act "$replica" finish; done
 
 grep -q "^held" "$home/verdict" || fail "the checker gave no verdict"
@@ -151,6 +154,7 @@ echo "longest pause: ${pause_ms:-at most 100} ms"
 ((${pause_ms:-0} <= longest_pause_ms)) || { echo "BROKEN  pauses" && fail "writes paused for more than $longest_pause_ms ms"; }
 echo "held    pauses"
 [ -z "${failure:-}" ] || fail "$failure"
+kill $probe
 trap - EXIT
 rm -rf "$home"
 echo "all held"

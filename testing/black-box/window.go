@@ -112,7 +112,7 @@ func (w *Window) move(to *api.MoveHorizon, entry *api.Entry) bool {
 // Note adds a request that ran.
 func (w *Window) Note(entries []*api.Entry, level uint32) {
 	first := entries[0]
-	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, first.Time}
+	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, loggedAt(first)}
 	for _, entry := range entries {
 		if entry.Outcome == tooManyUndated || entry.Outcome == unverifiable {
 			// The ID stays unused, so the horizon need not cover the date in it.
@@ -130,8 +130,8 @@ func (w *Window) Note(entries []*api.Entry, level uint32) {
 		}
 	}
 	w.requests = append(w.requests, request)
-	if len(w.stamps) == 0 || w.stamps[len(w.stamps)-1].time != first.Time {
-		w.stamps = append(w.stamps, stamp{first.Position, first.Time})
+	if len(w.stamps) == 0 || w.stamps[len(w.stamps)-1].time != loggedAt(first) {
+		w.stamps = append(w.stamps, stamp{first.Position, loggedAt(first)})
 	}
 }
 
