@@ -15,7 +15,7 @@ pub(crate) struct Backup {
     /// The end of the primary's log, as last heard.
     pub target: Head,
     /// How many blocks should have arrived, by the primary's last [`Message::Sent`] or batch. It is
-    /// `None` until the first `Sent`, which a primary of wire version 11 never sends.
+    /// `None` until the first `Sent`.
     pub sent: Option<u64>,
     /// The highest heartbeat round number received.
     round: u64,

@@ -6,7 +6,7 @@
 //!
 //! - **The replicas' own upper bounds.** One is too low only if its replica had been suspended, and
 //!   had not noticed, when the request arrived. So the frontend's can travel with the request.
-//! - **Their wall clocks.** These serve beside an earlier release. They must be read after the primary
+//! - **Their wall clocks.** These serve if the bounds disagree. They must be read after the primary
 //!   has the request, since one from long before could be wrong beside two that are wrong now.
 //!
 //! See `docs/design/time.md`.

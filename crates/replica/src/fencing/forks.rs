@@ -4,6 +4,7 @@ use mendlog_base::{ReplicaId, ReplicaSet, View};
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::job::Finished;
 use mendlog_replica_api::message::Body;
+use mendlog_replica_api::note::Note;
 use mendlog_replication::log::Log;
 use mendlog_store::{Damage, NoteKind};
 use mendlog_vsr::{self as vsr, BootId, Stalemate};
@@ -56,9 +57,9 @@ impl Fencing {
             .is_some_and(|view| view >= promised && !self.lineages.has_reached(view))
     }
 
-    /// This disk's cold starts, if this process names them.
+    /// This disk's cold starts, unless this is a lone replica.
     pub fn lineage(&self, cx: &Context) -> Option<&vsr::Lineage> {
-        Lineages::are_kept(cx).then(|| self.lineages.own())
+        Note::are_kept(cx).then(|| self.lineages.own())
     }
 
     /// Keeps the lineage that has come with a heartbeat of `view`.

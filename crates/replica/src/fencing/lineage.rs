@@ -29,17 +29,17 @@ pub(super) struct Lineages {
     following: Option<Following>,
     /// The lineage that came with the last heartbeat to have one, and its view.
     heard: Option<(View, Lineage)>,
-    /// The peers whose releases name their cold starts.
-    naming: ReplicaSet,
+    /// The peers that this process has heard from.
+    heard_peers: ReplicaSet,
     /// For each peer: the view whose lineage it has said that it has, and which process said so.
     informed: [Option<(View, BootId)>; ReplicaId::LIMIT as usize],
     /// When the peers were last sent a disk report, unless there has been news for them since.
-    testified_at: Option<Instant>,
+    reported_at: Option<Instant>,
 }
 
 struct Following {
     view: View,
-    /// It is `None` if the primary runs a release that does not name its cold starts.
+    /// It is `None` if none came with the view.
     lineage: Option<Lineage>,
     stage: Stage,
 }
@@ -72,15 +72,10 @@ impl Lineages {
             has_unflushed_names: false,
             following: None,
             heard: None,
-            naming: ReplicaSet::NONE,
+            heard_peers: ReplicaSet::NONE,
             informed: Default::default(),
-            testified_at: None,
+            reported_at: None,
         }
-    }
-
-    /// Whether this process names its cold starts. Its peers expect that if it offers level 4.
-    pub fn are_kept(cx: &Context) -> bool {
-        cx.offered >= Level::V4 && Note::are_kept(cx)
     }
 
     /// The cold starts that this replica knows of.
@@ -108,13 +103,13 @@ impl Lineages {
             lineage,
             stage: Stage::Unproven,
         });
-        self.testified_at = None;
+        self.reported_at = None;
     }
 
     /// Brings the note up to date. Call it once the view's log is known to continue this disk's, and
     /// before relying on [`is_noted`](Self::is_noted). `log_view` is the one that the disk reports.
     pub fn poll(&mut self, cx: &mut Context, log_view: View) {
-        let Some(following) = self.following.as_mut().filter(|_| Self::are_kept(cx)) else {
+        let Some(following) = self.following.as_mut().filter(|_| Note::are_kept(cx)) else {
             return;
         };
         let stage = if log_view == following.view {
@@ -166,17 +161,13 @@ impl Lineages {
         self.note.on_written(cx, result);
         self.has_unflushed_names &= self.note.is_pending();
         self.is_flushed = !self.note.is_dirty();
-        self.testified_at = None;
+        self.reported_at = None;
     }
 
     /// Notes which process of a peer is running. A new one must be sent the view's lineage again.
     pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         self.informed[from.index()].take_if(|it| it.1 != message.boot);
-        self.naming = if message.levels.offered >= Level::V4 {
-            self.naming.with(from)
-        } else {
-            self.naming.without(from)
-        };
+        self.heard_peers = self.heard_peers.with(from);
     }
 
     /// Puts a peer on the rolls of the names that it has flushed.
@@ -199,10 +190,10 @@ impl Lineages {
         is_steady: bool,
     ) -> Option<DiskReport> {
         let is_due = |at| !is_steady || cx.now - at >= cx.tuning.note_period();
-        if !Self::are_kept(cx) || !self.testified_at.is_none_or(is_due) {
+        if !Note::are_kept(cx) || !self.reported_at.is_none_or(is_due) {
             return None;
         }
-        self.testified_at = Some(cx.now);
+        self.reported_at = Some(cx.now);
         Some(DiskReport {
             lineage: self.own.clone(),
             is_flushed: self.is_flushed,
@@ -219,7 +210,7 @@ impl Lineages {
         let Body::Protocol(vsr::Message::Heartbeat { view, .. }) = message.body else {
             return None;
         };
-        (Self::are_kept(cx) && message.levels.offered >= Level::V4).then_some(view)
+        Note::are_kept(cx).then_some(view)
     }
 
     /// Whether this replica has begun to install `view`, or a later one.
@@ -236,7 +227,7 @@ impl Lineages {
         };
         let needs_it = |peer: &ReplicaId| {
             let has_it = self.informed[peer.index()].is_some_and(|it| it.0 == view);
-            Self::are_kept(cx) && self.naming.contains(*peer) && !has_it
+            Note::are_kept(cx) && self.heard_peers.contains(*peer) && !has_it
         };
         let uninformed: ReplicaSet = to.iter().filter(needs_it).collect();
         if let Some(lineage) = lineage.filter(|_| !uninformed.is_empty()) {

@@ -23,8 +23,8 @@ pub struct ConsoleSample {
     pub ready: bool,
     /// The replica's view number.
     pub view: u64,
-    /// The peers that are near enough to be at the same site. An earlier release does not say.
-    pub neighbours: Option<Vec<u8>>,
+    /// The peers that are near enough to be at the same site.
+    pub neighbours: Vec<u8>,
     /// The last position that the replica knows to be committed.
     pub commit: u64,
     /// Committed entries that the replica knows of and has not applied.
@@ -108,7 +108,7 @@ impl ConsoleSample {
             role: role_name(status.role).into(),
             ready: readiness(status).is_ok(),
             view: status.view.0,
-            neighbours: Some(status.neighbours.iter().map(|it| it.0).collect()),
+            neighbours: status.neighbours.iter().map(|it| it.0).collect(),
             level: status.level.0,
             commit: status.commit.0,
             lag: lag(status),

@@ -208,8 +208,7 @@ impl Candidacy {
         let unreached_commit = findings.unreached_commit;
         let Some(fetch) = &mut self.fetch else { return };
 
-        // Any voter may know of a wait for the log of a replica that is absent now. One that gave no
-        // lineage runs the previous release, which sends no disk report.
+        // Any voter may know of a wait for the log of a replica that is absent now.
         let owes_disk_report = |&(voter, report): &(ReplicaId, Report)| {
             let heard = self.disk_reports[voter.index()].as_ref();
             voter != cx.me

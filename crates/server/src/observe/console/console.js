@@ -124,7 +124,7 @@ function drawReplica(card, replica, number, ownVersion, holder, isSeat) {
   field("host", `${it.host}:${portOf(it)}`);
   field("version", it.version, it.version === ownVersion ? "" : "note");
   field("offers", `level ${it.offered_level} · wire ${[...new Set(it.wire_versions)].join("–")}`, it.offered_level > it.level ? "note" : "");
-  field("site", it.neighbours ? it.neighbours.join(", ") || "no other" : "not known");
+  field("site", it.neighbours.join(", ") || "no other");
   field("uptime", span(it.uptime_seconds));
   field("rate", `${whole(sum(it.latencies, ([, count]) => count))} /s`);
   field("lag", it.lag ? counted(it.lag, "entry", "entries") : "none");
