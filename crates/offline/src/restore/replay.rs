@@ -6,14 +6,13 @@
 
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Head, Position};
 use mendlog_datadir::{EpochReplay, ReplayFailure};
 use mendlog_state::{Checkpoint, Epoch, SegmentIndex};
 use mendlog_store::{Address, Disk, Table, TableKind};
 
 use super::chain::{Chain, Run};
 use super::extent::{Extent, newest_usable, parts};
-
 use super::replayer::{Replayer, explain};
 use super::{ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Sequential, Stage, map_all};
 
@@ -87,12 +86,7 @@ impl<'a> Replay<'a> {
             for wave in Extent::of_log(source, &[segment]).chunks(PARTS_AT_ONCE) {
                 self.replayer
                     .apply(map_all(host, wave, |extent| extent.read(source))?.concat())?;
-                let done = self.replayer.applied.blocks - epoch.start.blocks;
-                host.progress(
-                    Stage::Replaying,
-                    done,
-                    epoch.end.blocks - epoch.start.blocks,
-                );
+                self.show_progress(epoch.start, epoch.end, host);
             }
             self.compare(segment)?;
             self.remove_unneeded()?;
@@ -123,11 +117,7 @@ impl<'a> Replay<'a> {
         {
             lost_run = None;
         }
-        let bases: Vec<Checkpoint> = epochs[..number].iter().map(|it| it.base).collect();
-        // Not every base checkpoint is in the archive, and those that are may be damaged too.
-        let base = newest_usable(&check.source, host, &bases)?;
-        let first = bases.iter().position(|&it| Some(it) == base);
-        let first = first.map_or(0, |nth| nth + 1);
+        let first = usable_start(check, number, host)?;
         let mut replay = Self::start(check, first, scratch, seed, host)?;
         let mut uploaded = 0;
         for epoch in &epochs[first..] {
@@ -176,12 +166,7 @@ impl<'a> Replay<'a> {
                 !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch)
                     && !self.replayer.state.reader.needs(name)
             })?;
-            let done = self.replayer.applied.blocks - epoch.start.blocks;
-            host.progress(
-                Stage::Replaying,
-                done,
-                epoch.end.blocks - epoch.start.blocks,
-            );
+            self.show_progress(epoch.start, epoch.end, host);
         }
         if self.replayer.checkpoint != Some(epoch.base) {
             return Err(RestoreError::Diverged(epoch.end.position));
@@ -231,10 +216,7 @@ impl<'a> Replay<'a> {
     ) -> Result<Replayed, RestoreError> {
         let epochs = check.epochs();
         let ended = epochs.partition_point(|it| it.end.position <= position);
-        let bases: Vec<Checkpoint> = epochs[..ended].iter().map(|it| it.base).collect();
-        let base = newest_usable(&check.source, host, &bases)?;
-        let first = bases.iter().position(|&it| Some(it) == base);
-        let first = first.map_or(0, |nth| nth + 1);
+        let first = usable_start(check, ended, host)?;
         let mut replay = Self::start(check, first, scratch, seed, host)?;
         for epoch in &epochs[first..ended] {
             replay.replay_epoch(epoch, host)?;
@@ -264,12 +246,7 @@ impl<'a> Replay<'a> {
             self.replayer
                 .apply(map_all(host, wave, |run: &Run| run.read(source))?.concat())?;
             self.remove_unneeded()?;
-            let start = chain.start().blocks;
-            host.progress(
-                Stage::Replaying,
-                self.replayer.applied.blocks - start,
-                chain.end().blocks - start,
-            );
+            self.show_progress(chain.start(), chain.end(), host);
         }
         let (position, state_hash) = self
             .replayer
@@ -282,6 +259,12 @@ impl<'a> Replay<'a> {
             position,
             state_hash,
         })
+    }
+
+    /// Tells the host how much of the log from `start` to `end` has been applied.
+    fn show_progress(&self, start: Head, end: Head, host: &dyn Host) {
+        let done = self.replayer.applied.blocks - start.blocks;
+        host.progress(Stage::Replaying, done, end.blocks - start.blocks);
     }
 
     /// Fails unless the segment index that the replay has just written equals the `archived` one.
@@ -302,6 +285,19 @@ impl<'a> Replay<'a> {
             name.kind == TableKind::SegmentIndex || !self.replayer.state.reader.needs(name)
         })
     }
+}
+
+/// The last epoch, up to the one numbered `latest`, at which a replay can start. Not every base
+/// checkpoint is in the archive, and those that are may be damaged.
+fn usable_start(
+    check: &ArchiveCheck,
+    latest: usize,
+    host: &dyn Host,
+) -> Result<usize, RestoreError> {
+    let bases: Vec<Checkpoint> = check.epochs()[..latest].iter().map(|it| it.base).collect();
+    let base = newest_usable(&check.source, host, &bases)?;
+    let nth = bases.iter().position(|&it| Some(it) == base);
+    Ok(nth.map_or(0, |nth| nth + 1))
 }
 
 /// Whether each store by itself has every block of `table`, which they have between them.
