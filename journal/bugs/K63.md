@@ -1,6 +1,6 @@
 # K63: on an upgraded ledger, a payment with a given ID needs the archive
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
@@ -10,7 +10,10 @@ An import with an `id` column searches in the same way.
 **Cause.** Below level 4 nothing checked the date in a version 7 ID. So one that is dated today may have been paid then, by a sender whose clock was fast, and been forgotten since.
 The commands promise never to pay an ID twice, and only the archive can rule that out.
 
-**Why it stays open.** Skipping the search would be a guess. The ledger would have to know the latest date in any ID that it forgot below level 4, and that release did not record it.
-One pass over the archive could find that date, for a new kind of entry to record. That was not built. It is the same gap as in [K25](K25.md).
+**Fix.** Since [S60](S60.md), the raise to level 6 reads that history once, and the operator logs again each ID that was forgotten before its date. The ledger relies on that for plain calls, and now the search does too.
+It skips that history for a version 7 ID that is dated in the window, unless the operator has used it. An import skips it for such an ID with no known use.
 
-**Test.** `known_bug_k63_a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down`
+**What is left.** Until the raise, skipping the search would still be a guess. After `--skip-early-ids`, the commands now run the same risk as plain calls, which that flag describes.
+A look-up of an ID that is found nowhere else still searches, since a bank is not shown what the operator logged without TLS.
+
+**Test.** `a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down`, `once_the_early_ids_have_been_checked_only_those_are_searched_for_before_they_are_sent`

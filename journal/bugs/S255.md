@@ -1,6 +1,6 @@
 # S255: the operator's duplicates stall applying on a slow disk
 
-**Status:** fixed, though not shown by a test. Fewer reads give each seed another history
+**Status:** fixed
 
 **Found by** seed 7100000000600106 with six replicas, just after 2b9591b3, whose clients were not all served in time.
 
@@ -12,3 +12,5 @@
 
 Seed 4640314678000040 on f2f06a41 has the same symptom. Seed 7200000000600052 on 95809dc3 failed in that way too, and showed the worse part. The shared IDs of a *retry* were searched too, although it does not run. That took so long that the primary was replaced, and the retry
 was logged again, for ever. Retries are now left out. And where some callers have TLS and others do not, as only in the simulator, applying repeated the whole search of most batches. It now repeats only the search for unshared IDs.
+
+**Test.** `the_operators_duplicates_are_applied_without_reading`, `the_ids_of_the_operators_retry_are_not_searched_for`. Both were written later, and count reads.

@@ -103,6 +103,8 @@ pub struct Found {
     /// When the ledger was raised to level 4, or 0 if it was founded there. `None` below level 4, and
     /// for a look-up that does not cover the IDs which are kept for good.
     pub level_4_since: Option<u64>,
+    /// Whether the ledger was upgraded, and now refuses the repeat of every version 7 ID from below level 4 by itself.
+    pub refuses_early_ids: bool,
 }
 
 /// A page of an account's history.

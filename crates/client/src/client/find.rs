@@ -428,6 +428,8 @@ impl LookUp {
                 window_start,
                 kept_since: kept_since.map_or(window_start, |time| time.min(window_start)),
                 level_4_since: kept_since,
+                // The first is false below level 6, where the second may be unknown to the replica.
+                refuses_early_ids: old.may_need_id_checked && !old.has_unchecked_early_ids,
             },
             may_need_checks: wire.forgotten.may_need_id_checked,
             has_unchecked_early_ids: wire.forgotten.has_unchecked_early_ids,
@@ -488,6 +490,7 @@ mod tests {
                 window_start,
                 kept_since,
                 level_4_since: Some(kept_since),
+                refuses_early_ids: false,
             },
             may_need_checks: false,
             has_unchecked_early_ids: false,

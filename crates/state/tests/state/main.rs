@@ -16,6 +16,7 @@ mod kept_merges;
 mod model;
 mod old_ids;
 mod rig;
+mod shared_id_reads;
 mod snapshots;
 mod statement_index;
 mod traffic;

@@ -18,6 +18,12 @@ use crate::traffic::{account, payment, request, transfer};
 const PAYER: Caller = Caller::Bank(BankId(2));
 const PAYEE: Caller = Caller::Bank(BankId(3));
 
+/// The question that the commands ask before they send a transfer with a given ID.
+const UNSENT: Stage = Stage::Unsent {
+    trusts_dates: false,
+    since: Timestamp(0),
+};
+
 fn send(archived: &mut Archived, caller: Caller, operations: &[Operation]) -> Vec<Outcome> {
     send_after(archived, Duration::from_millis(1), caller, operations)
 }
@@ -186,9 +192,17 @@ fn repeat(archived: &mut Archived, caller: Caller, transfer: Transfer) -> (Outco
         client: ClientId(1),
         number: 1,
     };
+    let request = Request::new(id, &[Operation::Transfer(transfer)]).unwrap();
+    let stage = Stage::Logged(archived.rig.head().position, vec![outcome]);
+    (outcome, told(archived, request, stage))
+}
+
+/// What the sender of a request of one transfer is told of the first use of its ID.
+fn told(archived: &mut Archived, request: Request, stage: Stage) -> FirstUse {
+    let caller = request.id().caller;
     let question = Query::FirstOutcomes(Box::new(FirstOutcomes {
-        request: Request::new(id, &[Operation::Transfer(transfer)]).unwrap(),
-        stage: Stage::Logged(archived.rig.head().position, vec![outcome]),
+        request,
+        stage,
         may_wait: true,
     }));
     match archived
@@ -197,8 +211,8 @@ fn repeat(archived: &mut Archived, caller: Caller, transfer: Transfer) -> (Outco
         .unwrap()
         .found
     {
-        Found::FirstOutcomes { repeats, .. } if repeats.len() == 1 => (outcome, repeats[0].1),
-        found => panic!("{outcome:?} came with {found:?}"),
+        Found::FirstOutcomes { repeats, .. } if repeats.len() == 1 => repeats[0].1,
+        found => panic!("{question:?} got {found:?}"),
     }
 }
 
@@ -264,6 +278,49 @@ fn an_id_that_was_forgotten_before_its_own_date_is_not_paid_again_once_it_has_be
                 );
                 send_after(archived, lead, PAYEE, &[payment(1 << 70, 2, 1)]);
             }
+        }
+    }
+}
+
+/// Bug K63.
+#[test]
+fn once_the_early_ids_have_been_checked_only_those_are_searched_for_before_they_are_sent() {
+    for (level, is_over_tls) in [(Level::V5, false), (Level::V5, true), (Level::V6, true)] {
+        let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
+        let early = transfer(dated_ahead(archived, Duration::from_secs(1200)), 1, 2);
+        let first = next_request(archived, PAYER, &[Operation::Transfer(early)]);
+        assert_eq!(archived.send(&first).unwrap(), [Accepted]);
+        let paid = FirstUse::Same(archived.rig.head().position, Accepted);
+        let too_old = [Operation::Transfer(dated_now(archived, early))];
+        archived.forget();
+        raise(archived, &[level]);
+        let new = transfer(dated_ahead(archived, Duration::ZERO), 1, 2);
+        let needs_archive = |archived: &Archived| {
+            let question = Query::FirstOutcomes(Box::new(FirstOutcomes {
+                request: next_request(archived, PAYER, &[Operation::Transfer(new)]),
+                stage: UNSENT,
+                may_wait: false,
+            }));
+            let answer = archived.rig.state_machine.query(PAYER, &question).unwrap();
+            !matches!(answer.found, Found::FirstOutcomes { repeats, .. } if repeats.is_empty())
+        };
+        assert!(needs_archive(archived));
+
+        let again = match is_over_tls {
+            true => over_tls(archived, Caller::Operator, &too_old),
+            false => next_request(archived, Caller::Operator, &too_old),
+        };
+        assert_eq!(run(archived, Duration::from_millis(1), again), [TooOld]);
+        raise_as_checked(archived);
+
+        assert!(!needs_archive(archived));
+        for caller in [PAYER, Caller::Operator] {
+            let request = over_tls(archived, caller, &[Operation::Transfer(early)]);
+            assert_eq!(
+                told(archived, request, UNSENT),
+                paid,
+                "{level:?} {caller:?}"
+            );
         }
     }
 }
@@ -446,6 +503,27 @@ fn a_banks_repeat_finds_its_forgotten_payment_whoever_sent_it_and_whatever_the_o
             );
         }
     }
+}
+
+/// Bug S391. Without TLS, level 5 let the operator pay under an ID that the debited bank had used.
+#[test]
+fn the_operators_unshared_use_of_an_id_does_not_hide_the_banks_forgotten_payment() {
+    let archived = &mut Archived::at_level(GEOMETRY, Level::V5);
+    let paid = transfer(dated_ahead(archived, Duration::ZERO), 1, 2);
+    let first = FirstUse::Same(archived.rig.head().position + 1, Accepted);
+    let other = Transfer { amount: 7, ..paid };
+    for (caller, transfer) in [(PAYER, paid), (Caller::Operator, other)] {
+        let request = next_request(archived, caller, &[Operation::Transfer(transfer)]);
+        assert_eq!(archived.send(&request), Some(vec![Accepted]));
+    }
+    archived.forget();
+    raise(archived, &[Level::V6]);
+
+    let request = over_tls(archived, Caller::Operator, &[Operation::Transfer(paid)]);
+    let before = told(archived, request.clone(), UNSENT);
+    let outcomes = run(archived, Duration::from_millis(1), request.clone());
+    let logged = Stage::Logged(archived.rig.head().position, outcomes);
+    assert_eq!([before, told(archived, request, logged)], [first; 2]);
 }
 
 /// Bug W210.

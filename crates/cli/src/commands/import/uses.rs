@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use mendlog_client::{
     AccountId, Client, Entry, Error, Found, Outcome, Period, Receipt, Sender, Transfer, Uuid,
 };
+use mendlog_ledger::TransferId;
 
 use super::LINES_PER_REQUEST;
 use super::derived_id::DerivedId;
@@ -51,6 +52,8 @@ pub struct Uses {
     kept_since: u64,
     /// When the ledger reached level 4, if it has.
     level_4_since: Option<u64>,
+    /// See [`Found::refuses_early_ids`].
+    refuses_early_ids: bool,
 }
 
 impl Uses {
@@ -65,6 +68,7 @@ impl Uses {
             window_start: 0,
             kept_since: 0,
             level_4_since: None,
+            refuses_early_ids: false,
         }
     }
 
@@ -238,10 +242,22 @@ impl Uses {
         Ok(())
     }
 
+    /// Whether `id` is of version 7, is dated in the ID window, and has no use that the ledger has forgotten and would not refuse.
+    fn is_new(&self, id: Uuid) -> bool {
+        let date = TransferId(id.as_u128()).date();
+        // An ID that is dated further ahead counts as a random one.
+        let latest = SystemTime::now() + LONGEST_DATE_LEAD;
+        self.refuses_early_ids
+            && !self.entries.contains_key(&id)
+            && date.is_some_and(|it| !self.is_before_window(it.0) && time(it.0) <= latest)
+    }
+
     /// Searches the archive for lines that give their own IDs. One that is named by its date can have run
     /// only since then, and so needs no search while that date is in the ID window.
     pub async fn find_given(&mut self, sender: Sender, lines: &[&Transfer]) -> Result {
-        let (mut named, others): (Vec<_>, Vec<_>) = lines.iter().partition(|it| it.named_by_date);
+        let (mut named, mut others): (Vec<_>, Vec<_>) =
+            lines.iter().partition(|it| it.named_by_date);
+        others.retain(|it: &&Transfer| !self.is_new(it.id));
         self.find_from(sender, &others, Some(Period::default()))
             .await?;
         named.retain(|it: &&Transfer| it.created_at.is_some_and(|it| self.is_before_window(it)));
@@ -364,6 +380,7 @@ impl Uses {
         self.window_start = found.window_start;
         self.kept_since = found.kept_since;
         self.level_4_since = found.level_4_since;
+        self.refuses_early_ids = found.refuses_early_ids;
         Ok(found)
     }
 }

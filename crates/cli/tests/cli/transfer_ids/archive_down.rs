@@ -126,9 +126,9 @@ async fn a_pruned_hold_is_listed_while_the_archive_is_down() {
     assert_eq!(Vec::from_iter(references), [("", true), ("rent", false)]);
 }
 
+/// Bug K63.
 #[tokio::test]
-#[should_panic(expected = "the payment needs the archive")]
-async fn known_bug_k63_a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down() {
+async fn a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down() {
     let (mut cluster, _) = crate::old_ids::migrated().await;
     prune_and_lose_the_store(&mut cluster).await;
 
@@ -142,6 +142,10 @@ async fn known_bug_k63_a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_ar
         ran.stderr
     );
     ran.assert_ok();
+
+    let file = format!("id,from,to,amount\n{},1,2,5\n", pay(1, 2, 5).id);
+    fs::write(cluster.root().join("new.csv"), file).unwrap();
+    run_as(&cluster, "bank-1", "import new.csv --deadline 15s").assert_ok();
 }
 
 #[tokio::test]

@@ -3,17 +3,17 @@
 //! The index has the ID window, and the undated IDs from before it. Any other ID may have been
 //! forgotten. A date says where to look for it. For a random ID, the ledger knows in which stretch of
 //! history the sender has forgotten any, which is usually none. Below level 4 nothing checked the date
-//! in an ID, so that history may have any ID.
+//! in an ID, so that history may have any ID until the raise to level 6 has checked it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{Caller, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Outcome, Transfer, TransferId};
 use mendlog_store::Damage;
 
-use super::judge::Asked;
+use super::judge::{Asked, Use};
 use crate::state_machine::lookup::{epochs_during, prefetch_candidates};
 use crate::{Entry, Found, StateMachine};
 
@@ -78,9 +78,19 @@ struct Forgotten {
     random: Option<RangeInclusive<Timestamp>>,
     /// The end of the history from below level 4, if there is any.
     unchecked_until: Option<Timestamp>,
+    /// If the operator searches a bank's IDs, the last position at which it may have used one without
+    /// taking it for that bank. Otherwise it is 0.
+    unshared_through: Position,
 }
 
 impl Forgotten {
+    /// Whether the bank may have paid the transfer, although the operator has used its ID for another.
+    fn may_be_hidden(&self, asked: &Asked) -> bool {
+        let is_unshared =
+            |it: &Use| it.sender == Some(Caller::Operator) && it.position <= self.unshared_through;
+        !asked.was_paid() && asked.decided().next().is_some() && asked.decided().all(is_unshared)
+    }
+
     /// Whether the transfer may have run and been forgotten before its ID came with another date.
     fn may_have_run_before(&self, asked: &Asked) -> bool {
         let date = asked.transfer.created_at;
@@ -130,7 +140,7 @@ impl Search<'_> {
         if let Some(times) = forgotten.random.clone() {
             self.find_forgotten_owners(sender, &mut wanted, times)?;
         }
-        let remains = |it: &Asked| doubt.remains(it, &forgotten);
+        let remains = |it: &Asked| doubt.remains(it, &forgotten) || forgotten.may_be_hidden(it);
         let old_date = |date: Option<Timestamp>| date.filter(|&it| it <= forgotten.until);
 
         let after_date = |it: &Asked| {
@@ -163,9 +173,35 @@ impl Search<'_> {
         let (mut dated, mut random): (Vec<_>, Vec<_>) = wanted.into_iter().partition(has_date);
         if let Some(until) = forgotten.unchecked_until {
             let unchecked = *times.start()..=until.min(*times.end());
+            self.keep_if_maybe_early(&mut dated)?;
             self.find_throughout(sender, &mut dated, unchecked)?;
         }
         self.find_throughout(sender, &mut random, times)
+    }
+
+    /// Keeps the version 7 IDs that may have been used below level 4, and forgotten. Once that history has been
+    /// [checked](mendlog_ledger::Ledger::has_unchecked_early_ids), the operator has logged each of those again, unless
+    /// its date is before the ID window. So a new ID needs no archive.
+    fn keep_if_maybe_early(&self, dated: &mut Vec<&mut Asked>) -> Result<(), Damage> {
+        if dated.is_empty() || self.state_machine.stats().level < Level::V6 {
+            return Ok(());
+        }
+        let operator = Caller::Operator;
+        let found = (self.state_machine).transfers(operator, Some(operator), &ids_of(dated), true);
+        let (entries, horizon, forgotten) = match found {
+            Ok((_, Found::TransfersOrKept(entries, horizon, it))) => (entries, horizon, it),
+            Ok(_) => unreachable!("a look-up returns its own kind of result"),
+            Err(damage) if self.may_wait => return Err(damage),
+            Err(_) => return Ok(()),
+        };
+        let logged = BTreeSet::from_iter(entries.iter().filter_map(transfer_of).map(|it| it.id));
+        dated.retain(|it| {
+            forgotten.has_unchecked_early_ids
+                || !it.uses.is_empty()
+                || logged.contains(&it.transfer.id)
+                || it.transfer.id.date() <= Some(horizon.time)
+        });
+        Ok(())
     }
 
     /// Looks the IDs up in the index. Returns where any others are, unless it has all of history.
@@ -183,7 +219,12 @@ impl Search<'_> {
         };
         self.add(position, sender, wanted, entries, |_, _| true)?;
         let unchecked_until = forgotten.kept_since.unwrap_or(horizon.time);
+        let unshared_through = match self.caller == Caller::Operator && sender != self.caller {
+            true => self.state_machine.unshared_through(),
+            false => Position(0),
+        };
         Ok((horizon.epochs > 0).then(|| Forgotten {
+            unshared_through,
             until: horizon.time,
             random: forgotten.times,
             unchecked_until: Some(unchecked_until).filter(|&it| it > Timestamp(0)),
