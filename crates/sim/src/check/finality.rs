@@ -34,10 +34,13 @@ pub(super) fn check<'a>(
         refused.extend(indexes.map(|it| &log[first.0 as usize - 1 + it]));
     }
 
-    let mut paid = BTreeMap::<TransferId, Vec<&Entry>>::new();
+    let ids = refused.iter().filter_map(|it| Some(transfer_of(it)?.0.id));
+    let mut paid: BTreeMap<TransferId, Vec<&Entry>> = ids.map(|id| (id, Vec::new())).collect();
     for entry in log {
-        if let Some((transfer, Outcome::Accepted)) = transfer_of(entry) {
-            paid.entry(transfer.id).or_default().push(entry);
+        if let Some((transfer, Outcome::Accepted)) = transfer_of(entry)
+            && let Some(payments) = paid.get_mut(&transfer.id)
+        {
+            payments.push(entry);
         }
     }
     // A loaded transfer that is refused does not use its ID.

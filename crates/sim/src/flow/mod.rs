@@ -90,6 +90,17 @@ impl Scenario {
         }
     }
 
+    /// About the most memory that a [`check`](Self::check) needs, in bytes. It grows with the transfers
+    /// that the disks can log in the few seconds of a run.
+    pub fn memory(&self) -> u64 {
+        const TRANSFERS_PER_BLOCK: f64 = 122.0;
+        const MOST_PER_SECOND: f64 = 1e6;
+        const SECONDS_AT_THE_PEAK: f64 = 4.5;
+        const BYTES_PER_TRANSFER: f64 = 2000.0;
+        let peak = MOST_PER_SECOND.min(TRANSFERS_PER_BLOCK / self.setup.block_time.as_secs_f64());
+        (peak * SECONDS_AT_THE_PEAK * BYTES_PER_TRANSFER) as u64
+    }
+
     /// Measures the peak throughput, in transfers a second.
     pub fn peak(&self) -> f64 {
         Run::begin(self).peak
