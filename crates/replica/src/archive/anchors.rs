@@ -296,7 +296,7 @@ impl Anchors {
         self.upkeep.review_at = cx.now;
     }
 
-    /// Writes the record of a cold start, unless a write is under way or has just failed.
+    /// Writes the record of a cold start, unless a write is under way or has just failed, or too few machines are known.
     pub fn record_start(
         &mut self,
         cx: &mut Context,
@@ -305,6 +305,9 @@ impl Anchors {
         hosts: &Hosts,
         time: Timestamp,
     ) {
+        if !hosts.has_majority {
+            return;
+        }
         let mut record = facts.next_record(time);
         record.start = Some(start);
         record.unsettled.clear();

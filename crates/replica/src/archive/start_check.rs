@@ -178,13 +178,15 @@ impl StartCheck {
             self.opened_by = replica.applied.map(|it| it.blocks);
             self.due_at = cx.now;
         }
+        // The check at a start also repairs some history, which may take long. A replay has needed every later hash.
+        let has_replayed = replica.applied == Some(replica.log.commit());
         let has_log = match subject {
             Subject::Start(start) => {
                 replica.log.commit().blocks >= start.blocks && replica.can_judge_start
             }
             Subject::RunningLog => replica.is_up_to_date && replica.primary.is_some(),
         } && replica.log.is_prefix_verified()
-            && replica.checkpoints.knows_tail()
+            && (replica.checkpoints.knows_tail() || has_replayed)
             && lineage.get().is_some();
         let is_due = match subject {
             _ if self.is_running || self.finished.is_some() => false,

@@ -44,6 +44,9 @@ use crate::archive::Finding;
 use crate::permits::Permit;
 use crate::{ArchiveConfig, Message, StopReason};
 
+/// How many times a replica says that it withdraws, a gossip period apart, since any message may be lost.
+const WITHDRAWALS: u32 = 10;
+
 /// Owns the decisions about whether this replica's cluster may serve at all.
 pub(crate) struct Fencing {
     founder: Founder,
@@ -52,8 +55,8 @@ pub(crate) struct Fencing {
     environments: Environments,
     lineages: Lineages,
     unknown_log: UnknownLogNote,
-    /// When this process stops, if it has told its peers that its disk is a copy's.
-    withdraws_at: Option<Instant>,
+    /// How often this process has told its peers that its disk is a copy's, and when it next does so or stops.
+    withdrawal: Option<(u32, Instant)>,
 }
 
 impl Fencing {
@@ -75,7 +78,7 @@ impl Fencing {
             environments,
             lineages: Lineages::open(cx, ledger, superblock.durable().reported().0),
             unknown_log: UnknownLogNote::open(cx, ledger, state, used),
-            withdraws_at: None,
+            withdrawal: None,
         }
     }
 
@@ -101,19 +104,25 @@ impl Fencing {
 
     /// Why a running replica must stop, if the cluster has turned out to be another.
     pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
-        if let Some(at) = self.withdraws_at {
-            return cx.due(at).then_some(StopReason::PrunedElsewhere);
-        }
-        let foreign = self.founder.reason_to_stop(cx);
-        let reason = foreign.or_else(|| self.divergence.reason_to_stop(cx));
-        if reason != Some(StopReason::PrunedElsewhere) {
-            return reason;
+        if self.withdrawal.is_none() {
+            let foreign = self.founder.reason_to_stop(cx);
+            let reason = foreign.or_else(|| self.divergence.reason_to_stop(cx));
+            if reason != Some(StopReason::PrunedElsewhere) {
+                return reason;
+            }
         }
         // Only this replica has that evidence. Its peers would go on waiting for its log, unless they
         // hear of it before the process exits.
-        cx.broadcast(cx.peers(), Body::Withdrawn);
-        self.withdraws_at = Some(cx.now + cx.tuning.gossip_period());
-        cx.wake_by(self.withdraws_at);
+        let (sent, due_at) = self.withdrawal.get_or_insert((0, cx.now));
+        if cx.due(*due_at) {
+            if *sent == WITHDRAWALS {
+                return Some(StopReason::PrunedElsewhere);
+            }
+            cx.broadcast(cx.peers(), Body::Withdrawn);
+            *sent += 1;
+            *due_at = cx.now + cx.tuning.gossip_period();
+            cx.wake_by(Some(*due_at));
+        }
         None
     }
 

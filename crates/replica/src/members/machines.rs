@@ -10,7 +10,9 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_base::{Instant, Level, MachineId, Machines, MemberId, MemberSet, ReplicaSet, Roster};
+use mendlog_base::{
+    Instant, Level, MachineId, Machines, MemberId, MemberSet, ReplicaId, ReplicaSet, Roster,
+};
 use mendlog_cluster::failure_detector::is_recent;
 use mendlog_ledger::Control;
 use mendlog_replica_api::context::Context;
@@ -217,8 +219,14 @@ impl MachineClaims {
         present
     }
 
-    /// Where this member and the others run, as far as it is known.
-    pub fn hosts(&self, cx: &Context) -> Hosts {
+    /// Where this member and the others run, as far as it is known. `in_touch` are the other voters that are heard.
+    pub fn hosts(&self, cx: &Context, in_touch: ReplicaSet) -> Hosts {
+        // A process of the previous release makes no claim, so none is awaited from it.
+        let is_overdue = |member| {
+            self.heard.contains_key(&member) && self.answering(cx).all(|it| it.0 != member)
+        };
+        let is_known = |&place: &ReplicaId| !cx.roster.holder(place).is_some_and(is_overdue);
+        let known: ReplicaSet = in_touch.iter().filter(is_known).collect();
         let answering = self.answering(cx).map(|it| (it.0, it.1.claim.addresses));
         let addresses = answering.chain([(cx.member, self.addresses)]);
         let is_member = |it: &(MemberId, u64)| cx.roster.place_of(it.0).is_some();
@@ -226,6 +234,7 @@ impl MachineClaims {
         Hosts {
             machines: machines.iter().map(|it| (it.0, it.1.get())).collect(),
             addresses: addresses.filter(is_member).collect(),
+            has_majority: cx.members.is_majority(known.with(cx.me)),
         }
     }
 

@@ -2,13 +2,14 @@
 
 use mendlog_archive::BucketId;
 use mendlog_base::Head;
+use mendlog_replica_api::context::Context;
 use mendlog_replica_api::message::Gossip;
 use mendlog_state::StateMachine;
 
-use super::Replica;
 use super::stalemate;
 use super::upkeep::ServingFacts;
-use crate::archive::{Serving, Subject};
+use super::{Replica, Support};
+use crate::archive::{Hosts, Serving, Subject};
 use crate::fencing::{Order, Recorded, StartFacts};
 use crate::permits::{Facts, Permit, Permits};
 use crate::{Blocked, Decision, Role, Wait, WaitKind};
@@ -187,7 +188,7 @@ impl Replica {
                 .map_or(Vec::new(), |it| archiver.verdicts(Subject::Start(it))),
             recorded: self.recorded_stores(start),
             anchors: archiver.anchor_facts(cx, stores.as_deref(), false),
-            hosts: support.members.machines().hosts(cx),
+            hosts: hosts(cx, support),
             keeps_names: support
                 .members
                 .machines()
@@ -205,11 +206,12 @@ impl Replica {
         let support = &mut self.support;
         let is_serving = support.upkeep.archiver().is_up_to_date();
         let state_machine = support.apply.state_machine().filter(|_| is_serving);
+        let hosts = hosts(&self.cx, support);
         let serving = state_machine.map(|it| {
             let serving = Serving {
                 is_primary: self.replication.leadership().is_some(),
                 peers_stores: support.fencing.peers_stores(&self.cx),
-                hosts: support.members.machines().hosts(&self.cx),
+                hosts,
                 time: support.cluster.clocks().own_wall(),
             };
             (serving, it.stores())
@@ -286,4 +288,10 @@ impl Replica {
             && self.support.apply.applier().can_suspend()
             && serving.count() >= self.cx.quorums.majority()
     }
+}
+
+/// Where the members run, for the anchors' record.
+fn hosts(cx: &Context, support: &Support) -> Hosts {
+    let in_touch = support.cluster.peers().detector.reachable(cx);
+    support.members.machines().hosts(cx, in_touch)
 }

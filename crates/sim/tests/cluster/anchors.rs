@@ -5,7 +5,8 @@ use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{Control, Operation};
 use mendlog_replica::{Call, Rejection, StopReason, WaitKind};
 use mendlog_sim::{
-    ANCHOR_KEYS, BucketLie, Cluster, Setup, SimulatedBucket, millis, replicas, seconds, transfer,
+    ANCHOR_KEYS, BucketLie, Cluster, Messages, Setup, SimulatedBucket, millis, replicas, seconds,
+    transfer,
 };
 
 use crate::cold_start::restart_in_turn;
@@ -803,6 +804,24 @@ fn a_raise_that_follows_a_sites_return_at_once_waits_until_the_anchors_list_its_
 
         assert_eq!(record(&cluster).machines.len(), ALL.len());
     }
+}
+
+/// Bug S392. The first record would list only its writer, and at level 5 no later start could use it.
+#[test]
+fn the_first_record_of_a_new_ledger_waits_until_it_can_list_a_majority_of_the_machines() {
+    let mut cluster = Cluster::formatted(Setup {
+        buckets: 2,
+        has_machine_ids: true,
+        ..Setup::of(6)
+    });
+    set_outage(&mut cluster, Some(OutageCause::Unreachable));
+    cluster.install(ALL, Level::V5).start(ALL);
+    cluster.run_for(seconds(3)).lose(Messages::of("machine"));
+    set_outage(cluster.run_for(seconds(2)), None).run_for(seconds(5));
+
+    cluster.crash(ALL).heal().start(ALL).assert_serves();
+
+    assert_eq!(record(&cluster).machines.len(), ALL.len());
 }
 
 #[test]

@@ -453,3 +453,17 @@ fn an_empty_replica_does_not_join_a_founding_on_the_word_of_delayed_messages() {
     assert!(!cluster.replica_events(F).any(has_joined));
     cluster.start(ALL).assert_repairs().assert_holds(x);
 }
+
+/// Bug S394. The check at a start goes on beyond the checkpoint, and repairs what it finds one block at a time.
+#[test]
+fn a_cold_start_with_an_archive_does_not_wait_for_repairs_before_the_checkpoint() {
+    let mut cluster = Cluster::led_by(A, crate::pruning::archived(6, seconds(3600)));
+    let old = cluster.commit(transfer(1, 2, 100));
+    cluster.commit_blocks(24).assert_archived();
+    cluster.run_for(seconds(1)).crash(ALL);
+    cluster.damage(ALL, old.position).world.stalled_job = Some("repair");
+
+    cluster.start(ALL).assert_serves();
+
+    assert_eq!(cluster.status(A).damaged_blocks, 1);
+}

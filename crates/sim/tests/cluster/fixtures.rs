@@ -1,5 +1,6 @@
 //! Names and starting points that many test files share.
 
+use mendlog_archive::OutageCause;
 use mendlog_base::Level;
 use mendlog_ledger::{Operation, Transfer};
 use mendlog_sim::{Cluster, Paid, Setup, account, seconds, transfer};
@@ -115,5 +116,11 @@ pub fn before_the_raise(setup: Setup) -> Cluster {
     cluster.assert_converges().stop([last]);
     cluster.install([last], Level::NEWEST).start([last]);
     cluster.run_until_caught_up(last).assert_converges();
+    cluster
+}
+
+/// Begins or ends an outage of every store.
+pub fn set_outage(cluster: &mut Cluster, outage: Option<OutageCause>) -> &mut Cluster {
+    (0..2).for_each(|nth| cluster.bucket(nth).service().outage = outage);
     cluster
 }

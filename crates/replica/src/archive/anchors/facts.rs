@@ -10,6 +10,9 @@ pub(crate) struct Hosts {
     pub machines: Vec<(MemberId, u64)>,
     /// A digest of the addresses of each member that is in touch.
     pub addresses: Vec<(MemberId, u64)>,
+    /// Whether a majority is in touch, without the members whose word of their machines is overdue. Otherwise
+    /// no record is written, since at level 5 no cold start could use one that lists too few.
+    pub has_majority: bool,
 }
 
 impl Hosts {

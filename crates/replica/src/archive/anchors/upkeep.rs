@@ -122,6 +122,7 @@ impl Anchors {
         let is_anothers = facts.lists_other_machines(&serving.hosts.machines);
         let may_write = facts.register.has_majority()
             && !is_anothers
+            && serving.hosts.has_majority
             && stores.iter().any(|it| it.agreed.is_some())
             && (facts.register.latest().is_some() || may_found && is_all_read)
             && (record.anchors.iter().any(|it| it.is_store) || added.iter().any(|it| it.1));

@@ -456,11 +456,6 @@ fn six_archived() -> Cluster {
     Cluster::led_by(A, archived(6, Duration::ZERO))
 }
 
-fn set_outage(cluster: &mut Cluster, outage: Option<OutageCause>) -> &mut Cluster {
-    (0..2).for_each(|nth| cluster.bucket(nth).service().outage = outage);
-    cluster
-}
-
 /// A real cluster with one payment of its own, and the disks of a copy with a later view, which has
 /// pruned the history in which the real log ends.
 fn pruned_fork() -> (Cluster, Paid, [Image; 6]) {
@@ -729,5 +724,27 @@ fn rule_17_a_pruned_copy_that_a_candidate_has_doubted_is_left_out_only_at_its_ow
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
     cluster.accept_log().assert_served_by([A, B, C, D, F]);
     assert_not_overwritten(&cluster, E, &staging);
+    cluster.stop([E]).assert_holds(x);
+}
+
+/// Bug S393.
+#[test]
+fn rule_17_five_replicas_start_although_a_pruned_copys_first_word_of_its_withdrawal_is_lost() {
+    let (mut cluster, x, staging) = pruned_fork();
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
+    forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL);
+    cluster
+        .nominate(B)
+        .lose(Messages::of("pre-vote-ok").from([E]));
+    assert_eq!(cluster.start(ALL).run_for(seconds(20)).leader(), None);
+
+    let withdrawn = Messages::of("withdrawn");
+    set_outage(cluster.heal().hold(withdrawn.clone()), None);
+    cluster.run_until("E withdraws", |it| it.held(&withdrawn) > 0);
+    // What has been held is never released.
+    cluster.run_for(millis(50)).allow(withdrawn);
+
+    cluster.run_until("E stops", |it| it.status(E).stopped.is_some());
+    cluster.assert_served_by([A, B, C, D, F]);
     cluster.stop([E]).assert_holds(x);
 }
