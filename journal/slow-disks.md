@@ -71,3 +71,18 @@ If the fault is elsewhere, the disks fall idle and the usual timeouts run. The w
 
 A spare replica may be useless for a reason that nobody can see. So a replica whose last attempt to lead has failed waits for any peer whose disk is busy, and otherwise four times as long as usual, until batches commit promptly. One that has resigned for slow batches
 does not do so again for nine minutes, if they stay slow under other primaries.
+
+## Without reports
+
+Three fresh seeds failed where no report arrived and some links were cut ([S390](bugs/S390.md)). A scripted cluster showed that this never ended. With two replicas cut off from two others, and flushes of 170 or 333 ms,
+it changed its primary four to eight times in every 30 s, for three minutes, and 64 to 234 of each 240 calls failed. With reports, at most 13 failed, once. My first guess was that a replica takes the disks that it cannot hear for quick ones. That is so, but it costs one view change.
+
+| Change | Of 240 calls in each of two half-minutes, these failed | Views |
+|---|---|--:|
+| None | About 220 and 200 | 12 |
+| A primary whose promises came late starts backed off, and then has the longest tenure. A tenure counts only the time in which its view was active | 179 and 151. Each primary now resigned as `slow`, and 16 s of duelling candidates followed | 5 |
+| **The time that those promises took stands in for the slow disk's report, and a candidate that has failed waits for voters whose gossip has its view** | 10 and 0 | 2 |
+
+The last row's two changes were not tried apart. The first of them replaced the longest tenure, since the existing rules for a reported disk already forbid a hand-over and excuse the latency.
+The round trip is subtracted, so that slow links do not pass for a disk. The estimate lasts until a batch commits promptly, or for nine minutes.
+The candidate's wait is for at most 40 timeouts, since a voter whose disk has hung looks the same. A tenure of several times the last view change was designed and not built: the lead would still have moved every minute.

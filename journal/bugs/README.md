@@ -471,7 +471,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K60](K60.md) | A hold that wrong clocks refuse delays its client's payments | fixed |
 | [K61](K61.md) | Ten banks' overdue holds stop payments while the flushes have stopped | fixed |
 | [K62](K62.md) | A renewal that drops a host raises no alert | fixed |
-| [K63](K63.md) | On an upgraded ledger, a payment with a given ID needs the archive | open |
+| [K63](K63.md) | On an upgraded ledger, a payment with a given ID needs the archive | fixed |
 | [K64](K64.md) | IDs that are kept for good can keep a small disk full | fixed |
 | [K65](K65.md) | A Rust payment panics its caller if the client's runtime shuts down | fixed |
 | [K66](K66.md) | A clock before 1970 aborts a replica that has TLS | fixed |
@@ -483,7 +483,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K106](K106.md) | `accept-disks` gives up a store that nobody read | fixed |
 | [K108](K108.md) | An approval's hash leaves out attachments | fixed |
 | [K110](K110.md) | Without watermarks, too many old disks lose payments | a limit |
-| [K111](K111.md) | Below level 5, a consent to a loss covers later losses | open |
+| [K111](K111.md) | Below level 5, a consent to a loss covers later losses | fixed |
 | [K130](K130.md) | A replica that is catching up reports blocks as lost | fixed |
 | [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
 | [L2](L2.md) | Three replicas drop acknowledged payments beside one old disk | fixed |
@@ -743,7 +743,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W151](W151.md) | An abandoned restore to a position halts the old cluster | fixed |
 | [W154](W154.md) | A plan takes a current disk for a left one, on the word of a dropped store | fixed |
 | [V23](V23.md) | A restore to a position still calls a refilled store not read | fixed |
-| [V26](V26.md) | A replica that missed the end of a denial does not rejoin while that replica leads | open |
+| [V26](V26.md) | A replica that missed the end of a denial does not rejoin while that replica leads | fixed |
 | [W183](W183.md) | Old machines start without voters that they cannot call back | fixed |
 | [W200](W200.md) | A running copy that is given the real archive displaces an idle cluster | fixed |
 | [W201](W201.md) | Payments that are merged into a store in use only raise an alarm | fixed |
@@ -788,23 +788,17 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [V27](V27.md) | Old backups cannot restore a ledger that was restored onto them | fixed |
 | [V28](V28.md) | A warning stays for good after a restore onto old backups | fixed |
 | [V29](V29.md) | One lost index makes a restore give up an intact checkpoint | fixed |
-| [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | open |
+| [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | fixed |
 | [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | fixed |
 | [W268](W268.md) | A restore in the simulator makes no plan | fixed |
 | [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | fixed |
-| [W250](W250.md) | A restore of all history stops at an old epoch that has lost an index and some log | fixed |
-| [W267](W267.md) | The simulator rejects the commit point of a replica with a full disk | open |
-| [W268](W268.md) | A restore in the simulator makes no plan | open |
-| [W269](W269.md) | A new cluster waits for good beside two disks with unreadable sectors | open |
 | [W273](W273.md) | The lab rejects the receipt of a transfer that the operator has repeated | fixed |
 | [W274](W274.md) | The lab rejects the receipt of an account that was refused at the bank's limit | fixed |
 | [W275](W275.md) | A plan from old copies still passes for current beside a lone replica's right disk | fixed |
 | [Z1](Z1.md) | One slow disk among four stops every payment | fixed |
 | [W276](W276.md) | Some clients are never served by a cluster that looks healthy | fixed |
-| [W277](W277.md) | A lagging replica turns a payment away during a cold start | open |
-| [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | fixed |
 | [W277](W277.md) | A lagging replica turns a payment away during a cold start | fixed |
-| [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | open |
+| [W282](W282.md) | A start on old machines offers no way on, if a standby was added since | fixed |
 | [W290](W290.md) | An old `--take-over` ends a live run's turn after a restore | fixed |
 | [W291](W291.md) | A restore to a refused line drops the record of its refusal | fixed |
 | [W280](W280.md) | Naming a silent member's store for a while makes `open` forget it | fixed |
@@ -851,7 +845,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S252](S252.md) | A new write beside a lost entry is told only that the replica is reloading | fixed |
 | [S253](S253.md) | A bank's retry is paid again after TLS has been turned off | fixed |
 | [S254](S254.md) | A start whose backups restart while it waits is taken for a copy | fixed, unless a voter dies unheard |
-| [S255](S255.md) | The operator's duplicates stall applying on a slow disk | fixed, though not shown by a test |
+| [S255](S255.md) | The operator's duplicates stall applying on a slow disk | fixed |
 | [S240](S240.md) | A recovery overwrites a stale block that it gives up, and keeps no copy | fixed |
 | [S280](S280.md) | The raise to level 6 trusts a verdict on the anchors that is a second old | fixed |
 | [S281](S281.md) | Every base checkpoint stays on the disk while a store is down | fixed |
@@ -862,3 +856,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S341](S341.md) | A file with no IDs is loaded twice | fixed |
 | [S370](S370.md) | A repeat of a loaded hold of over 30 days is called invalid | fixed |
 | [S371](S371.md) | `init`'s files found a second ledger after the loss of every machine and store | fixed |
+| [S390](S390.md) | Slow disks that are not reported keep the lead moving | fixed |
+| [S391](S391.md) | The operator's unshared use of an ID hides a bank's forgotten payment | fixed |
+| [S392](S392.md) | A new ledger at level 5 waits for good at its next start | fixed |
+| [S393](S393.md) | One lost message keeps a cold start waiting for a copy's pruned disk | fixed |
+| [S394](S394.md) | A cold start with an archive waits for repairs of old history | fixed |

@@ -7,7 +7,8 @@
 //!
 //! Backups report their distances to the primary, which hands over
 //! if another is much nearer, or is preferred and not much farther. It also hands over
-//! to one that has links to more replicas, so that a site which is cut off only from it is fed again.
+//! to one that has links to more replicas, so that a site which is cut off only from it is fed again,
+//! and so is a voter that refuses its certificate.
 //!
 //! Safety never depends on the choice. See `docs/design/protocol.md#failure-detection`.
 
@@ -47,18 +48,33 @@ pub struct Placement {
     /// The longest that this replica has been kept from running in this period.
     lateness: Duration,
     backups: [Option<(Place, Instant)>; ReplicaId::LIMIT as usize],
+    /// When each peer last refused this replica's certificate.
+    refused_at: [Option<Instant>; ReplicaId::LIMIT as usize],
     /// For how many periods in a row some backup has been better placed.
     outplaced_for: usize,
-    /// The last active view, and when it was first seen.
-    view: Option<(View, Instant)>,
+    /// The last active view.
+    view: Option<SeenView>,
     /// How many views in a row have ended within four tenures.
     short_tenures: u32,
+}
+
+/// A view, and when this replica first and last saw it active.
+#[derive(Clone, Copy)]
+struct SeenView {
+    view: View,
+    first_at: Instant,
+    last_at: Instant,
 }
 
 impl Placement {
     /// Notes a backup's place.
     pub fn on_place(&mut self, cx: &Context, from: ReplicaId, place: Place) {
         self.backups[from.index()] = Some((place, cx.now));
+    }
+
+    /// Notes that a peer has refused this replica's certificate.
+    pub fn on_refusal(&mut self, cx: &Context, peer: ReplicaId) {
+        self.refused_at[peer.index()] = Some(cx.now);
     }
 
     /// Notes that this replica is running, and had asked to at `due`.
@@ -116,7 +132,7 @@ impl Placement {
             Reason::Preference => PERIODS_FOR_PREFERENCE,
             _ => PERIODS,
         };
-        let has_served = cx.now - self.view?.1 >= self.tenure(cx);
+        let has_served = cx.now - self.view?.first_at >= self.tenure(cx);
         (has_served && self.outplaced_for >= periods).then_some((successor, reason))
     }
 
@@ -137,8 +153,15 @@ impl Placement {
             self.fit_backups(cx, peers)
                 .filter(|it| own_links.minus(links(cx, peers, it.0)).is_empty())
         };
-        // One backup with a bad link must disturb nobody.
-        let better_linked = able().filter(|it| links(cx, peers, it.0).len() > own_links.len() + 1);
+        // One backup with a bad link must disturb nobody. But one that still enforces an old denial of
+        // this replica's certificate can learn that it has ended only from another primary.
+        let has_refused = |peer: ReplicaId| {
+            self.refused_at[peer.index()].is_some_and(|at| cx.now - at < cx.tuning.call_timeout)
+        };
+        let better_linked = able().filter(|it| {
+            let gained = links(cx, peers, it.0).minus(own_links);
+            gained.len() > 1 || gained.iter().any(has_refused)
+        });
         // When all are short of processor time, some backup is always less late than the primary.
         let backups = || self.fit_backups(cx, peers).map(|it| it.1.distance_micros);
         let much_nearer = backups().filter(|&it| it < own.distance_micros / 5 * 2);
@@ -194,11 +217,20 @@ impl Placement {
     }
 
     fn observe_view(&mut self, cx: &Context, view: View) {
-        if self.view.is_none_or(|(last, _)| last != view)
-            && let Some((_, began)) = self.view.replace((view, cx.now))
-        {
+        if let Some(seen) = self.view.as_mut().filter(|it| it.view == view) {
+            seen.last_at = cx.now;
+            return;
+        }
+        let seen = SeenView {
+            view,
+            first_at: cx.now,
+            last_at: cx.now,
+        };
+        if let Some(last) = self.view.replace(seen) {
             self.outplaced_for = 0;
-            self.short_tenures = match cx.now - began < self.tenure(cx) * 4 {
+            // The time without a view does not count, or slow view changes would keep tenures short.
+            let was_short = last.last_at - last.first_at < self.tenure(cx) * 4;
+            self.short_tenures = match was_short {
                 true => MAX_TENURE_DOUBLINGS.min(self.short_tenures + 1),
                 false => 0,
             };

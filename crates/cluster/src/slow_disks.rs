@@ -45,6 +45,8 @@ pub struct SlowDisks {
     /// When a disk that stays slow is next reported.
     report_at: Instant,
     is_backed_off: bool,
+    /// See [`Self::set_promise_time`].
+    promise_time: Duration,
 }
 
 impl SlowDisks {
@@ -70,6 +72,12 @@ impl SlowDisks {
     /// seemed able to stand in for a slow disk have then had their turn, and are not counted on again.
     pub fn set_backed_off(&mut self, is_backed_off: bool) {
         self.is_backed_off = is_backed_off;
+    }
+
+    /// On a primary whose batches have yet to commit promptly, notes how long the disks of its majority
+    /// took to write their promises. That shows a slow disk whose reports do not arrive.
+    pub fn set_promise_time(&mut self, time: Duration) {
+        self.promise_time = time;
     }
 
     /// The voters whose disks are busy, and whether the cluster must wait for them.
@@ -113,9 +121,10 @@ impl SlowDisks {
     /// How long a write takes at present on the slowest disk that the cluster must wait for, or zero.
     pub fn awaited_write(&self, cx: &Context, peers: &Peers) -> Duration {
         if !self.busy(cx, peers).are_needed {
-            return Duration::ZERO;
+            return self.promise_time;
         }
-        nth_longest(1, self.paces(cx).map(|(_, pace)| pace.current()))
+        let reported = self.paces(cx).map(|(_, pace)| pace.current());
+        nth_longest(1, reported).max(self.promise_time)
     }
 
     /// How long the slowest disk that the cluster must wait for may hold up even the smallest batch.

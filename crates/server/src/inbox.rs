@@ -34,6 +34,8 @@ pub(crate) enum Input {
     Done(Done),
     /// This peer's last open connection for latency-sensitive messages has closed.
     Disconnected(ReplicaId),
+    /// This peer has shown its own certificate, and refused this replica's.
+    CertificateRefused(ReplicaId),
     /// The callers of these reads have disconnected or given up.
     Abandoned(BTreeSet<CallToken>),
     /// A request for the replica's status.

@@ -12,11 +12,14 @@
 //! The numbered rules are in `docs/design/protocol.md`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
-use crate::config::{FAILURES_BEFORE_LONG_FETCH, FETCH_STEPS, MAX_VOUCHED_BLOCKS, SKIPPED_VIEWS};
+use crate::config::{
+    FAILURES_BEFORE_LONG_FETCH, FETCH_STEPS, MAX_VOUCHED_BLOCKS, PROMISE_TIMEOUTS, SKIPPED_VIEWS,
+};
 use crate::election_timer::is_too_far_behind;
 use crate::{
     Availability, BootId, Choice, Effect, Evidence, Fetched, Findings, Lineage, LogState, Logs,
@@ -31,6 +34,8 @@ pub(crate) struct Candidate {
     /// When the last report arrived. The second round's timeout is extended by the time that the
     /// slowest voter took to answer the first round.
     last_promise_at: Instant,
+    /// How long a majority took to promise, once one has.
+    majority_took: Option<Duration>,
     pub findings: Findings,
     /// The last doubt that the caller was told of.
     stalemate: Option<Stalemate>,
@@ -79,6 +84,8 @@ pub(crate) struct Election {
     pub cold_start: bool,
     /// The cold starts that the view descends from, including itself if it is one.
     pub lineage: Lineage,
+    /// How long a majority took to promise, if that was over the timeout.
+    pub late_promises: Option<Duration>,
 }
 
 impl Candidate {
@@ -93,6 +100,7 @@ impl Candidate {
             began: common.now,
             reports: BTreeMap::new(),
             last_promise_at: common.now,
+            majority_took: None,
             findings: Findings::default(),
             stalemate: None,
             stage: Stage::Gathering,
@@ -108,6 +116,9 @@ impl Candidate {
         if !matches!(self.stage, Stage::Confirming { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
             self.last_promise_at = common.now;
+            if self.has_majority(common) {
+                self.majority_took.get_or_insert(common.now - self.began);
+            }
             self.findings.forget_examined();
         }
     }
@@ -175,6 +186,12 @@ impl Candidate {
         if is_too_far_behind(common, log_state, commit) {
             return ViewChangeResult::Failed(Reason::TooFarBehind);
         }
+        // If earlier attempts have failed on a slow disk, the view will need the back-off too. Late
+        // promises show such a disk even if no report of it arrives.
+        let needs_slow_disk = self.awaits_disk(common) || self.late_promises(common).is_some();
+        if common.failed_view_changes > 0 && needs_slow_disk {
+            common.stalled_views = common.stalled_views.max(1);
+        }
         match &self.stage {
             Stage::Gathering => self.gather(common),
             Stage::Confirming { election, pending } if pending.is_empty() => {
@@ -184,10 +201,6 @@ impl Candidate {
         }
         if self.awaits_disk(common) {
             self.awaited_disk_at = Some(common.now);
-            // If earlier attempts have failed on this disk, the view will need the back-off too.
-            if common.failed_view_changes > 0 {
-                common.stalled_views = common.stalled_views.max(1);
-            }
         }
         let is_excused = self
             .awaited_disk_at
@@ -318,6 +331,7 @@ impl Candidate {
             counted: self.reports.values().map(|report| report.boot).collect(),
             cold_start,
             lineage,
+            late_promises: self.late_promises(common),
         }
     }
 
@@ -356,8 +370,23 @@ impl Candidate {
         match self.stage {
             Stage::Forked => false,
             Stage::Gathering if self.has_majority(common) => disks.writing.iter().any(owes_report),
-            _ => disks.are_needed,
+            Stage::Gathering => disks.are_needed || self.awaits_unreported_disk(common),
+            Stage::Fetching(_) | Stage::Confirming { .. } => disks.are_needed,
         }
+    }
+
+    /// Whether a majority has taken this view after a failed attempt, and a peer among them has yet to flush
+    /// its promise. Another attempt would only give that disk one more promise to write.
+    fn awaits_unreported_disk(&self, common: &Common) -> bool {
+        let in_view = self.findings.in_view;
+        common.failed_view_changes > 0
+            && common.now - self.began < common.timing.timeout * PROMISE_TIMEOUTS
+            && common.members.is_majority(in_view.with(common.me))
+            && in_view.iter().any(|it| !self.reports.contains_key(&it))
+    }
+
+    fn late_promises(&self, common: &Common) -> Option<Duration> {
+        self.majority_took.filter(|&it| it > common.timing.timeout)
     }
 
     /// When the current stage times out. If a majority has reported but the reports cannot be

@@ -29,6 +29,10 @@ pub(crate) const MAX_CATCH_UP_BACKOFFS: u32 = 3;
 /// the candidate's own disk hangs.
 pub(crate) const FETCH_STEPS: u32 = 16;
 
+/// For how many timeouts a candidate waits for a voter that has taken its view, but does not report a slow
+/// disk. That covers the promise and the write before it, on the slowest disk that still lets a call be answered.
+pub(crate) const PROMISE_TIMEOUTS: u32 = 40;
+
 /// A candidate that may have forgotten a view of its own skips at least this many views. It skips up
 /// to as many again at random, in case it has also forgotten such a skip.
 pub(crate) const SKIPPED_VIEWS: u64 = 10_000;

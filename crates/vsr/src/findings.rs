@@ -27,6 +27,8 @@ pub struct Findings {
     pub has_silent_peer: bool,
     /// The seats that are between two holders, so that nobody can answer for them (rule 20).
     pub vacant: ReplicaSet,
+    /// The peers whose gossip says that they have taken this view, whether or not they have flushed that.
+    pub in_view: ReplicaSet,
     /// The log that the operator has accepted.
     pub accepted: Option<Head>,
     /// The furthest commit point that any machine remembers apart from its disk.

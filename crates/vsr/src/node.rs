@@ -689,6 +689,15 @@ impl Node {
         }
     }
 
+    /// On a primary that [is backed off](Self::is_backed_off), how long a majority took to promise its view,
+    /// if that was over the timeout.
+    pub fn late_promises(&self) -> Option<Duration> {
+        match &self.role {
+            Role::Primary(primary) if self.is_backed_off() => primary.late_promises,
+            _ => None,
+        }
+    }
+
     /// Says which disks are busy with slow writes. Call it before each [`poll`](Self::poll).
     pub fn set_busy_disks(&mut self, disks: BusyDisks) {
         self.common.busy_disks = disks;

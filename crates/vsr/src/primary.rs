@@ -56,6 +56,8 @@ pub(crate) struct Primary {
     overdue_at: Option<Instant>,
     /// Whether a majority has acked the starting log in this view, and recorded it as committed.
     pub established: bool,
+    /// See [`Election::late_promises`].
+    pub late_promises: Option<Duration>,
 }
 
 /// What the primary knows about one backup.
@@ -100,6 +102,7 @@ impl Primary {
             counted,
             cold_start,
             lineage,
+            late_promises,
         } = election;
         common.request_install(view, start, &counted, Some(lineage));
         common.effects.extend([
@@ -139,6 +142,7 @@ impl Primary {
             awaited_disk_at: common.now,
             overdue_at: None,
             established: false,
+            late_promises,
         }
     }
 

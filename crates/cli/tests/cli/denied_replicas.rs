@@ -5,7 +5,6 @@ use std::process::Command;
 
 use futures::future::join_all;
 use mendlog_client::Uuid;
-use mendlog_client::api::Role;
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::members::{operate, pay};
@@ -273,9 +272,8 @@ async fn known_bug_w241_an_empty_machine_forgets_a_denial_that_a_restore_has_und
     assert_eq!(read.code, Some(0), "it has not rebuilt: {read:?}");
 }
 
-/// Reads through a replica that was down when the primary's denial was ended. `None` if the lead has
-/// moved meanwhile, as it can under load.
-async fn read_after_a_missed_end_of_denial() -> Option<Ran> {
+/// Reads through a replica that was down when the primary's denial was ended.
+async fn read_after_a_missed_end_of_denial() -> Ran {
     let mut cluster = Cluster::secure(5).await;
     let primary = cluster.settle().await;
     let (denied, absent) = ((primary + 1) % 5, (primary + 2) % 5);
@@ -294,27 +292,16 @@ async fn read_after_a_missed_end_of_denial() -> Option<Ran> {
     )
     .await;
 
-    let status = cluster.replica(denied).status().await.unwrap();
-    let read = through(
-        cluster.start([absent]),
-        absent,
-        "approval list --deadline 10s",
-    );
-    let view = cluster.replica(denied).status().await.unwrap().view;
-    (status.role == Role::Primary && status.view == view).then_some(read)
+    cluster.start([absent]);
+    through(&cluster, absent, "approval list --deadline 10s")
 }
 
+/// Bug V26.
 #[tokio::test]
-#[should_panic(expected = "it has not rejoined")]
-async fn known_bug_v26_a_replica_that_missed_the_end_of_the_primarys_denial_rejoins() {
-    let read = async || {
-        read_after_a_missed_end_of_denial()
-            .await
-            .ok_or("the lead moved".into())
-    };
-    // On a busy machine it sometimes rejoins by luck. A fix must make it rejoin every time.
+async fn a_replica_that_missed_the_end_of_the_primarys_denial_rejoins() {
+    // On a busy machine the lead sometimes moves by luck.
     for _ in 0..5 {
-        let read = eventually(read).await;
+        let read = read_after_a_missed_end_of_denial().await;
         assert_eq!(read.code, Some(0), "it has not rejoined: {read:?}");
     }
 }

@@ -160,6 +160,11 @@ impl Cluster {
         self.peers.detector.disconnected(peer);
     }
 
+    /// Notes that a peer has refused this replica's certificate.
+    pub fn on_certificate_refused(&mut self, cx: &Context, peer: ReplicaId) {
+        self.placement.on_refusal(cx, peer);
+    }
+
     /// Handles gossip or a reading of a clock.
     pub fn on_message(&mut self, cx: &mut Context, log: &Log, from: ReplicaId, body: Body) {
         let reachable = self.peers.detector.reachable(cx);
@@ -258,6 +263,11 @@ impl Cluster {
                 self.straggling.on_view_active();
             }
         }
+        let is_fresh = cx.now - self.active_since < cx.tuning.vain_resignation_memory();
+        let promises = node.late_promises().filter(|_| is_fresh);
+        let on_disk = promises.map(|it| it.saturating_sub(self.placement.lowest_round_trip()));
+        self.slow_disks
+            .set_promise_time(on_disk.unwrap_or_default());
     }
 
     /// Works out this replica's alarms afresh.

@@ -329,6 +329,15 @@ impl Replica {
         }
     }
 
+    /// Reports that a peer has refused this replica's certificate. It is only a hint, on which a primary
+    /// hands over to a backup that the peer accepts.
+    pub fn certificate_refused(&mut self, now: Now, member: MemberId) {
+        self.tick(now);
+        if let Some(peer) = self.cx.roster.place_of(member) {
+            self.support.cluster.on_certificate_refused(&self.cx, peer);
+        }
+    }
+
     /// Reports that a peer's connection has closed. It is only a hint, which saves waiting for a
     /// timeout.
     pub fn disconnected(&mut self, now: Now, member: MemberId) {

@@ -167,6 +167,7 @@ impl Driver {
             } => self.replica.receive(now, from, message),
             Input::Done(done) => self.replica.finish(now, done),
             Input::Disconnected(peer) => self.replica.disconnected(now, peer),
+            Input::CertificateRefused(peer) => self.replica.certificate_refused(now, peer),
             Input::Abandoned(reads) => self.replica.cancel_reads(&reads),
             Input::Status(asker) => drop(asker.send(self.replica.status())),
             Input::Retire(retired) => {

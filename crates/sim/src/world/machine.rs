@@ -568,6 +568,12 @@ impl World {
         );
     }
 
+    /// Tells a replica that a peer has refused its certificate. The link between them is not cut by this.
+    pub fn hint_certificate_refused(&mut self, me: ReplicaId, peer: ReplicaId) {
+        let input = Input::CertificateRefused(peer);
+        self.schedule(Duration::ZERO, me, WorldEvent::Input(input));
+    }
+
     /// Tells a replica that it is about to be shut down. If it is the primary, it gives up that
     /// role so that another replica can take over.
     pub fn retire(&mut self, me: ReplicaId) {

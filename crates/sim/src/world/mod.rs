@@ -63,6 +63,7 @@ enum Input {
         done: Box<Done>,
     },
     Disconnected(ReplicaId),
+    CertificateRefused(ReplicaId),
     Retire,
 }
 
@@ -363,6 +364,7 @@ impl World {
                 replica.finish(now, *done);
             }
             Input::Disconnected(peer) => replica.disconnected(now, peer),
+            Input::CertificateRefused(peer) => replica.certificate_refused(now, peer),
             Input::CancelRead(token) => replica.cancel_reads(&[token].into()),
             Input::Retire => replica.retire(now),
             // Ignore a call or a job's result that was meant for an earlier process on this

@@ -84,6 +84,26 @@ fn a_site_that_is_cut_off_only_from_the_primary_is_fed_by_the_third_within_three
     }
 }
 
+/// Bug V26.
+#[test]
+fn a_primary_hands_over_once_for_a_voter_that_refuses_its_certificate_but_not_for_one_cut_link() {
+    let mut cluster = three_sites();
+    let paid = cluster.crash([E]).commit(transfer(1, 2, 1));
+    cluster.cut([A], [E]).cut([E], [A]).start([E]);
+    let view = cluster.run_for(seconds(10)).status(A).view;
+    assert_eq!(cluster.leader(), Some(A));
+
+    let mut views = vec![view];
+    for _ in 0..40 {
+        (cluster.world).hint_certificate_refused(ReplicaId(A), ReplicaId(E));
+        views.push(cluster.run_for(millis(300)).status(C).view);
+    }
+
+    views.dedup();
+    assert_eq!(views.len(), 2);
+    cluster.assert_served_by([E]).assert_holds(paid);
+}
+
 /// Lets these replicas run for only 5 ms in every 20, for three seconds.
 fn crowd(cluster: &mut Cluster, whom: &[u8]) {
     for _ in 0..150 {

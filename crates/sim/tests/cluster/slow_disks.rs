@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::{Call, Event, Lane};
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 use mendlog_state::Query;
 
 use crate::fixtures::*;
@@ -284,4 +284,18 @@ fn the_back_off_alone_lets_payments_go_on_beside_a_slow_disk_that_is_not_reporte
     let failed = [(); 6].map(|()| failed_calls(&mut cluster, &[A, B, C, D]));
     assert_eq!(failed[4..], [0, 0], "{failed:?}");
     assert!(views(&cluster) <= 1 + 4 * 2, "{} views", views(&cluster));
+}
+
+/// Bug S390. Only A and D reach everybody, but a view change on these disks takes too long for a named successor to win it.
+#[test]
+fn the_lead_stops_moving_between_partly_cut_off_replicas_whose_slow_disks_are_not_reported() {
+    for (slow, flush) in [(&[A, B, D, E][..], 333), (&[A, D], 170)] {
+        let mut cluster = Cluster::led_by(C, Setup::of(6));
+        cluster.lose(Messages::of("disk-pace")).run_for(seconds(2));
+        cluster.cut([B, E], [C, F]).cut([C, F], [B, E]);
+        cluster.slow_flushes(slow.to_vec(), millis(flush));
+
+        let failed = [(); 2].map(|()| failed_calls(&mut cluster, &[A, D]));
+        assert_eq!((failed[1], views(&cluster)), (0, 2), "{slow:?}: {failed:?}");
+    }
 }

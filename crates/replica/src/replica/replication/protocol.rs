@@ -150,9 +150,15 @@ impl Replication {
     /// On a candidate, gives the protocol the facts from which it chooses a log (rule 8).
     fn poll_candidacy(&mut self, cx: &mut Context, support: &mut Support) {
         let reports = self.node.reports();
+        let view = self.node.hard_state().view;
         let Some(findings) = self.node.findings() else {
             return;
         };
+        let gossip = support.cluster.peers().gossip(cx);
+        findings.in_view = gossip
+            .filter(|it| it.1.view == view)
+            .map(|it| it.0)
+            .collect();
         if Note::are_kept(cx) {
             let voters = reports.iter().filter(|it| it.0 != cx.me);
             let voters: Vec<_> = voters

@@ -23,8 +23,9 @@ use crate::config::{
     PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
     PEER_WRITE_BUFFER,
 };
+use crate::inbox::Input;
 use crate::metrics::QueueMeter;
-use crate::net::security::{ConnectionGrant, Transport};
+use crate::net::security::{ConnectionGrant, Transport, is_denial};
 
 /// The state of the outgoing link of one class to one peer.
 pub struct Link {
@@ -136,8 +137,12 @@ async fn dial(
     let bbr = Bbr::enable(&socket);
     let greet = async {
         let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
-        let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
-        Ok((transport, grant, wire, bbr))
+        let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await;
+        // The listener checks this replica's certificate last, so its refusal comes in place of its hello.
+        if matches!(&wire, Err(HelloError::Io(error)) if is_denial(error)) {
+            peer_links.inbox.send(Input::CertificateRefused(peer));
+        }
+        Ok((transport, grant, wire?, bbr))
     };
     timeout(PEER_TIMEOUT, greet)
         .await

@@ -56,6 +56,7 @@ pub type SampleHandler = Box<dyn Fn(MemberId, &[u8]) + Send + Sync>;
 struct PeerLinks {
     speaker: Speaker,
     security: Security,
+    inbox: Handle,
     metrics: Arc<Metrics>,
     on_sample: SampleHandler,
     /// The latest roster that the replica is sure of, once it has been polled.
@@ -200,6 +201,7 @@ impl Links {
                 wire: WireVersion::NEWEST,
             },
             security,
+            inbox: inbox.clone(),
             metrics,
             on_sample,
             roster: None.into(),

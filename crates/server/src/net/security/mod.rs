@@ -318,6 +318,12 @@ fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
+/// Whether the other end has sent the alert with which a replica refuses a certificate that is on its deny list.
+pub(crate) fn is_denial(error: &io::Error) -> bool {
+    let alert = rustls::Error::AlertReceived(rustls::AlertDescription::CertificateUnknown);
+    error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&alert)
+}
+
 /// Rewords handshake errors for the log. rustls would print our own rejection reasons in their
 /// `Debug` form.
 fn explain(error: io::Error) -> io::Error {
