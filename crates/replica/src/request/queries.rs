@@ -19,6 +19,8 @@
 //! Receipts and consistency proofs count as scans. One that needs a tree that a majority has not
 //! signed yet waits for the next signed tree, and then runs again.
 
+mod lookup;
+
 use std::collections::VecDeque;
 
 use mendlog_base::{Hash, Instant, Position};
@@ -29,7 +31,6 @@ use mendlog_replica_api::config::{
 };
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::job::{Finished, Generation, Payload};
-use mendlog_replica_api::message::CallId;
 use mendlog_replication::repair::{Repairer, StepId};
 use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, SearchStep, Stage, StateMachine};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Interrupt, Store};
@@ -38,10 +39,9 @@ use super::fair_queue::{FairQueue, SMALL_ITEMS, Size, Tenant};
 use super::old_reads::{OldReadJob, OldReadQueue};
 use super::page_limits::PageLimits;
 use super::searches::SavedSearches;
-use super::validation::validate;
-use super::{Answers, Frontend, Lookup, Origin};
+use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
-use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
+use crate::{Lane, Overload, QueueStatus, Rejection, Unavailability};
 
 /// The rejection for a look-up of pruned history that the archive cannot serve. If the look-up was
 /// for a retried write, this rejection means only that the original answer is unavailable. The
@@ -173,162 +173,6 @@ struct Queue {
     small_jobs: usize,
     /// How many jobs of large reads are running.
     large_jobs: usize,
-}
-
-impl Lookup {
-    fn items(&self) -> usize {
-        match self {
-            Self::Query(_, _, query) => query.items(),
-            Self::Retry(_, request)
-            | Self::OverLimit(_, request, _)
-            | Self::FirstAnswer(_, request)
-            | Self::Refused(_, request, _)
-            | Self::Fenced(_, request, ..)
-            | Self::Validate(_, request) => request.count(),
-        }
-    }
-
-    fn tenant(&self) -> Tenant {
-        match self {
-            Self::Query(_, caller, _) => Tenant::of_reader(*caller),
-            Self::Retry(_, request)
-            | Self::OverLimit(_, request, _)
-            | Self::FirstAnswer(_, request)
-            | Self::Refused(_, request, _)
-            | Self::Fenced(_, request, ..)
-            | Self::Validate(_, request) => Tenant::of(request),
-        }
-    }
-
-    /// The queue that this look-up starts in.
-    fn kind(&self) -> Kind {
-        match self {
-            Self::Query(_, _, query) => Kind::of(query),
-            _ if self.items() > MAX_POINT_READ_ITEMS => Kind::Scan,
-            Self::Validate(..) | Self::Fenced(..) => Kind::Entries,
-            _ => Kind::Point,
-        }
-    }
-
-    fn search(&self) -> Option<(Caller, Hash)> {
-        match self {
-            Self::Query(_, caller, query) => Some((*caller, query.search_key()?)),
-            _ => None,
-        }
-    }
-
-    fn is_cancelled(&self, frontend: &Frontend) -> bool {
-        self.call().is_some_and(|it| !frontend.is_awaited(it))
-    }
-
-    /// The call at this replica without which the look-up is pointless.
-    fn call(&self) -> Option<CallId> {
-        match *self {
-            Self::Query(call, ..) | Self::Validate(call, _) | Self::Fenced(call, ..) => Some(call),
-            _ => None,
-        }
-    }
-
-    fn run(&self, state_machine: &StateMachine) -> Result<Finding, Damage> {
-        match self {
-            Self::Query(_, caller, query) => {
-                state_machine.query(*caller, query).map(Finding::Answer)
-            }
-            Self::Retry(_, request)
-            | Self::OverLimit(_, request, _)
-            | Self::FirstAnswer(_, request)
-            | Self::Refused(_, request, _) => {
-                state_machine.look_up_retry(request).map(Finding::Retry)
-            }
-            Self::Validate(_, request) | Self::Fenced(_, request, ..) => {
-                match state_machine.look_up_retry(request)? {
-                    RetryLookup::NeverRan
-                        if let Self::Fenced(.., old, _) = self
-                            && !state_machine.are_unpayable(request.id().caller, old)? =>
-                    {
-                        Ok(Finding::Payable)
-                    }
-                    RetryLookup::NeverRan => Ok(validate(request, state_machine)?
-                        .map_or(Finding::Retry(RetryLookup::NeverRan), Finding::Invalid)),
-                    retry => Ok(Finding::Retry(retry)),
-                }
-            }
-        }
-    }
-
-    /// Answers the call that this look-up is for, given the look-up's result.
-    fn conclude(
-        self,
-        cx: &mut Context,
-        finding: Result<Finding, Rejection>,
-        frontend: &mut Frontend,
-        answers: &mut Answers,
-    ) {
-        match (self, finding) {
-            (Self::Query(call, ..), Ok(Finding::Answer(answer))) => {
-                frontend.answer(cx, call, Ok(Reply::Read(answer)))
-            }
-            (Self::OverLimit(origin, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
-                answers.add(origin, Err(rejection))
-            }
-            // After a restart, look-ups wait for a lost entry. Its refusal leaves open whether the write has run,
-            // so a new write need not be told less because it could not be told from a retry.
-            (
-                Self::OverLimit(origin, _, Rejection::DataLoss),
-                Err(Rejection::Unavailable(Unavailability::Reloading)),
-            ) => answers.add(origin, Err(Rejection::DataLoss)),
-            (Self::OverLimit(origin, request, _), finding) => {
-                Self::Retry(origin, request).conclude(cx, finding, frontend, answers)
-            }
-            (Self::Refused(call, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
-                frontend.answer(cx, call, Err(rejection))
-            }
-            (Self::FirstAnswer(call, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
-                frontend.answer(cx, call, Ok(Reply::NeverRan))
-            }
-            (Self::Fenced(call, .., rejection), Ok(Finding::Payable)) => {
-                frontend.answer(cx, call, Err(rejection))
-            }
-            (Self::Fenced(call, request, ..), finding) => {
-                Self::Validate(call, request).conclude(cx, finding, frontend, answers)
-            }
-            (Self::Validate(call, request), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
-                frontend.release(cx, call, request)
-            }
-            (Self::Validate(call, _), Ok(Finding::Invalid(rejection))) => {
-                frontend.answer(cx, call, Err(rejection))
-            }
-            (
-                Self::Refused(call, request, _)
-                | Self::FirstAnswer(call, request)
-                | Self::Validate(call, request),
-                finding,
-            ) => Self::Retry(Origin::local(cx, call), request)
-                .conclude(cx, finding, frontend, answers),
-            (Self::Query(call, ..), Err(rejection)) => frontend.answer(cx, call, Err(rejection)),
-            (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::Same(receipt)))) => {
-                answers.add(origin, Ok(receipt))
-            }
-            (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::OtherContents))) => {
-                answers.add(origin, Err(Rejection::NumberUsed))
-            }
-            // This look-up was started because the request was known to have run, yet the state
-            // machine does not show it. The state machine must have been reloaded from a checkpoint
-            // since then, and its replay has not reached the request yet.
-            (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => answers.add(
-                origin,
-                Err(Rejection::Unavailable(Unavailability::Reloading)),
-            ),
-            (Self::Retry(origin, _), Err(rejection)) => answers.add(origin, Err(rejection)),
-            _ => unreachable!("a look-up returns its own kind of result"),
-        }
-    }
-
-    fn refuse(self, cx: &mut Context, rejection: Rejection, frontend: &mut Frontend) {
-        let mut answers = Answers::default();
-        self.conclude(cx, Err(rejection), frontend, &mut answers);
-        answers.send(cx);
-    }
 }
 
 impl QueryScheduler {
