@@ -7,13 +7,14 @@
 
 #![warn(missing_docs)]
 
-mod api;
 mod blocked;
+mod call;
 pub mod config;
 #[allow(missing_docs)]
 pub mod context;
 mod denial_check;
 mod effect;
+mod event;
 #[cfg(test)]
 mod golden_tests;
 mod histogram;
@@ -25,21 +26,20 @@ mod member_change;
 #[allow(missing_docs)]
 pub mod message;
 pub mod note;
+mod rejection;
 mod slow_write;
 mod status;
 pub mod stored_notes;
 mod wait;
 
-pub use api::{
-    ArchiveLoss, Call, CallToken, Event, Now, Overload, PruneReason, Rejection, Reply, ScrubReport,
-    StopReason, Unavailability, Uptime,
-};
 pub use blocked::Blocked;
+pub use call::{Call, CallToken, Now, Reply, ScrubReport, Uptime};
 pub use config::{
     ArchiveConfig, Config, HashSeed, InvalidTuning, Machine, ROLL_CALL_WAIT, Tuning, WatermarkFile,
 };
 pub use denial_check::{NoQuorum, Presented};
 pub use effect::Effect;
+pub use event::{ArchiveLoss, Event, PruneReason, StopReason};
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};
 pub use key_source::{FixedKey, KeySource};
@@ -50,6 +50,7 @@ pub use mendlog_datadir::{
 };
 pub use mendlog_vsr::{Reason, ReasonCounts};
 pub use message::{LinkClass, Malformed, Message, Packer, Unpacker, WireVersion};
+pub use rejection::{Overload, Rejection, Unavailability};
 pub use slow_write::SlowWrite;
 pub use status::{
     ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, ClockBounds, Counters, FlowStatus,
