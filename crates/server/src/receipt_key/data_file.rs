@@ -24,8 +24,8 @@ pub(super) const COPY_OFFSETS: [u64; 3] = [0, 1 << 19, 1 << 20];
 const PADDED_COPY_SIZE: usize = 4096;
 /// The first bytes of each copy of the key. `docs/design/format.md` has the rest.
 const MAGIC: &[u8; 16] = b"mendlog ed25519\n";
-/// Where a copy records the key's home.
-const HOME_OFFSET: usize = MAGIC.len() + size_of::<Seed>() + Hash::SIZE;
+/// Where a copy records the key's environment.
+const ENVIRONMENT_OFFSET: usize = MAGIC.len() + size_of::<Seed>() + Hash::SIZE;
 
 /// What one copy in the file holds.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,13 +33,13 @@ pub(super) struct StoredKey {
     pub seed: Seed,
     /// The digest of the environment in which the key may be used. Files from before level 4 have
     /// none, and get that of the first replica to load them.
-    pub home: Option<u64>,
+    pub own_environment: Option<u64>,
 }
 
 impl StoredKey {
-    /// The key, if `environment` is its home.
+    /// The key, if it belongs to `environment`.
     pub fn at_home(self, environment: u64) -> Option<Seed> {
-        (self.home == Some(environment)).then_some(self.seed)
+        (self.own_environment == Some(environment)).then_some(self.seed)
     }
 
     /// The key to sign with in `environment`. A copy of the directory that is started elsewhere
@@ -54,8 +54,8 @@ impl StoredKey {
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = [&MAGIC[..], &self.seed].concat();
         bytes.extend(Hash::of(&bytes).0);
-        if let Some(home) = self.home {
-            bytes.extend(home.to_le_bytes());
+        if let Some(own_environment) = self.own_environment {
+            bytes.extend(own_environment.to_le_bytes());
             bytes.extend(Hash::of(&bytes).0);
         }
         bytes
@@ -63,9 +63,12 @@ impl StoredKey {
 
     fn decode(page: &[u8; PADDED_COPY_SIZE]) -> Option<Self> {
         let seed = *page[MAGIC.len()..].first_chunk()?;
-        let home = u64::from_le_bytes(*page[HOME_OFFSET..].first_chunk()?);
-        let mut readings = [Some(home), None]
-            .map(|home| Self { seed, home })
+        let own_environment = u64::from_le_bytes(*page[ENVIRONMENT_OFFSET..].first_chunk()?);
+        let mut readings = [Some(own_environment), None]
+            .map(|own_environment| Self {
+                seed,
+                own_environment,
+            })
             .into_iter();
         readings.find(|key| page.starts_with(&key.encode()))
     }
@@ -95,7 +98,7 @@ pub(super) fn erase(directory: &File) -> io::Result<()> {
 /// the key that this process has already loaded. With no such key and no intact copy, a new key is
 /// made. If some copy could not be read, that needs `may_give_up`, and a disk that otherwise works.
 /// If every copy is intact and has one other key, the
-/// operator has put that key there, and it is used instead. A key with no home gets `environment`.
+/// operator has put that key there, and it is used instead. A key with no environment gets `environment`.
 pub(super) fn load_and_mend(
     directory: &File,
     known: Option<StoredKey>,
@@ -114,7 +117,10 @@ pub(super) fn load_and_mend(
         .map(|it| *it.as_ref().unwrap_or(&None))
         .collect();
     let agreed = intact[0].filter(|_| intact.iter().all(|copy| *copy == intact[0]));
-    let fullest = intact.iter().flatten().min_by_key(|it| it.home.is_none());
+    let fullest = intact
+        .iter()
+        .flatten()
+        .min_by_key(|it| it.own_environment.is_none());
     let found = agreed.or(known).or(fullest.copied());
     let seed = match (found, copies.into_iter().find_map(Result::err)) {
         (Some(key), _) => key.seed,
@@ -122,8 +128,13 @@ pub(super) fn load_and_mend(
         (None, Some(error)) if !gives_up => return Err(error),
         (None, _) => random_seed()?,
     };
-    let home = found.and_then(|key| key.home).or(Some(environment));
-    let key = StoredKey { seed, home };
+    let own_environment = found
+        .and_then(|key| key.own_environment)
+        .or(Some(environment));
+    let key = StoredKey {
+        seed,
+        own_environment,
+    };
     let mut page = key.encode();
     page.resize(PADDED_COPY_SIZE, 0);
     let mut rewritten = 0;

@@ -155,7 +155,7 @@ impl ReceiptKeyFile {
     }
 
     /// The key that an earlier start left in the data directory, unless the directory has been
-    /// copied from elsewhere. Loading it records its home, so that later copies will not use it.
+    /// copied from elsewhere. Loading it records its environment, so that later copies will not use it.
     fn inherited(&self, loaded: &mut Loaded) -> io::Result<Option<Seed>> {
         if !data_file::exists(self.directory())? {
             return Ok(None);
@@ -233,11 +233,11 @@ mod tests {
     use super::data_file::COPY_OFFSETS;
     use super::*;
 
-    const HOME: u64 = 1;
+    const ENVIRONMENT: u64 = 1;
     const STAGING: u64 = 2;
 
     fn attached(directory: &Path) -> ReceiptKeyFile {
-        started(KeyPlace::DataDirectory, directory, HOME)
+        started(KeyPlace::DataDirectory, directory, ENVIRONMENT)
     }
 
     fn started(place: KeyPlace, directory: &Path, environment: u64) -> ReceiptKeyFile {
@@ -311,15 +311,19 @@ mod tests {
         let file = File::create(data.join(RECEIPT_KEY_FILE)).unwrap();
         let seed = [7; 32];
         for offset in COPY_OFFSETS {
-            let copy = StoredKey { seed, home: None }.encode();
+            let copy = StoredKey {
+                seed,
+                own_environment: None,
+            }
+            .encode();
             file.write_all_at(&copy, offset).unwrap();
         }
         let managed = |name| KeyPlace::Managed(outside.path().join(name));
 
-        let unwritable = started(managed("absent/real"), data, HOME);
+        let unwritable = started(managed("absent/real"), data, ENVIRONMENT);
         assert!(unwritable.load().is_err());
         unwritable.erase_replaced().unwrap();
-        let real = started(managed("real"), data, HOME);
+        let real = started(managed("real"), data, ENVIRONMENT);
         assert_eq!(real.load().unwrap(), seed);
         for place in [managed("staging"), KeyPlace::DataDirectory] {
             assert_ne!(started(place, data, STAGING).load().unwrap(), seed);
@@ -331,7 +335,7 @@ mod tests {
         assert_ne!(replacement, seed);
         real.erase_replaced().unwrap();
         assert_eq!(
-            started(managed("real"), data, HOME).load().unwrap(),
+            started(managed("real"), data, ENVIRONMENT).load().unwrap(),
             replacement
         );
         assert!(!data.join(RECEIPT_KEY_FILE).exists());
@@ -342,7 +346,7 @@ mod tests {
         let [data, outside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let path = outside.path().join("key.pem");
         let start = |place: fn(PathBuf) -> KeyPlace| {
-            let keys = started(place(path.clone()), data.path(), HOME);
+            let keys = started(place(path.clone()), data.path(), ENVIRONMENT);
             keys.load().unwrap();
             keys
         };
@@ -368,7 +372,13 @@ mod tests {
     fn a_flipped_bit_in_a_pem_file_is_never_taken_for_a_new_key() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("key.pem");
-        let start = || started(KeyPlace::Managed(path.clone()), directory.path(), HOME);
+        let start = || {
+            started(
+                KeyPlace::Managed(path.clone()),
+                directory.path(),
+                ENVIRONMENT,
+            )
+        };
         let running = start();
         let seed = running.load().unwrap();
         let intact = std::fs::read(&path).unwrap();
@@ -393,7 +403,13 @@ mod tests {
     fn a_supplied_key_must_be_ed25519_in_pem() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("key.pem");
-        let supplied = || started(KeyPlace::Supplied(path.clone()), directory.path(), HOME);
+        let supplied = || {
+            started(
+                KeyPlace::Supplied(path.clone()),
+                directory.path(),
+                ENVIRONMENT,
+            )
+        };
         let write = |body: &str| {
             let label = "PRIVATE KEY";
             let pem = format!("-----BEGIN {label}-----\n{body}\n-----END {label}-----\n");
