@@ -149,3 +149,22 @@ The new pages keep the rules and their reasons. The thresholds and corner cases 
 | pruning | archive |
 | disaster-recovery, checker | recovery |
 | simulator | testing |
+
+## The last metaphors
+
+A model's review of the structure named these, and they were renamed on the same day. No stored name, flag or metric changed, so the label of a `DiskReport` is still `testimony`.
+
+| Old name | New name |
+|---|---|
+| `Level::FINALITY`, `Level::EVIDENCE` | `Level::V4`, `Level::V5` |
+| `Testimony`, between peers and in the server's verdict | `DiskReport`; `ReplicaReport` |
+| `DiskReport`, in a plan | `SurveyedDisk` |
+| parting | fork point |
+| `is_anchored`, of a log | `is_prefix_verified` |
+| `Whereabouts`; a receipt key's home | `AddressStatus`; its environment |
+| `Standing`, of a member, a bank, a cluster in a bucket, and for the archiver | `RosterStatus`, `BankStanding`, `Succession`, `ServingFacts` |
+| `Receipt`, in the state machine | `WriteAnswer`. The Rust client's `Receipt` is API, and stays |
+| The crate `boundary` | `replica-api` |
+| `crate::log`, `crate::cluster`, `crate::config` and other aliases | The other crate's own path |
+
+The review also proposed sharing the conversion of controls between the client and the server. That was not done. They convert different types, since the client does not depend on `ledger`.

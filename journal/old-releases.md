@@ -41,3 +41,12 @@ A171's expected failure compared the two commit rules. It now compares with the 
 
 The raise is logged as an operator's request under a fixed client ID, because the previous release knows no other form. The first draft logged it whenever the applied level was low.
 If an operator had used that client ID, the primary would then have logged it for ever, so each primary tries once.
+
+## What was left after level 6
+
+A last search found three checks that a peer offers level 4, and an optional field of the console's samples. They went, and 24 seeds had the digest `c4466d41c8712e8c` before and after.
+These look like the same debt, and stay:
+
+- Comparisons with the state machine's level in the archiver and the ID window. A replica can replay from a checkpoint of an earlier level.
+- The refusal of a look-up without `several_legs`, and the Python client's assumption that any old ID may be forgotten if a server does not say. Each prevents a wrong answer.
+- The reading of wall clocks for a hold, which also serves when the replicas' bounds disagree.
