@@ -13,4 +13,4 @@ The operator repeated the bank's transfer, and was told of a conflict with its o
 
 **Cost, and what is left.** On an upgraded ledger, the operator's conflict with one of its old transfers may now need the archive. The reverse case is as it was: a bank that has used an ID itself is not told of the operator's forgotten, unshared use.
 
-**Test.** `the_operators_unshared_use_of_an_id_does_not_hide_the_banks_forgotten_payment`
+**Test.** `the_operators_unshared_use_of_an_id_does_not_hide_the_banks_forgotten_payment` asks before sending, and after. Only the first failed without the fix. Both seeds ask after, and fail if the fix alone is switched off.

@@ -329,7 +329,7 @@ impl Nemesis {
     fn prepare_core(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         for block in world.truth.unpruned() {
-            if world.holders(block, core).is_empty() {
+            if world.holders(block, world.unremoved(core)).is_empty() {
                 let holder = self
                     .rng
                     .pick(world.holders(block, world.possible_voters()).iter());
@@ -359,7 +359,8 @@ impl Nemesis {
             .trace(format_args!("== liveness check among {core:?}"));
         self.end_transient_faults(cluster, core);
         self.replace_foreign_disks(&mut cluster.world, core);
-        self.put_back_what_is_needed(&mut cluster.world, core);
+        let members = cluster.world.unremoved(core);
+        self.put_back_what_is_needed(&mut cluster.world, members);
         if let Some(upgrades) = &self.upgrades {
             upgrades.prepare_core(&mut cluster.world, core);
         }

@@ -59,6 +59,12 @@ impl World {
         seated.minus(self.rosters.requested.iter().map(|it| it.0).collect())
     }
 
+    /// Those of `among` that have not been removed. A removed member stops, so no entry can be had from its disk.
+    pub(crate) fn unremoved(&self, among: ReplicaSet) -> ReplicaSet {
+        let roster = self.roster();
+        among.iter().filter(|&it| !roster.is_removed(it)).collect()
+    }
+
     /// The members that have seats, or may be about to.
     pub fn possible_voters(&self) -> ReplicaSet {
         let requested = self.rosters.requested.iter().flat_map(|it| [it.0, it.1]);
