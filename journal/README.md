@@ -134,6 +134,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [side-records.md](side-records.md) | Writing commit records and superblocks beside the log's appends, and the gaps that remain at the peak |
 | [timeline-of-a-payment.md](timeline-of-a-payment.md) | Every stage of a payment at the peak, and why no variant halved its wait |
 | [left-behind.md](left-behind.md) | Which calls a replica that lags should refuse |
+| [remaining-stalls.md](remaining-stalls.md) | Every known stall: fixed, the only safe answer, or open |
 | [unreproduced-stalls.md](unreproduced-stalls.md) | Stalls that were seen and never explained |
 | [the-commit-thread.md](the-commit-thread.md) | Where the driver's time goes, moving the peer links off it, and what did not shorten the wait |
 | [feeds-at-the-target.md](feeds-at-the-target.md) | How much of the log the feeds keep in memory, and what that gains and costs |
