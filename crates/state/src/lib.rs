@@ -66,7 +66,8 @@ pub use manifest::Manifest;
 pub use moved::Moved;
 pub use payload::{
     MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, controls, is_cut_from, operations, packed,
-    raised_level, seal, seal_control, seal_prefix, seal_with, unproposed_controls, weight,
+    raised_level, seal, seal_control, seal_prefix, seal_with, transfer_ids, unproposed_controls,
+    weight,
 };
 pub use query::{
     Answer, BankLimits, ForgottenIds, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf,

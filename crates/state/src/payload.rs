@@ -16,7 +16,7 @@ mod tests;
 use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp};
 use mendlog_ledger::compact::{self, Surroundings};
-use mendlog_ledger::{Author, CertificateSerial, Control, Operation, Step};
+use mendlog_ledger::{Author, CertificateSerial, Control, Operation, Step, TransferId};
 use mendlog_store::{Batch, BatchWriter, LogBlock, Piece};
 
 pub(crate) use self::label::Label;
@@ -56,6 +56,11 @@ pub fn raised_level(block: &LogBlock) -> Option<Level> {
 /// The operations in a log block, apart from any that this release cannot decode.
 pub fn operations(block: &LogBlock) -> impl Iterator<Item = Operation> {
     payloads(block).filter_map(|payload| payload.decode())
+}
+
+/// The IDs of the transfers among those operations, each with its position.
+pub fn transfer_ids(block: &LogBlock) -> impl Iterator<Item = (Position, TransferId)> {
+    payloads(block).filter_map(|it| Some((it.position, it.decode()?.as_transfer()?.id)))
 }
 
 /// The controls among those operations. It passes over most transfers without decoding them.

@@ -40,6 +40,16 @@ fn archive_flag(cluster: &Cluster) -> String {
 /// Waits until the archive has the whole log, loses the disk, restores to `target`, and opens. The
 /// operator then gives its word that it has reconciled.
 pub async fn restore(cluster: &mut Cluster, target: &str) {
+    wait_until_archived(cluster).await;
+    cluster.kill([0]);
+    restore_closed(cluster, target);
+    cluster.run("open").assert_ok();
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let word = format!("limits set --default --reconciled {incarnation}");
+    cluster.run(&word).assert_ok();
+}
+
+async fn wait_until_archived(cluster: &Cluster) {
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
         match status.archive.stores[0].uploaded_position >= status.commit_position {
@@ -48,12 +58,6 @@ pub async fn restore(cluster: &mut Cluster, target: &str) {
         }
     })
     .await;
-    cluster.kill([0]);
-    restore_closed(cluster, target);
-    cluster.run("open").assert_ok();
-    let incarnation = cluster.client().incarnation().await.unwrap();
-    let word = format!("limits set --default --reconciled {incarnation}");
-    cluster.run(&word).assert_ok();
 }
 
 /// A client for transfers that are sent again on purpose after the last restore.
@@ -122,6 +126,38 @@ async fn a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_
             again.outcomes == [mendlog_client::Outcome::InsufficientFunds],
             paid == 0
         );
+    }
+}
+
+/// Bug S430.
+#[tokio::test]
+async fn undoing_a_restore_brings_back_no_payment_that_was_sent_again_unless_the_operator_says_so()
+{
+    for is_resent in [true, false] {
+        let mut cluster = archiving().await;
+        let before = pay(1, 2, 1);
+        let kept = cluster.client().pay(before.clone()).await.unwrap();
+        cluster.client().pay(pay(1, 2, 10)).await.unwrap();
+        let invoice = pay(2, 3, 5);
+        let paid_at = cluster.client().pay(invoice.clone()).await.unwrap();
+        restore(&mut cluster, &format!("--to-position {kept}")).await;
+
+        // Neither a new payment nor the repeat of one that was kept stands in the way.
+        let client = resending(&cluster.client()).await;
+        client.pay(before).await.unwrap();
+        client.pay(pay(1, 2, 1)).await.unwrap();
+        let mut undo = "--from-incarnation 0".to_owned();
+        if is_resent {
+            client.pay(invoice.clone()).await.unwrap_err();
+            wait_until_archived(&cluster).await;
+            let plan = format!("restore {} {undo}", archive_flag(&cluster));
+            let reason = format!("bring back the transfer at position {paid_at},");
+            cluster.run(&plan).assert_fails(1, &reason);
+            json_of(&cluster, &format!("{plan} --to-position {}", paid_at - 1));
+            undo += " --bring-back-resent";
+        }
+        restore(&mut cluster, &undo).await;
+        assert_eq!(balance(&cluster, 3), 5);
     }
 }
 

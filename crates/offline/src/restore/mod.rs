@@ -9,7 +9,7 @@
 //! |---|---|
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
-//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `entry`, `opening`, `migration` |
+//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `revived`, `entry`, `opening`, `migration` |
 //! | Make sure of one ledger | `seal`, `fence`, `register`, `confirm`, `publish` |
 //! | Write the disks | `marker`, and then `seats`, `install` and `copy`, or `in_place` |
 //!
@@ -45,6 +45,7 @@ mod register;
 mod replay;
 mod replayer;
 mod report;
+mod revived;
 mod seal;
 mod seating;
 mod seats;
@@ -252,6 +253,12 @@ pub enum RestoreError {
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),
+    /// The plan would bring back the transfer at this position, which a later incarnation was sent too.
+    #[error(
+        "this plan would bring back the transfer at position {0}, which a later restore gave up and which has since been sent again; \
+         if it was refused then, its sender may have paid under a new ID"
+    )]
+    Revives(Position),
     /// A block that is needed has no intact copy in any source.
     #[error("no store or disk that was given has an intact copy of {0}")]
     Missing(Address),

@@ -16,7 +16,7 @@ use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
     Caution, Host, Plan, Report, RestoreError, SalvageReport, Settings, SurveyedDisk, Target,
-    abandoned, cautions, entry, in_place, migration, refusals, register, undone,
+    abandoned, cautions, entry, in_place, migration, refusals, register, revived, undone,
 };
 
 impl Plan {
@@ -108,6 +108,9 @@ impl Plan {
             follows: register::last_start(&pool.register),
         };
         let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
+        if !settings.is_rehearsal && !settings.brings_back_resent {
+            revived::refuse(walk, &plan, &chosen, &report.losses)?;
+        }
         migration::disclose(&mut report, kept_level);
         let refused = match settings.forgets_refusals {
             true => Vec::new(),

@@ -349,6 +349,10 @@ impl Sites {
             settings.branch = rng.pick(branches).map(|it| it.hash);
             plan = Plan::new(&sources, &settings, &Sequential);
         }
+        if let Err(RestoreError::Revives(_)) = &plan {
+            settings.brings_back_resent = true;
+            plan = Plan::new(&sources, &settings, &Sequential);
+        }
         // The same sources give the same plan, which is then resumed.
         let is_new = |it: &Plan| !numbers.contains(&it.founding.incarnation);
         let mut planned = Planned {

@@ -1,0 +1,24 @@
+# S430: undoing a restore brings back a payment that was finally refused
+
+**Status:** fixed
+
+**Found by** an independent test of the runbooks on real processes, by a model.
+
+**How it showed.** A mistaken restore gave up an accepted payment. Its bank sent it again, was refused for lack of funds, and paid under a new ID. The restore was then undone, which brought the first payment back.
+The banks' recipe had the second sent again, so the invoice was paid twice.
+
+**Cause.** The transfer had two final answers, and no log can honour both. Neither the plan nor the recipe knew that a refusal can be given up for an acceptance.
+
+**Fix.** A plan refuses to keep a transfer that a later incarnation gave up, if that incarnation's log has its ID too. `--bring-back-resent` overrides that. The recipe now begins with a check of the refusals that no longer stand,
+which covers the override, and a later log whose end no source has.
+
+| Option | Why not |
+|---|---|
+| Refuse only where a replay shows an acceptance and a refusal | A replay is limited to 2 GB, so a real ledger would always fall back to this rule |
+| Refuse whenever the later incarnation was opened | It would stop an undo after a few new payments, which is harmless |
+| Only a caution and the new recipe | A bank that follows the released recipe would still pay twice |
+| No override | Two sites that have each restored, and each been sent payments again, could then keep neither log whole |
+
+**Test.** `undoing_a_restore_brings_back_no_payment_that_was_sent_again_unless_the_operator_says_so`
+
+**Cost.** An undo reads both logs from where they part, and holds up to 8 million IDs. It is refused even if every transfer that was sent again was accepted.
