@@ -33,11 +33,12 @@ class Reading:
 
 @dataclass
 class Sample:
-    """The counters of the replicas that are up, and the machine's own ticks by kind."""
+    """The counters of the replicas that are up, the machine's own ticks by kind, and the load's threads."""
 
     time: float
     replicas: dict[int, Reading]
     ticks: list[int]
+    load: dict[str, Thread]
 
 
 def threads(pid: int) -> dict[str, Thread]:
@@ -62,9 +63,11 @@ def read_replica(scheme: Scheme, replica: int) -> Reading:
     return Reading(scheme.metrics(replica), threads(pid), user, kernel, written, read)
 
 
-def sample(scheme: Scheme) -> Sample:
+def sample(scheme: Scheme, load_pid: int) -> Sample:
     ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-    return Sample(time.monotonic(), {replica: read_replica(scheme, replica) for replica in scheme.running}, ticks)
+    now = time.monotonic()
+    load = threads(load_pid)
+    return Sample(now, {replica: read_replica(scheme, replica) for replica in scheme.running}, ticks, load)
 
 
 def link_bytes(scheme: Scheme) -> Counter[str]:

@@ -10,6 +10,7 @@ from typing import Any
 from meters import Sample, Thread
 
 NANOS = 10**9
+FLOW_GAUGES = ("view", "window_used_transfers", "window_limit_transfers", "applied_position")
 
 
 def gain(first: Sample, last: Sample, replica: int, metric: str) -> float:
@@ -61,6 +62,44 @@ def print_timeline(samples: list[Sample], load: dict[str, Any]) -> None:
             f"{written:12.0f} {read:5.0f} | {checkpoint_lag(last) / 1e6:19.1f} {archive_lag(last):12.1f} |",
             f"{cores[3] + cores[4]:4.1f} {cores[7]:7.1f}",
         )
+
+
+def print_flow(samples: list[Sample]) -> None:
+    """Prints what held requests back in each second. It needs nothing from the load, which may never finish."""
+    print("second, k/s, view, window used/limit (k), longest queue (ms), refusals, lags (k), idle and stolen cores,")
+    print("and the fullest thread of the load and of the replicas (% running+waiting for a core)")
+    for second, (first, last) in enumerate(itertools.pairwise(samples)):
+        seconds = last.time - first.time
+        both = sorted(first.replicas.keys() & last.replicas.keys())
+        gauges = [item for it in last.replicas.values() for item in it.metrics.items()]
+        most = {name: max(value for other, value in gauges if other == name) for name in FLOW_GAUGES}
+        delay, queue = max((value, name.split('"')[1]) for name, value in gauges if name.startswith("queue_delay"))
+        refusals: Counter[str] = Counter()
+        for replica in both:
+            for name in last.replicas[replica].metrics:
+                if reason := re.fullmatch(r'refusals_total.*reason="(\w+)".*', name):
+                    refusals[reason[1]] += int(gain(first, last, replica, name))
+        lags = (it.metrics.get("applied_position", 0) for _, it in sorted(last.replicas.items()))
+        cores = [(b - a) / seconds / os.sysconf("SC_CLK_TCK") for a, b in zip(first.ticks, last.ticks, strict=True)]
+        replicas = [fullest(first.replicas[it].threads, last.replicas[it].threads, seconds) for it in both]
+        print(
+            f"{second} {entries_between(first, last) / seconds / 1e3:.0f} v{most['view']:.0f}",
+            f"{most['window_used_transfers'] / 1e3:.0f}/{most['window_limit_transfers'] / 1e3:.0f}",
+            f"{queue}={delay * 1e3:.0f}",
+            *(f"{reason}={count}" for reason, count in (+refusals).items()),
+            ",".join(f"{(most['applied_position'] - it) / 1e3:.0f}" for it in lags),
+            f"{cores[3] + cores[4]:.1f} {cores[7]:.1f} {fullest(first.load, last.load, seconds)[1]} {max(replicas)[1]}",
+        )
+
+
+def fullest(before: dict[str, Thread], after: dict[str, Thread], seconds: float) -> tuple[float, str]:
+    """The greatest share of the time for which a thread ran or waited for a core, and that thread's figures."""
+    found = [(0.0, "none")]
+    for number in before.keys() & after.keys():
+        ran = (after[number].ran - before[number].ran) / seconds / NANOS
+        queued = (after[number].queued - before[number].queued) / seconds / NANOS
+        found.append((ran + queued, f"{after[number].name}={100 * ran:.0f}+{100 * queued:.0f}"))
+    return max(found)
 
 
 def checkpoint_lag(sample: Sample) -> float:

@@ -128,7 +128,7 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     for second in range(arguments.seconds):
         time.sleep(max(began + second - time.monotonic(), 0))
         scheme.expect_alive()
-        samples.append(meters.sample(scheme))
+        samples.append(meters.sample(scheme, load.pid))
         if second in (SETTLING_SECONDS, arguments.seconds - 1):
             links.append(meters.link_bytes(scheme))
         if second == SETTLING_SECONDS and arguments.profile:
@@ -144,6 +144,9 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     report.print_replicas(samples[SETTLING_SECONDS:], scheme.primary() or 0)
     if arguments.site_returns_at is not None:
         report.print_return(samples[arguments.site_returns_at :], [2 * lost, 2 * lost + 1])
+
+    if arguments.timeline:
+        report.print_flow(samples)
 
     try:
         status = load.wait(arguments.patience)
