@@ -2,8 +2,7 @@
 //!
 //! A follower has a chunk loaded if that is cheaper than reading through the bank index: when many
 //! banks are near the same place, or when its own feed is dense. One task loads the chunks, in the
-//! order in which they are asked for. It rests for as long as it has worked, so it leaves most of a
-//! slow disk and of a busy machine to payments.
+//! order in which they are asked for. [`LoadPace`] decides how long it rests between them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_ledger::Caller;
 use mendlog_replica::{Call, Reply};
-use mendlog_state::feed::{Backlog, Cursor};
+use mendlog_state::feed::{Backlog, Cursor, LoadPace};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -45,12 +44,13 @@ impl CatchUp {
         let shared = catch_up.clone();
         runtime.spawn(async move {
             let mut rest_until = Instant::now();
+            let mut pace = LoadPace::default();
             loop {
                 match timeout(BACKLOG_KEPT_TIME, queue.recv()).await {
                     Ok(Some((after, done))) => {
                         while !done.is_closed()
                             && shared
-                                .load(after, &mut rest_until, &dispatcher, &caller)
+                                .load(after, &mut pace, &mut rest_until, &dispatcher, &caller)
                                 .await
                         {}
                         done.send(()).ok();
@@ -97,6 +97,7 @@ impl CatchUp {
     async fn load(
         &self,
         after: Position,
+        pace: &mut LoadPace,
         rest_until: &mut Instant,
         dispatcher: &Dispatcher,
         caller: &CallerContext,
@@ -104,13 +105,18 @@ impl CatchUp {
         let Some(start) = self.backlog.read().missing(after) else {
             return false;
         };
-        sleep_until(*rest_until).await;
+        // Even a sleep that is already over waits for the timer's next tick.
+        if Instant::now() < *rest_until {
+            sleep_until(*rest_until).await;
+        }
         let began = Instant::now();
         let reply = dispatcher.call(caller, Call::Tail(Some(start))).await;
-        *rest_until = Instant::now() + began.elapsed();
+        let worked = began.elapsed();
         let Ok(Reply::Tail(Some(chunk))) = reply else {
+            *rest_until = Instant::now() + worked;
             return false;
         };
+        *rest_until = Instant::now() + pace.rest_after(&chunk, worked);
         let is_progress = chunk.after() == start && chunk.through() > start;
         let evicted = self.backlog.write().insert(chunk);
         drop(evicted);

@@ -9,6 +9,7 @@
 //! - [`Tail`] holds the newest entries, decoded and indexed by bank, for all of a replica's feed
 //!   subscribers to share.
 //! - [`Backlog`] holds older entries in the same form, while subscribers are catching up.
+//!   [`LoadPace`] decides how fast it is filled.
 //! - [`Cursor`] is one consumer's position. It reads each page from either the tail or history,
 //!   without gaps between pages.
 //! - [`PageEncoder`] writes a page for the API.
@@ -20,6 +21,7 @@ mod chunk;
 mod chunk_index;
 mod cursor;
 mod encoder;
+mod load_pace;
 mod tail;
 mod walk;
 
@@ -27,6 +29,7 @@ pub use backlog::Backlog;
 pub use chunk::TailChunk;
 pub use cursor::{Cursor, PageSummary};
 pub use encoder::PageEncoder;
+pub use load_pace::LoadPace;
 pub use tail::{Pushed, Tail};
 
 pub use crate::feed_pages::{Page, WINDOW_POSITIONS};
