@@ -10,6 +10,9 @@
 //! to one that has links to more replicas, so that a site which is cut off only from it is fed again,
 //! and so is a voter that refuses its certificate.
 //!
+//! A primary under a heavy load has queues of its own, on its links and its thread, and any successor
+//! would have them too. So it is judged by its best period of the last ten seconds.
+//!
 //! Safety never depends on the choice. See `docs/design/protocol.md#failure-detection`.
 
 use std::collections::VecDeque;
@@ -28,6 +31,12 @@ use super::gossip::Peers;
 /// one for this many periods in a row.
 const PERIODS: usize = 10;
 
+/// A busy primary's distance is the lowest of this many periods.
+const BUSY_PERIODS: usize = 100;
+
+/// A primary is busy while its log grows by this many bytes a second, which is about 200,000 transfers.
+const BUSY_LOG_RATE: f64 = 10e6;
+
 /// A commit changes threads about twenty times, and together those waits for a processor are taken to
 /// be this many times the longest one of a gossip period.
 const LATENESS_WEIGHT: u32 = 3;
@@ -45,6 +54,8 @@ const PERIODS_FOR_PREFERENCE: usize = 100;
 pub struct Placement {
     /// Each recent period's round trip to a majority, and what its lateness adds.
     distances: VecDeque<(Duration, Duration)>,
+    /// Whether the log grows so fast that its primary has queues of its own.
+    is_busy: bool,
     /// The longest that this replica has been kept from running in this period.
     lateness: Duration,
     backups: [Option<(Place, Instant)>; ReplicaId::LIMIT as usize],
@@ -82,14 +93,17 @@ impl Placement {
         self.lateness = self.lateness.max(cx.now - due);
     }
 
-    /// Ends a gossip period, given the latest round trip to each reachable peer.
+    /// Ends a gossip period, given the latest round trip to each reachable peer, and the log's growth in
+    /// bytes a second.
     pub fn end_period(
         &mut self,
         cx: &mut Context,
         peers: &Peers,
         active: Option<View>,
         mut round_trips: Vec<Duration>,
+        log_rate: f64,
     ) {
+        self.is_busy = log_rate >= BUSY_LOG_RATE;
         round_trips.push(Duration::ZERO);
         round_trips.sort_unstable();
         let waits = std::mem::take(&mut self.lateness) * LATENESS_WEIGHT;
@@ -97,7 +111,7 @@ impl Placement {
             Some(&distance) => self.distances.push_front((distance, waits)),
             None => self.distances.clear(),
         }
-        self.distances.truncate(PERIODS);
+        self.distances.truncate(BUSY_PERIODS);
 
         let primary = active.map(|view| cx.members.primary_of(view));
         if let Some(view) = active {
@@ -122,7 +136,7 @@ impl Placement {
     /// The lowest such round trip of the last few periods, or zero.
     pub fn lowest_round_trip(&self) -> Duration {
         let round_trips = self.distances.iter().map(|&(round_trip, _)| round_trip);
-        round_trips.min().unwrap_or_default()
+        round_trips.take(PERIODS).min().unwrap_or_default()
     }
 
     /// On the primary: the backup to hand over to now, if any, and why.
@@ -167,7 +181,10 @@ impl Placement {
         let much_nearer = backups().filter(|&it| it < own.distance_micros / 5 * 2);
         let is_crowded_alone = much_nearer.count() * 2 > backups().count();
         let judged = Place {
-            distance_micros: self.median_micros(is_crowded_alone),
+            distance_micros: match self.is_busy {
+                true => self.micros(is_crowded_alone).min().unwrap_or_default(),
+                false => self.median_micros(is_crowded_alone),
+            },
             ..own
         };
         let nearer = able().filter(|it| judged.is_farther(it.1, margin));
@@ -193,17 +210,21 @@ impl Placement {
         })
     }
 
+    /// Each period's distance, from the latest.
+    fn micros(&self, adds_waits: bool) -> impl Iterator<Item = u64> {
+        self.distances.iter().map(move |&(round_trip, waits)| {
+            (round_trip + waits * u32::from(adds_waits)).as_micros() as u64
+        })
+    }
+
     fn median_micros(&self, adds_waits: bool) -> u64 {
-        let total = |&(round_trip, waits): &(Duration, Duration)| {
-            round_trip + waits * u32::from(adds_waits)
-        };
-        let mut distances = Vec::from_iter(self.distances.iter().map(total));
+        let mut distances = Vec::from_iter(self.micros(adds_waits).take(PERIODS));
         distances.sort_unstable();
-        distances[PERIODS / 2].as_micros() as u64
+        distances[PERIODS / 2]
     }
 
     fn own(&self, cx: &Context, peers: &Peers) -> Option<Place> {
-        (self.distances.len() == PERIODS).then(|| Place {
+        (self.distances.len() >= PERIODS).then(|| Place {
             distance_micros: self.median_micros(true),
             is_preferred: cx.tuning.is_preferred_primary,
             neighbours: peers.sites.neighbours(cx),

@@ -261,6 +261,11 @@ impl Budget {
         self.applied.entries > HEAVY_LOAD_RATE
     }
 
+    /// By how many bytes the log now grows in a second.
+    pub fn log_rate(&self) -> f64 {
+        self.committed.blocks * BLOCK_SIZE as f64
+    }
+
     /// By how many blocks the log now grows in `time`.
     pub fn log_blocks_in(&self, time: Duration) -> usize {
         (self.committed.blocks * time.as_secs_f64()) as usize

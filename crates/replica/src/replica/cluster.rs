@@ -511,7 +511,7 @@ impl Cluster {
     }
 
     /// Measures how well this replica is placed to lead. Call it once in each gossip period.
-    pub fn measure_place(&mut self, cx: &mut Context) {
+    pub fn measure_place(&mut self, cx: &mut Context, log_rate: f64) {
         let reachable = self.peers.detector.reachable(cx);
         let mut timed = self.clocks.peer_statuses();
         timed.retain(|it| reachable.contains(it.replica));
@@ -522,7 +522,7 @@ impl Cluster {
         }
         let round_trips = timed.iter().map(|it| it.round_trip).collect();
         self.placement
-            .end_period(cx, &self.peers, self.active, round_trips);
+            .end_period(cx, &self.peers, self.active, round_trips, log_rate);
         if let Some(majority) = self.placement.latest_round_trip() {
             self.straggling.on_round_trips(cx, &timed, majority);
         }

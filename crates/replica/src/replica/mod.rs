@@ -257,7 +257,7 @@ impl Replica {
             .reserve_window_room(cx, &self.replication, apply);
         cluster.note_time(cx, log, apply.applier(), fencing);
         cluster.report_known_time(cx);
-        cluster.measure_place(cx);
+        cluster.measure_place(cx, upkeep.budget().log_rate());
         upkeep.prune(cx, apply, cluster, fencing);
         crate::apply::drop_misnamed_search(log, upkeep.repairer_mut());
         if let Some(reload_action) = upkeep.review_losses(cx, node, log, apply, cluster) {

@@ -149,3 +149,27 @@ fn blank_disks_at_a_distant_site_are_rebuilt_in_few_round_trips() {
     assert!(status.counters.catch_up_bytes > 60 << 20);
     assert!(voting + whole < millis(800), "{voting:?} and {whole:?}");
 }
+
+/// Delays what the primary sends, as the queues on its links do while it also feeds a returning site.
+fn queue_at_the_primary(traffic: &mut Traffic, span: Duration) {
+    traffic.cluster.delay([A], [B, C, D, E, F], millis(45));
+    traffic.run_for(span);
+    traffic.cluster.heal();
+}
+
+#[test]
+fn a_busy_primary_keeps_the_lead_through_its_own_queues_but_not_if_it_stays_distant() {
+    let mut traffic = without_third_site(sites(millis(10)));
+    traffic.cluster.start([E, F]);
+    traffic.run_for(seconds(3));
+    let view = traffic.cluster.status(A).view;
+    for _ in 0..2 {
+        queue_at_the_primary(&mut traffic, seconds(4));
+        traffic.run_for(millis(500));
+    }
+    assert_eq!(traffic.cluster.status(A).view, view);
+
+    queue_at_the_primary(&mut traffic, seconds(12));
+    assert_ne!(traffic.cluster.leader(), Some(A));
+    traffic.finish();
+}
