@@ -1,7 +1,7 @@
 //! Merges payments into requests, and tracks the unanswered requests and the callers waiting for
 //! each. It does no I/O: the [`pipeline`](crate::pipeline) drives it.
 //!
-//! The *window* limits how many requests may be in flight. A payment is sent at once if the window
+//! The [`Window`] limits how many requests may be in flight. A payment is sent at once if the window
 //! has room, so an idle client adds no delay. Payments that find the window full wait and are sent
 //! together, so batches grow with the load. One caller's transfers are never split and never end
 //! with a linked transfer, so merging can neither cut a chain nor join two chains.
@@ -23,24 +23,12 @@ use tokio::time::Instant;
 
 use crate::link::Failure;
 use crate::request::{Answered, Items, Numbering, Request};
+use crate::window::Window;
 use crate::{
     Error, MAX_REQUEST_SIZE, Options, Receipts, Result, Transfer, TransferKind, Unresolved,
 };
 
-/// No further request is sent while this many transfers are in flight. This many are enough to keep
-/// a cluster busy. More would only lengthen the cluster's queues, and increase what must be resent
-/// after a failure.
-const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
-/// The most requests that may be in flight just after a stream has failed for a reason other than
-/// reported overload. The cluster may have been too busy to answer, and resending everything at
-/// once would make that worse.
-const WINDOW_AFTER_FAILURE: usize = 32;
-/// How many requests each answer adds to the window of in-flight requests, unless the last failure
-/// was overload. After a fail-over a busy bank has thousands of payments waiting, and merely
-/// doubling the window each round trip would take eight round trips to send them.
-const FAST_GROWTH: usize = 7;
-
-/// What a request counts toward [`MAX_ITEMS_IN_FLIGHT`]: 128 bytes of attachment are like a transfer.
+/// What a request counts toward the [`Window`]: 128 bytes of attachment are like a transfer.
 fn load(request: &Request) -> usize {
     let transfers = request.transfers().unwrap_or_default().iter();
     request.len() + transfers.map(|it| it.attachment.len() / 128).sum::<usize>()
@@ -249,12 +237,7 @@ pub(crate) struct Batcher {
     items_in_flight: usize,
     /// Whether the current stream has answered any request.
     stream_has_answered: bool,
-    /// The most requests that may be in flight. Overload sets this limit to half of the requests
-    /// that were in flight, and any other failure cuts it to at most [`WINDOW_AFTER_FAILURE`]. Each
-    /// answer adds `growth` to it, up to `max_window`.
-    window: usize,
-    growth: usize,
-    max_window: usize,
+    window: Window,
     /// The earliest time at which any caller needs to be timed out. `None` if no caller is waiting.
     next_deadline: Option<Instant>,
 }
@@ -262,7 +245,6 @@ pub(crate) struct Batcher {
 impl Batcher {
     /// An empty batcher whose window of in-flight requests starts at its maximum.
     pub fn new(numbering: Arc<Numbering>, options: &Options) -> Self {
-        let window = options.max_in_flight.max(1);
         Self {
             numbering,
             merge: options.merge,
@@ -271,9 +253,7 @@ impl Batcher {
             in_flight: BTreeMap::new(),
             items_in_flight: 0,
             stream_has_answered: false,
-            window,
-            growth: FAST_GROWTH,
-            max_window: window,
+            window: Window::new(options.max_in_flight.max(1)),
             next_deadline: None,
         }
     }
@@ -358,8 +338,7 @@ impl Batcher {
 
     /// Whether there is something to send, and room for it in the window.
     pub fn can_send(&self) -> bool {
-        let has_room =
-            self.in_flight.len() < self.window && self.items_in_flight < MAX_ITEMS_IN_FLIGHT;
+        let has_room = (self.window).has_room(self.in_flight.len(), self.items_in_flight);
         has_room && !(self.to_resend.is_empty() && self.waiting.is_empty())
     }
 
@@ -415,9 +394,10 @@ impl Batcher {
             .request
             .receipts(wire)
             .ok_or_else(Failure::bad_answer)?;
-        self.items_in_flight -= load(&inflight.request);
+        let load = load(&inflight.request);
+        self.items_in_flight -= load;
         self.stream_has_answered = true;
-        self.window = self.max_window.min(self.window + self.growth);
+        self.window.on_answer(Instant::now(), load);
         self.in_flight
             .remove(&wire.request_number)
             .expect("it was just seen")
@@ -428,10 +408,10 @@ impl Batcher {
     /// Handles the end of a stream: queues every in-flight request for resending, and shrinks the
     /// window of in-flight requests.
     pub fn requeue(&mut self, overloaded: bool) {
-        (self.window, self.growth) = match overloaded {
-            true => ((self.in_flight.len() / 2).max(1), 1),
-            false => (self.window.min(WINDOW_AFTER_FAILURE), FAST_GROWTH),
-        };
+        match overloaded {
+            true => self.window.on_overload(self.in_flight.len()),
+            false => self.window.on_failure(Instant::now()),
+        }
         for inflight in self.in_flight.values_mut() {
             inflight.is_first_attempt = false;
         }

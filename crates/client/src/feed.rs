@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::link::{Failure, Link};
 use crate::route::{AnswerLatency, Retries, Route};
+use crate::silence::answer_by;
 use crate::transfer::{IdForm, nanos_since_1970};
 use crate::{Entry, Error, Result};
 
@@ -263,15 +264,16 @@ impl StallDetector {
                 + self
                     .retries
                     .attempt_timeout(route, &AnswerLatency::default(), 0);
-            match timeout_at(limit.min(self.healthy_at + deadline), link.probe()).await {
-                Ok(Ok(())) => {
+            let probed = answer_by(limit, link.probe());
+            match timeout_at(self.healthy_at + deadline, probed).await {
+                Ok(Some(Ok(()))) => {
                     *self = Self {
                         retries: Retries::default(),
                         healthy_at: Instant::now(),
                     }
                 }
-                Ok(Err(failure)) => return failure,
-                Err(_) => return Failure::Silent(began.elapsed()),
+                Ok(Some(Err(failure))) => return failure,
+                Ok(None) | Err(_) => return Failure::Silent(began.elapsed()),
             }
         }
     }

@@ -59,8 +59,10 @@ mod request;
 mod route;
 mod settlement;
 mod signed_receipt;
+mod silence;
 mod transfer;
 mod validation;
+mod window;
 
 pub use account::{Account, AccountId, AccountState};
 pub use client::{Client, Found, Search, Sender, Statement};

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::Error;
 use crate::answer_timer::AnswerTimer;
@@ -20,6 +20,7 @@ use crate::link::{Failure, Link, Services};
 use crate::outbox;
 use crate::request::{Numbering, Request};
 use crate::route::{AnswerLatency, Retries, Route};
+use crate::silence::answer_by;
 
 /// The least time between two checks for expired deadlines, since each check is a pass over all
 /// waiting payments.
@@ -125,9 +126,12 @@ impl Pipeline {
         let attempt_timeout = self.attempt_timeout(0);
         let route = self.route.clone();
         let opened = self
-            .wait_for(timeout(attempt_timeout, route.open(link)))
+            .wait_for(answer_by(
+                Instant::now() + attempt_timeout,
+                route.open(link),
+            ))
             .await?;
-        let services = opened.map_err(|_| Failure::Silent(attempt_timeout))??;
+        let services = opened.ok_or(Failure::Silent(attempt_timeout))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
 
         let mut silent_since = Instant::now();

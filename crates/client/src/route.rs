@@ -28,6 +28,7 @@ use crate::error::require;
 use crate::hedge::HedgeBudget;
 use crate::link::{Address, Failure, Incarnation, Link, Services};
 use crate::request::{Items, Request};
+use crate::silence::{self, answer_by};
 use crate::{Error, Options, Receipts, Result};
 
 /// The timeout of an attempt stops growing at this value, unless [`Options::attempt_timeout`] is
@@ -244,22 +245,19 @@ impl Route {
     pub async fn write_timeout(&self, services: &Services, left: Duration) {
         let began = Instant::now();
         let mut end = began + left;
-        if timeout_at(end, services.is_up()).await.unwrap_or(false) {
+        if answer_by(end, services.is_up()).await.unwrap_or(false) {
             // Extend the wait in small steps, each after a healthy status response, so that a
             // replica that fails during the wait is soon abandoned.
             end += self.options.attempt_timeout * EXTRA_WAIT_FACTOR;
             while end < began + MAX_QUEUED {
                 sleep_until(end - self.options.attempt_timeout / 2).await;
-                if !timeout_at(end, services.is_serving())
-                    .await
-                    .unwrap_or(false)
-                {
+                if !answer_by(end, services.is_serving()).await.unwrap_or(false) {
                     break;
                 }
                 end = (end + self.options.attempt_timeout).min(began + MAX_QUEUED);
             }
         }
-        sleep_until(end).await;
+        silence::lasts_until(end).await;
     }
 
     /// Completes when an unanswered attempt should be retried at another replica. `limit` is the
@@ -271,7 +269,7 @@ impl Route {
             // Box this rarely needed future, to keep the usual one small.
             Box::pin(self.write_timeout(services, half)).await;
         } else {
-            sleep_until(limit).await;
+            silence::lasts_until(limit).await;
         }
     }
 
@@ -507,11 +505,12 @@ impl Route {
             }
             let limit = deadline.min(began + timeout);
             let silence = Failure::Silent(limit.saturating_duration_since(began));
-            let failure = match wait(self.open(&link), limit, &mut overdue).await {
+            let opened = answer_by(limit, self.open(&link));
+            let failure = match wait(opened, deadline, &mut overdue).await {
                 Waited::LateAnswer(answer) => return Ok(answer),
-                Waited::TimedOut => silence,
-                Waited::Done(Err(failure)) => failure,
-                Waited::Done(Ok(services)) => {
+                Waited::TimedOut | Waited::Done(None) => silence,
+                Waited::Done(Some(Err(failure))) => failure,
+                Waited::Done(Some(Ok(services))) => {
                     let mut sent = Box::pin(attempt(services.clone()));
                     let is_hedged = AtomicBool::new(false);
                     let hedged = async {
