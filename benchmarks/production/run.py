@@ -20,7 +20,7 @@ from pathlib import Path
 
 import meters
 import report
-from scheme import CLIENT_PORT, REPLICAS, Scheme
+from scheme import AS_URGENT_AS_REPLICAS, CLIENT_PORT, REPLICAS, Scheme
 from volumes import Volume
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -99,6 +99,7 @@ def start_load(scheme: Scheme, arguments: argparse.Namespace, doors: list[int]) 
     holds = scheme.metrics(doors[0]).get("open_holds", 0)
     load = scheme.spawn(
         "load",
+        *AS_URGENT_AS_REPLICAS,
         *bench_command(scheme, arguments, doors),
         *(f"--rate={arguments.rate}", f"--duration={arguments.seconds}s", f"--batch={arguments.batch}"),
         "--client-skew=1.3",

@@ -15,6 +15,9 @@ from volumes import Volume, run
 
 REPLICAS = range(6)
 CLIENT_PORT, PEER_PORT, HTTP_PORT, LINK_PORT, STORE_PORT = 7400, 7500, 7600, 7700, 7800
+# The banks and the links stand for other machines. A replica's busiest threads take this priority if they may, and
+# would otherwise leave those programs a tenth of any core that they share.
+AS_URGENT_AS_REPLICAS = ("nice", "-n", "-10")
 
 
 @dataclass
@@ -43,7 +46,8 @@ class Scheme:
         distant = [(one, other) for one in REPLICAS for other in REPLICAS if one // 2 != other // 2]
         links = [end for one, other in distant for end in (self.route(one, other), self.route(other, other))]
         delays = [f"--round-trip-ms={round_trip_ms}", f"--get-ms={get_ms}", f"--put-ms={put_ms}"]
-        self.spawn("surroundings", program, f"--store={self.host}:{STORE_PORT}", *delays, *links)
+        store = f"--store={self.host}:{STORE_PORT}"
+        self.spawn("surroundings", *AS_URGENT_AS_REPLICAS, program, store, *delays, *links)
         self.until(lambda: "ready" in (self.root / "surroundings.out").read_text())
         (self.root / "keys").write_text("aws_access_key_id=bench\naws_secret_access_key=bench\n")
 

@@ -399,13 +399,28 @@ fn thread_time() -> Duration {
         .expect("it is not negative")
 }
 
+/// Deals out the clients, whose weights fall with their ranks, so that the threads' loads are as even
+/// as they can be. The fullest thread limits the rate that the benchmark can offer.
+fn deal(clients: u16, threads: usize, weight: impl Fn(u16) -> f64) -> Vec<Vec<u16>> {
+    let mut hands = vec![(0.0, Vec::new()); threads];
+    for rank in 1..=clients {
+        let lightest = hands.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
+        let (load, ranks) = lightest.expect("there is a thread");
+        *load += weight(rank);
+        ranks.push(rank);
+    }
+    hands.into_iter().map(|(_, ranks)| ranks).collect()
+}
+
 /// Creates this thread's clients, and connects each before the timing starts.
 async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<Vec<Sender>> {
     let args = shared.args;
-    let weight = |rank: u16| f64::from(rank).powf(-args.client_skew);
+    // A closed loop's clients all send alike.
+    let skew = args.rate.map_or(0.0, |_| args.client_skew);
+    let weight = |rank: u16| f64::from(rank).powf(-skew);
     let total: f64 = (1..=args.clients).map(weight).sum();
-    let ranks = (1..=args.clients).skip(thread).step_by(shared.ticks.len());
-    try_join_all(ranks.map(async |rank| {
+    let ranks = deal(args.clients, shared.ticks.len(), weight).swap_remove(thread);
+    try_join_all(ranks.into_iter().map(async |rank| {
         let nth_bank = usize::from(rank - 1) % shared.options.len();
         let bank = args
             .bank_certs
@@ -428,4 +443,17 @@ async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<V
         })
     }))
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_with_over_a_threads_share_has_a_thread_to_itself() {
+        let hands = deal(900, 8, |rank| f64::from(rank).powf(-1.3));
+        assert_eq!(hands[0], [1]);
+        assert_eq!(hands.iter().map(Vec::len).sum::<usize>(), 900);
+        assert_eq!(deal(4, 2, |_| 1.0), [[1, 3], [2, 4]]);
+    }
 }
