@@ -862,3 +862,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S393](S393.md) | One lost message keeps a cold start waiting for a copy's pruned disk | fixed |
 | [S394](S394.md) | A cold start with an archive waits for repairs of old history | fixed |
 | [S395](S395.md) | The simulator puts a lost entry back on a member that has been removed | fixed |
+| [S396](S396.md) | The simulator times a disk's first reading from its process's start | fixed |

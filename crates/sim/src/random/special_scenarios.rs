@@ -135,9 +135,9 @@ impl Nemesis {
         // A replica that has lately read its disk is given time to supply the entry. Until then the write
         // is refused as unavailable, and afterwards the loss must be named.
         let is_unread = Err(Rejection::Unavailable(Unavailability::UnreadDisk));
-        let has_lately_started = cluster.world.has_read_a_disk_within(seconds(15));
+        let was_unread = cluster.world.has_heard_of_unread_disk_within(seconds(15));
         for _ in 0..10 {
-            if has_lately_started && response == is_unread {
+            if was_unread && response == is_unread {
                 let again = Call::Write(request.clone());
                 response = cluster.run_for(seconds(1)).ask(frontend, again);
             }

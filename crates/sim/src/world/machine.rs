@@ -374,10 +374,10 @@ impl World {
         }
     }
 
-    /// Whether some replica has started within this time, or is up and has yet to catch up.
-    pub(crate) fn has_read_a_disk_within(&self, time: Duration) -> bool {
-        let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
-        processes.any(|it| !it.caught_up || self.now.saturating_sub(it.started) < time)
+    /// Whether some replica has heard, within this time, that a peer has yet to read its disk.
+    pub(crate) fn has_heard_of_unread_disk_within(&self, time: Duration) -> bool {
+        self.unread_disk_heard_at
+            .is_some_and(|at| self.now - at < time)
     }
 
     /// Starts a replica, unless it is up already.

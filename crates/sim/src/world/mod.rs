@@ -130,6 +130,7 @@ pub struct World {
     pub(crate) recovered: Option<Founding>,
     /// The founding that the last restore gave this world's own cluster.
     pub(crate) restored: Option<Founding>,
+    unread_disk_heard_at: Option<Duration>,
     now: Duration,
     queue: BinaryHeap<Reverse<QueueKey>>,
     events: Vec<Option<(ReplicaId, WorldEvent)>>,
@@ -185,6 +186,7 @@ impl World {
             cluster: cluster.id(),
             recovered: None,
             restored: None,
+            unread_disk_heard_at: None,
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             events: Vec::new(),
@@ -342,6 +344,9 @@ impl World {
                 return self.coverage.reach(Mark::NewerMessageWithheld);
             }
             self.detail(format_args!("r{me} <- r{from} {message:?}"));
+            if message.kind() == "opening" {
+                self.unread_disk_heard_at = Some(self.now);
+            }
         }
         let machine = &mut self.machines[me.index()];
         let Some(process) = &mut machine.process else {
