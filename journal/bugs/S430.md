@@ -12,6 +12,9 @@ The banks' recipe had the second sent again, so the invoice was paid twice.
 **Fix.** A plan refuses to keep a transfer that a later incarnation gave up, if that incarnation's log has its ID too. `--bring-back-resent` overrides that. The recipe now begins with a check of the refusals that no longer stand,
 which covers the override, and a later log whose end no source has.
 
+The tester also showed a second form. A bank that follows no feed missed the first restore, and was answered by the mistaken incarnation. After the undo, `last_kept_position` of the incarnation that it knew covered
+that answer's position, so the recipe did not send the lost payment again. That call now stops at the point where any later incarnation parted. A feed's cursor is still accepted as far as its own incarnation was kept.
+
 | Option | Why not |
 |---|---|
 | Refuse only where a replay shows an acceptance and a refusal | A replay is limited to 2 GB, so a real ledger would always fall back to this rule |
@@ -19,6 +22,6 @@ which covers the override, and a later log whose end no source has.
 | Only a caution and the new recipe | A bank that follows the released recipe would still pay twice |
 | No override | Two sites that have each restored, and each been sent payments again, could then keep neither log whole |
 
-**Test.** `undoing_a_restore_brings_back_no_payment_that_was_sent_again_unless_the_operator_says_so`
+**Test.** `undoing_a_restore_brings_back_no_payment_that_was_sent_again_unless_the_operator_says_so` and `a_sender_that_missed_a_restore_which_was_undone_keeps_no_answer_from_after_it`
 
 **Cost.** An undo reads both logs from where they part, and holds up to 8 million IDs. It is refused even if every transfer that was sent again was accepted.

@@ -7467,7 +7467,7 @@ type GetIncarnationResponse struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The present one.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The last position that the two incarnations are known to share, or `position` if they are the same. Undo or
+	// The last position that the two incarnations, and any between them, are known to share, or `position` if they are the same. Undo or
 	// reconcile what you handled after it, and resume from there. It is unset if the ledger does not know the caller's
 	// incarnation: undo nothing yet, but read those entries again, and reconcile from the first that differs.
 	LastKeptPosition *uint64 `protobuf:"varint,3,opt,name=last_kept_position,json=lastKeptPosition,proto3,oneof" json:"last_kept_position,omitempty"`

@@ -131,6 +131,19 @@ impl Restores {
         }
     }
 
+    /// The last position up to `end` at which every answer stands, for a sender that last knew of `incarnation`.
+    ///
+    /// A write's answer names no incarnation. So the sender may also have been answered by a later one, which
+    /// has a higher number, and which a restore has since given up.
+    pub fn last_kept(&self, incarnation: u64, end: Position) -> Option<Position> {
+        if incarnation == self.incarnation() {
+            return Some(end);
+        }
+        let later = self.limits.iter().filter(|it| it.0 > incarnation);
+        let shared = self.shared_with(incarnation)?.min(end);
+        Some(later.map(|it| it.1).fold(shared, Position::min))
+    }
+
     /// The last position through which a consumer in an earlier incarnation is known to have read
     /// only this log's entries.
     ///
@@ -279,6 +292,7 @@ mod tests {
     use mendlog_base::Hash;
 
     use super::*;
+    use crate::CursorLimits;
 
     fn restored(history: &[(u64, u64, u64)]) -> Restores {
         let mut restores = Restores::default();
@@ -289,7 +303,7 @@ mod tests {
                     incarnation,
                     parent,
                     parent_hash: Hash::ZERO,
-                    cursors: crate::CursorLimits::NONE,
+                    cursors: CursorLimits::NONE,
                 },
             );
         }
@@ -346,6 +360,33 @@ mod tests {
         let far = 1 << 40;
         let history = restored(&[(21, 7, 0), (far, doubting(u32::MAX, far), 7)]);
         assert_eq!([0, 7].map(|it| accepted_through(&history, it)), [0, 0]);
+    }
+
+    /// Bug S430.
+    #[test]
+    fn a_sender_that_missed_a_restore_which_was_undone_keeps_no_answer_from_after_it() {
+        let mut restores = Restores::default();
+        let undo = Restored {
+            incarnation: 2,
+            parent: 0,
+            parent_hash: Hash::ZERO,
+            cursors: CursorLimits {
+                abandoned: [(1, Position(8)), (0, Position(0))],
+                ..CursorLimits::NONE
+            },
+        };
+        restores.restore(Position(31), undo);
+        let kept = |restores: &Restores| [0, 1, 2].map(|it| restores.last_kept(it, Position(60)));
+        assert_eq!(kept(&restores), [8, 8, 60].map(|it| Some(Position(it))));
+        assert_eq!(accepted_through(&restores, 0), 30);
+
+        let next = Restored {
+            incarnation: 3,
+            parent: 2,
+            ..undo
+        };
+        restores.restore(Position(51), next);
+        assert_eq!(kept(&restores), [8, 8, 50].map(|it| Some(Position(it))));
     }
 
     #[test]

@@ -694,10 +694,7 @@ impl api::LedgerService for Ledger {
         let Found::Restores(restores) = answer.found else {
             return Err(encode::mismatch());
         };
-        let last_kept = match restores.check_cursor(request.view().incarnation, answer.position) {
-            Ok(()) => Some(answer.position),
-            Err(stale) => stale.shared_through,
-        };
+        let last_kept = restores.last_kept(request.view().incarnation, answer.position);
         Response::ok(api::GetIncarnationResponse {
             position: answer.position.0,
             incarnation: restores.incarnation(),
