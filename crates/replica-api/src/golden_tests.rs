@@ -6,6 +6,7 @@
 //! See `testing/golden/README.md` for how to add a sample.
 
 mod entries;
+mod level_6;
 mod messages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +64,7 @@ fn every_encoding_has_its_golden_bytes() {
     samples.add_parts_of_messages();
     samples.add_entries();
     samples.add_stored_records();
+    samples.add_level_6();
 
     let mut text = std::fs::read_to_string(FILE).unwrap();
     if std::env::var_os("ADD_GOLDEN").is_some() {

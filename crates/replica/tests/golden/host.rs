@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Bucket, MemoryBucket, Reading, Record, Register};
-use mendlog_base::{Instant, Level, ReplicaId, Timestamp};
+use mendlog_base::{Instant, Level, MachineId, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
-use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources, Survey};
+use mendlog_offline::restore::{
+    Destination, History, Installer, Plan, Sequential, Settings, Sources, Survey,
+};
 use mendlog_replica::{
-    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Message, Now, OpenError,
-    Rejection, Replica, Reply, Tuning,
+    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Machine, Message, Now,
+    OpenError, Rejection, Replica, Reply, Tuning,
 };
 use mendlog_state::{Found, Query, WriteAnswer};
 use mendlog_store::{Geometry, MemoryDisk};
@@ -37,6 +39,19 @@ pub fn cluster() -> Cluster {
         replicas: 1,
         geometry,
     }
+}
+
+/// The machine on which a member always runs.
+pub fn machine_of(member: ReplicaId) -> MachineId {
+    MachineId::of(&[member.0])
+}
+
+/// That machine, when a plan is carried out on it.
+pub fn installer(member: ReplicaId) -> Option<Installer> {
+    Some(Installer {
+        id: machine_of(member),
+        has_had_a_disk: false,
+    })
 }
 
 /// A running replica, with its clock.
@@ -85,7 +100,11 @@ impl Host {
             cluster,
             expected_founding: None,
             watermark: Default::default(),
-            machine: None,
+            machine: Some(Machine {
+                id: machine_of(me),
+                renamed_since: None,
+                sealed: None,
+            }),
             environment: 0,
             me,
             tuning: Tuning::default(),
@@ -147,11 +166,16 @@ impl Host {
 
     /// Makes a call, which must succeed.
     pub fn call(&mut self, call: Call) -> Reply {
+        self.try_call(call).unwrap()
+    }
+
+    /// Makes a call, and returns its answer.
+    pub fn try_call(&mut self, call: Call) -> Result<Reply, Rejection> {
         self.replica.call(self.now, CallToken(0), call);
         for _ in 0..100_000 {
             self.run_for(TICK);
             if let Some(reply) = self.reply.take() {
-                return reply.unwrap();
+                return reply;
             }
         }
         panic!("the call was never answered: {:?}", self.replica.status());
@@ -194,7 +218,7 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
         disk: disk.clone(),
         replica: ReplicaId(0),
         seed: 1,
-        machine: None,
+        machine: installer(ReplicaId(0)),
     }];
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
     plan.fence(&sources, 1).unwrap();
@@ -206,8 +230,11 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
 }
 
 /// Makes `bucket` the anchor of the ledger on `disk`, as the first primary of this release does in a
-/// rolling upgrade. A cold start at level 5 waits without one.
-pub fn found_anchor(disk: &Arc<MemoryDisk>, bucket: &Arc<MemoryBucket>) {
+/// rolling upgrade. A cold start at level 5 waits without one. From level 6 the golden bucket is one already.
+pub fn found_anchor(level: Level, disk: &Arc<MemoryDisk>, bucket: &Arc<MemoryBucket>) {
+    if level >= Level::V6 {
+        return;
+    }
     let survey = Survey::take(disk.clone(), None).unwrap();
     let founding = survey.founding().unwrap();
     let reading = Reading::read(bucket.clone(), founding.ledger).unwrap();

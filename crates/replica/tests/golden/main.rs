@@ -5,6 +5,7 @@
 mod contents;
 mod dump;
 mod host;
+mod level_6;
 mod members;
 mod migration;
 mod script;
@@ -26,7 +27,7 @@ use host::{FOUNDED_AT, Host};
 use script::{OPEN_HOLD, finality, first_payment, from_bank, request, transfer};
 
 /// The highest level that has golden files.
-const RELEASED: Level = Level::V5;
+const RELEASED: Level = Level::V6;
 
 /// A golden ledger: the data directory and archive that were written by the release that introduced
 /// compatibility level `level`.
@@ -66,7 +67,7 @@ impl Golden {
     /// Loads those on which this build starts without a migration.
     fn served() -> impl Iterator<Item = Self> {
         let served = Self::all().filter(|it| it.level >= Level::OLDEST_SERVED);
-        served.inspect(|it| host::found_anchor(&it.disk, &it.bucket))
+        served.inspect(|it| host::found_anchor(it.level, &it.disk, &it.bucket))
     }
 
     /// Starts this build on the disk, with its wall clock an hour after the ledger's founding.
@@ -80,7 +81,7 @@ impl Golden {
         if self.level < Level::OLDEST_SERVED {
             return self.migrate();
         }
-        host::found_anchor(&self.disk, &self.bucket);
+        host::found_anchor(self.level, &self.disk, &self.bucket);
         self.start_as_it_is()
     }
 
@@ -255,7 +256,9 @@ fn a_migrated_ledger_proves_every_old_entry_and_every_old_root() {
 #[test]
 fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
     for golden in Golden::all().filter(|golden| golden.level >= Level::V4) {
-        assert_eq!(table_kinds(&golden.disk), [1, 2, 3, 4, 5, 6, 8, 9].into());
+        let mut kinds = BTreeSet::from([1, 2, 3, 4, 5, 6, 8, 9]);
+        kinds.extend((golden.level >= Level::V6).then_some(10));
+        assert_eq!(table_kinds(&golden.disk), kinds);
         let mut host = golden.start();
         let log = read_log(&mut host);
         let hold = log.iter().find(|it| !it.attachment().is_empty()).unwrap();
@@ -338,6 +341,12 @@ fn the_first_golden_ledger_has_every_kind_of_table_and_entry_of_its_level() {
         logged,
         (0..=7).map(|kind| (kind, 0)).chain(controls).collect()
     );
+}
+
+/// Without its golden files, a release's formats would bind no later one.
+#[test]
+fn the_newest_level_has_golden_files() {
+    assert_eq!(RELEASED, Level::NEWEST, "see testing/golden/README.md");
 }
 
 #[test]

@@ -164,7 +164,7 @@ fn assert_migrates_with_its_members(
             replica,
             label: 1,
         },
-        machine: None,
+        machine: host::installer(replica),
     };
     let all = Vec::from_iter((0..=SEATS).map(ReplicaId).zip(disks).map(member));
     let seated = Vec::from_iter(
@@ -228,7 +228,7 @@ fn a_golden_cluster_starts_with_the_members_that_it_changed_to() {
             continue;
         }
 
-        host::found_anchor(&disks[0], &members.bucket);
+        host::found_anchor(level, &disks[0], &members.bucket);
         for disk in &disks {
             members.start(disk, FOUNDED_AT + Duration::from_secs(3600));
         }

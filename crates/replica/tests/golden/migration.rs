@@ -74,7 +74,7 @@ impl Machine {
             let members = [Member {
                 disk: self.clone(),
                 assignment: assignment(),
-                machine: None,
+                machine: host::installer(ReplicaId(0)),
             }];
             plan.claim_members(&members)?;
             plan.publish(&sources, &Sequential)?;
@@ -84,7 +84,7 @@ impl Machine {
                 disk: self.clone(),
                 replica: ReplicaId(0),
                 seed: 1,
-                machine: None,
+                machine: host::installer(ReplicaId(0)),
             }];
             plan.claim(&sources, &destinations)?;
             plan.publish(&sources, &Sequential)?;
@@ -196,7 +196,8 @@ impl Golden {
             "{added:?}"
         );
         let raises = added.iter().filter_map(|it| it.0.raises_level());
-        assert_eq!(Vec::from_iter(raises), [Level::NEWEST]);
+        let due = (self.level < Level::NEWEST).then_some(Level::NEWEST);
+        assert_eq!(Vec::from_iter(raises), due.as_slice());
         let is_record =
             |it: &(Operation, _)| matches!(it.0, Operation::Control(Control::GaveUp(_)));
         assert!(
@@ -223,7 +224,8 @@ fn crash_at_each_write(tool: Tool, is_power_cut: bool) {
             }
             let machine = Machine::new(&golden.disk, &golden.bucket, writes);
             let plan = machine.plan(tool);
-            assert!(plan.report().cautions.contains(&Caution::Migration(level)));
+            let migrates = plan.report().cautions.contains(&Caution::Migration(level));
+            assert_eq!(migrates, level < Level::NEWEST);
             let is_finished = machine.carry_out(&plan, tool).is_ok();
             if is_power_cut {
                 golden.disk = machine.flushed.clone();
@@ -288,7 +290,7 @@ fn recover_without_stores(sources: &Sources, disk: &Arc<MemoryDisk>, cluster: Cl
             cluster,
             ..assignment()
         },
-        machine: None,
+        machine: host::installer(ReplicaId(0)),
     }];
     let settings = Settings {
         is_in_place: true,

@@ -2,6 +2,7 @@
 //! every section of a snapshot non-empty.
 
 pub mod finality;
+pub mod level_6;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,12 +94,16 @@ pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     let offered = Level::NEWEST;
     let host = Host::start(&disk, &bucket, offered, FOUNDED_AT);
     let mut script = Script { host, requests: 0 };
+    script.load();
     script.open_accounts([1, 2, 3, 4, 5]);
     script.pay();
     script.send_controls(offered);
     script.fill_receipt_tree();
     script.meet_safeguards();
     script.hold_firmly();
+    script.use_ids();
+    script.sweep_and_recover();
+    script.settle();
     script.use_roles();
     script.fill(100..104);
 
@@ -107,6 +112,7 @@ pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.control(&[Control::Open {
         incarnation: plan.founding.incarnation,
     }]);
+    script.reconcile();
     // The restore has closed the earlier proposal.
     script.take_step(Step::Proposes, Outcome::Proposed);
     script.fill(200..214);

@@ -55,12 +55,17 @@ pub fn approval(proposal: Position) -> Step {
     }
 }
 
-/// A request that needs two operators. Alice proposes, and Bob takes any other step.
+/// A request that needs two operators.
 pub fn raise_overdraft(number: u64, step: Step) -> Request {
     let control = Control::SetOverdraftLimit {
         account: AccountId(6),
         limit: 3000,
     };
+    by_two(number, control, step)
+}
+
+/// One step of a control under the two-person rule. Alice proposes, and Bob takes any other step.
+pub fn by_two(number: u64, control: Control, step: Step) -> Request {
     let (operator, serial) = match step {
         Step::Proposes => ("alice", 1),
         _ => ("bob", 2),
