@@ -863,3 +863,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S394](S394.md) | A cold start with an archive waits for repairs of old history | fixed |
 | [S395](S395.md) | The simulator puts a lost entry back on a member that has been removed | fixed |
 | [S396](S396.md) | The simulator times a disk's first reading from its process's start | fixed |
+| [S431](S431.md) | A restore's check of the history cannot be resumed once its cluster runs | fixed |
+| [S432](S432.md) | A plan that is killed between its first objects leaves a cluster that never existed | fixed |

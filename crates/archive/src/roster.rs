@@ -68,9 +68,15 @@ impl Roster {
         origins.filter_map(Prefix::parse).map(|it| it.0.incarnation)
     }
 
-    /// The ledger's incarnation in each key, whatever the kind of object.
+    /// The ledger's incarnation in each key, except the two that are stored just before a plan. A run
+    /// that left only those has fenced nothing and written no disk, so there is no such cluster.
     pub fn named(&self, ledger: LedgerId) -> impl Iterator<Item = u64> {
-        let owners = self.keys.iter().filter_map(|key| owner(key));
+        let is_trace = |key: &&String| !key.ends_with(FOLLOWS) && !key.ends_with(REPORT);
+        let owners = self
+            .keys
+            .iter()
+            .filter(is_trace)
+            .filter_map(|key| owner(key));
         owners
             .filter(move |it| it.ledger == ledger)
             .map(|it| it.incarnation)

@@ -108,7 +108,11 @@ impl Plan {
     /// Runs the checker again, and fails if the sources now hold anything that the plan neither
     /// keeps nor lists, or if they lack a disk on which its list rests.
     pub fn expect_current(&self, sources: &Sources) -> Result<(), RestoreError> {
-        let pool = Pool::open(sources)?;
+        let mut pool = Pool::open(sources)?;
+        // A salvaged disk's machine may run this restore's own cluster by now, on another disk.
+        for disk in pool.disks.iter_mut().filter(|_| !self.is_in_place()) {
+            disk.watermark.take_if(|it| it.founding == self.founding);
+        }
         let now = mendlog_checker::check(&pool.for_checker(), &self.kept_log())?;
         let is_own = |it: &Loss| {
             it.incarnation == Some(self.founding.incarnation) || it.id == self.head().hash
