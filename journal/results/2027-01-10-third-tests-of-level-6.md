@@ -9,7 +9,7 @@ Both found bugs in the new features, so neither counts as a clean test. Nothing 
 | Of the manual, as a new user | `init` with 13 combinations of emptied disks, state and stores; a bank in Go; a migration of 200,000 transfers; caps, sweeps, searches and comparisons; an upgrade from 24aac7d3 under load | [S340](../bugs/S340.md), S341, [S342](../bugs/S342.md), and the messages below |
 
 They made no real power cut, so tables that are written through the page cache have only the project's own test. Nor did they try distant sites, standbys, S3 with `init`, systemd, containers, PostgreSQL itself, or the Java and Python clients.
-Repeating a loaded hold of over 30 days still gets `INVALID_ARGUMENT`, and not its first outcome.
+Repeating a loaded hold of over 30 days still gets `INVALID_ARGUMENT`, and not its first outcome. That has since been fixed, as [S370](../bugs/S370.md).
 
 ## Other runs, on f7f6749e
 
@@ -24,7 +24,9 @@ Repeating a loaded hold of over 30 days still gets `INVALID_ARGUMENT`, and not i
 Z1 to Z4 did not run because their file system keeps no birth times. They passed with the founding files moved off it, which nobody else has checked. A replica refuses Y1's set-up for the same reason.
 Y9's set-up cannot open an account at level 6, and a copy that was checked independently passes. Y7 and Y8 lacked the gateways' classes, and were not run again.
 
-## Messages that mislead, and are not yet mended
+## Messages that misled
+
+All have since been mended. `init` now refuses the stores and the values in its row.
 
 | Where | What |
 |---|---|

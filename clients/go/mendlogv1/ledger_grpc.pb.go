@@ -71,6 +71,14 @@ const (
 //	                    Or the log has no such receipt or proof. See GetReceiptRequest.
 //	                    Or a control or a transfer needs a higher level. See SetAccountRange. Nothing ran.
 //	                    Or a transfer may be from before a restore. See CreateTransfersRequest. Nothing ran.
+//
+// Messages are for people, and may change. Some errors of unary calls also have the trailer `mendlog-reason`:
+//
+//	fenced              A restore's fence has stopped the write.
+//	level               The ledger's level is too low for the call, or cannot be raised yet.
+//	no_quorum_left      A denial would leave too few replicas to undo it.
+//	comparing_stores    An Open must wait while the stores are compared with the log.
+//	stays_closed        An Open is refused for another cause.
 type LedgerServiceClient interface {
 	// A bank may open accounts for itself, with no overdraft, in a currency in which it already has one,
 	// up to LIMIT_OWN_ACCOUNTS. From level 3, their numbers must be in its range: see SetAccountRange.
@@ -413,6 +421,14 @@ func (c *ledgerServiceClient) GetConsistency(ctx context.Context, in *GetConsist
 //	                    Or the log has no such receipt or proof. See GetReceiptRequest.
 //	                    Or a control or a transfer needs a higher level. See SetAccountRange. Nothing ran.
 //	                    Or a transfer may be from before a restore. See CreateTransfersRequest. Nothing ran.
+//
+// Messages are for people, and may change. Some errors of unary calls also have the trailer `mendlog-reason`:
+//
+//	fenced              A restore's fence has stopped the write.
+//	level               The ledger's level is too low for the call, or cannot be raised yet.
+//	no_quorum_left      A denial would leave too few replicas to undo it.
+//	comparing_stores    An Open must wait while the stores are compared with the log.
+//	stays_closed        An Open is refused for another cause.
 type LedgerServiceServer interface {
 	// A bank may open accounts for itself, with no overdraft, in a currency in which it already has one,
 	// up to LIMIT_OWN_ACCOUNTS. From level 3, their numbers must be in its range: see SetAccountRange.

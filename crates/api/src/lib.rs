@@ -9,6 +9,7 @@
 pub mod compact;
 pub mod id;
 mod json;
+pub mod reason;
 mod unknown_fields;
 
 connectrpc::include_generated!();

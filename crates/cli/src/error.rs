@@ -6,7 +6,8 @@ use std::fmt::Display;
 use std::io::Write;
 use std::process::ExitCode;
 
-use crate::hints;
+use mendlog_client::api::reason::Reason;
+use mendlog_client::{Cause, Why};
 
 /// What a command returns.
 pub type Result<T = (), E = Error> = std::result::Result<T, E>;
@@ -60,9 +61,27 @@ impl Error {
         self
     }
 
-    /// Adds a line of advice if `said`, an error message from a library, has a known likely cause.
-    pub fn hint(mut self, said: &str) -> Self {
-        self.help.extend(hints::for_message(said).map(String::from));
+    /// Adds a line of advice for the first of `causes` that shows a connection to be misconfigured.
+    pub fn hint(mut self, causes: impl IntoIterator<Item = Cause>) -> Self {
+        let hint = causes.into_iter().find_map(|cause| {
+            Some(match cause {
+                Cause::NeedsTls => "it seems to want TLS: give --tls-ca, --tls-cert and --tls-key",
+                Cause::LacksTls => {
+                    "it does not speak TLS; if it runs with --insecure, leave out the --tls flags"
+                }
+                Cause::ReplicaNotTrusted => {
+                    "--tls-ca is not the CA that issued the replica's certificate"
+                }
+                Cause::CallerNotTrusted => {
+                    "--tls-cert was not issued by a CA that the replica trusts"
+                }
+                Cause::HungUp => {
+                    "something hung up there: give the port of a replica's --listen, and not that of --peers or --http"
+                }
+                _ => return None,
+            })
+        });
+        self.help.extend(hint.map(String::from));
         self
     }
 
@@ -102,29 +121,32 @@ impl Error {
 
     fn explain(self, cause: &mendlog_client::Error) -> Self {
         use mendlog_client::Error::*;
+        let is = |why: &Why, reason| why.cause() == Cause::Replica(Some(reason));
+        let is_from_replica = |why: &Why| matches!(why.cause(), Cause::Replica(_));
         match cause {
             Refused(_) => self.exit(Exit::Refused),
             IdConflict(_) | TooOld(_) => self.exit(Exit::IdConflict),
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
-            Precondition(why) if why.contains("naming the incarnation") => self
+            Precondition(why) if is(why, Reason::Fenced) => self
                 .help("nothing has moved, and no ID is used; if your records show no refusal, run this again with --incarnation")
                 .help("for new payments with random IDs, the operator can run `mendlog limits set --reconciled` once you have dropped your queued retries"),
-            Precondition(why) if why.contains("level") => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
-            Precondition(why) if why.contains("nothing was denied") => self.exit(Exit::Refused),
+            Precondition(why) if is(why, Reason::Level) => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
+            Precondition(why) if is(why, Reason::NoQuorumLeft) => self.exit(Exit::Refused),
             Precondition(_) => self,
             SearchTooLong { needs } => self
                 .help(format!("nothing was sent; to make that search, run this again with --deadline {}m", needs.as_secs() / 50 + 1))
                 .help("on a ledger that was founded at level 4, a new payment needs no search if its ID is a version 7 UUID, such as `mendlog new-id` prints")
                 .exit(Exit::IdConflict),
             StaleCursor(_) => self.help("--incarnation must be the one that --after was read in; never keep --after and change only --incarnation to get past this"),
-            Denied(why) => self.hint(why).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
-            Unavailable(why) if hints::is_from_replica(why) => self
+            Denied(why) if is_from_replica(why) => self.help("check that --tls-cert is a caller who may do this"),
+            Denied(why) => self.hint([why.cause()]).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
+            Unavailable(why) if is_from_replica(why) => self
                 .help("a replica answered, and gave that reason; `mendlog status` shows the state of each")
                 .exit(Exit::NoAnswer),
             Unavailable(why) => self
-                .hint(why)
+                .hint([why.cause()])
                 .help("check --addresses, and --tls-ca if the cluster uses TLS; `mendlog status` shows what is up")
                 .help("`mendlog dev` starts a cluster on this machine")
                 .exit(Exit::NoAnswer),

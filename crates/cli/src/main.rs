@@ -15,7 +15,6 @@ mod denials_file;
 mod error;
 mod founders;
 mod founding_file;
-mod hints;
 mod local;
 mod logging;
 mod once;
@@ -26,6 +25,7 @@ mod payment;
 mod proposing;
 #[cfg(test)]
 mod reference;
+mod refusals;
 mod settings;
 mod signals;
 mod spare_backups;

@@ -10,6 +10,8 @@ use std::hash::Hash;
 use mendlog_client::{Account, AccountId, Client, Outcome, Receipt, Result, Transfer, Uuid};
 use serde::Serialize;
 
+use crate::refusals::{transfer_verdict, why_not_opened};
+
 /// The result of writing an item, in this run or an earlier one.
 #[derive(Clone, Copy, Serialize)]
 pub struct WriteResult {
@@ -47,6 +49,8 @@ pub trait Item: Sized {
     fn id(&self) -> Self::Id;
     /// Whether the item is chained to the next one.
     fn is_linked(&self) -> bool;
+    /// Says why the ledger refused the item.
+    fn verdict(&self, refusal: Outcome) -> String;
     /// Writes each of `items` that has not been written before, and returns a result for every
     /// item. There must be from 1 to 10,000 items.
     async fn write(client: &Client, items: &[Self]) -> Result<Vec<WriteResult>>;
@@ -62,6 +66,10 @@ impl Item for Transfer {
 
     fn is_linked(&self) -> bool {
         self.linked
+    }
+
+    fn verdict(&self, refusal: Outcome) -> String {
+        transfer_verdict(self, refusal)
     }
 
     async fn write(client: &Client, transfers: &[Self]) -> Result<Vec<WriteResult>> {
@@ -84,6 +92,10 @@ impl Item for Account {
 
     fn is_linked(&self) -> bool {
         false
+    }
+
+    fn verdict(&self, refusal: Outcome) -> String {
+        why_not_opened(refusal)
     }
 
     async fn write(client: &Client, accounts: &[Self]) -> Result<Vec<WriteResult>> {

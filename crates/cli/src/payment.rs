@@ -16,6 +16,7 @@ use crate::error::{Error, Exit, Result};
 use crate::once::WriteResult;
 use crate::output::{self, Format};
 use crate::proposing::{HOW_TO_PROPOSE, Proposing, propose};
+use crate::refusals::transfer_verdict;
 use crate::times::parse_time;
 
 /// The longest that a hold can stay open, and a day more, since its expiry may be logged late.
@@ -659,7 +660,7 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
         .unwrap_or_default();
     let error = Error::new(format!(
         "refused at position {position}: {}{cause}",
-        result.outcome
+        transfer_verdict(transfer, result.outcome)
     ))
     .exit(Exit::Refused);
     let error = error.help(match (result.outcome, transfer.kind.hold_id()) {
@@ -675,6 +676,9 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
         }
         (Outcome::TooManyHolds, _) => {
             "see `mendlog limits show`; close some holds, or ask the operator for more".to_owned()
+        }
+        (Outcome::NetDebitCapExceeded, _) if matches!(transfer.kind, TransferKind::Hold { .. }) => {
+            "see `mendlog bank show`; a hold must fit in the headroom, and also in the cap less what is held and unsettled, whatever the bank has received".to_owned()
         }
         (Outcome::NetDebitCapExceeded, _) => {
             "see `mendlog bank show`; incoming payments make room, and so does a cycle's close or settlement".to_owned()
@@ -692,13 +696,13 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
         }
         (Outcome::ReturnTooLate, _) => "pay it back with `mendlog pay`".to_owned(),
         (Outcome::NotPermitted, _) if transfer.despite_freeze => {
-            "only the operator may use --despite-freeze".to_owned()
+            "leave out --despite-freeze, or ask the operator".to_owned()
         }
         (Outcome::InsufficientFunds, _) if output::terms(transfer).is_some() => {
             format!("--up-to and --despite-freeze use no overdraft, and no money on hold; see `mendlog account show {debit}`")
         }
         (Outcome::NotPermitted, _) if transfer.funding => {
-            "only the operator may send funding".to_owned()
+            "leave out --funding, or ask the operator".to_owned()
         }
 (Outcome::NeedsApproval, _) => format!("{HOW_TO_PROPOSE}; this ID is now used up"),
         (Outcome::NotPermitted, _) => {

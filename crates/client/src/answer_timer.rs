@@ -77,7 +77,7 @@ mod tests {
         let mut callers = Vec::new();
         for tick in 0..1300 {
             let now = Instant::now();
-            batcher.expire(now, &Error::Unavailable("too late".to_owned()));
+            batcher.expire(now, &Error::Unavailable("too late".into()));
             while let Some((_, number)) = in_flight.pop_front_if(|(due, _)| *due <= tick) {
                 answer(&mut batcher, number);
                 timer.on_answer(number, now);

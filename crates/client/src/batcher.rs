@@ -222,7 +222,7 @@ impl Drop for InflightRequest {
 
 /// The error for a call whose pipeline has ended.
 pub(crate) fn runtime_gone() -> Error {
-    Error::Unavailable("the client's runtime has shut down".to_owned())
+    Error::Unavailable("the client's runtime has shut down".into())
 }
 
 /// The queues of one client's stream of transfers.
@@ -332,7 +332,7 @@ impl Batcher {
         {
             let why =
                 "it waited so long that no answer could have come in time, so it was not sent";
-            late.caller.respond(Err(Error::Unavailable(why.to_owned())));
+            late.caller.respond(Err(Error::Unavailable(why.into())));
         }
     }
 

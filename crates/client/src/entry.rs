@@ -79,7 +79,7 @@ impl fmt::Display for Outcome {
             Self::Accepted => "accepted",
             Self::DuplicateId => "the ID is already used",
             Self::AccountNotFound => "no such account",
-            Self::NotPermitted => "the account is another bank's",
+            Self::NotPermitted => "its sender may not do that",
             Self::CurrencyMismatch => "the accounts' currencies differ",
             Self::HoldNotOpen => "the hold is not open",
             Self::HoldMismatch => "the accounts or the amount do not fit the hold",

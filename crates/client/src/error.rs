@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::request::Request;
-use crate::{Outcome, Receipt, Receipts};
+use crate::{Outcome, Receipt, Receipts, Why};
 
 /// What the client's calls return.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -41,13 +41,13 @@ pub enum Error {
     /// No answer came by the deadline. If the call was a write, it was never sent, so retry it with
     /// the same ID.
     #[error("no answer from the cluster: {0}")]
-    Unavailable(String),
+    Unavailable(Why),
     /// The request or the options are malformed. Nothing ran.
     #[error("{0}")]
     Invalid(String),
     /// The caller may not do this, or one side did not accept the other's certificate. Nothing ran.
     #[error("access denied: {0}")]
-    Denied(String),
+    Denied(Why),
     /// A read names something that does not exist, such as the account of a statement.
     #[error("{0}")]
     NotFound(String),
@@ -58,7 +58,7 @@ pub enum Error {
     /// The cluster is not in a state that allows the call, for example because not every replica
     /// offers a level. Nothing ran. The message says what must change first.
     #[error("{0}")]
-    Precondition(String),
+    Precondition(Why),
     /// Earlier uses of IDs could be ruled out only by a search of the archive that would
     /// outlast the deadline. Nothing ran. Allow a longer deadline.
     #[error("an ID may have been used before the ID window, and searching the archive for it can take {} s", .needs.as_secs() + 1)]
@@ -68,6 +68,17 @@ pub enum Error {
     },
 }
 
+impl Error {
+    /// Why the call got no answer, or was turned away. `None` for an error of any other kind.
+    pub fn why(&self) -> Option<&Why> {
+        match self {
+            Self::Unavailable(why) | Self::Denied(why) | Self::Precondition(why) => Some(why),
+            Self::Unknown(unresolved) => Some(&unresolved.cause),
+            _ => None,
+        }
+    }
+}
+
 /// A write whose outcome is unknown. It holds the whole request, so that the identical request can
 /// be resent.
 #[derive(Clone)]
@@ -75,7 +86,7 @@ pub struct Unresolved {
     pub(crate) request: Arc<Request>,
     /// This caller's items within the request. The request may also hold other callers' items.
     pub(crate) items: Range<usize>,
-    pub(crate) cause: String,
+    pub(crate) cause: Why,
 }
 
 impl fmt::Debug for Unresolved {
@@ -114,7 +125,10 @@ impl Request {
             Error::Unavailable(cause) => cause,
             // Any other error leaves the outcome unknown. For example, after `Denied`, an earlier
             // attempt may have run before the caller's permission was withdrawn.
-            other => other.to_string(),
+            other => Why::new(
+                other.to_string(),
+                other.why().map(Why::cause).unwrap_or_default(),
+            ),
         };
         Error::Unknown(Unresolved {
             request: self.clone(),
@@ -134,7 +148,7 @@ impl Receipt {
             Outcome::DuplicateId => Err(Error::IdConflict(self)),
             Outcome::TooOld => Err(Error::TooOld(self)),
             Outcome::IdUnverifiable | Outcome::TooManyUndatedIds => {
-                Err(Error::Precondition(self.outcome.to_string()))
+                Err(Error::Precondition(self.outcome.to_string().into()))
             }
             Outcome::AccountNotFound
             | Outcome::NotPermitted
@@ -186,4 +200,11 @@ impl Receipts {
         });
         decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }
+}
+
+/// The error for a search of the archive that has failed.
+pub(crate) fn search_failed(why: Why) -> Error {
+    Error::Unavailable(why.reworded(|cause| {
+        format!("the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}")
+    }))
 }

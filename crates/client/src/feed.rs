@@ -179,7 +179,7 @@ impl Feed {
                 biased;
                 read = self.read(&link) => match read {
                     Ok(entries) => return Ok(entries),
-                    Err(Failure::Final(Error::Precondition(text))) => return Err(Error::StaleCursor(text)),
+                    Err(Failure::Final(Error::Precondition(text))) => return Err(Error::StaleCursor(text.to_string())),
                     Err(failure) => failure,
                 },
                 failure = watch.until_unhealthy(&route, &link, deadline) => failure,
@@ -240,7 +240,7 @@ impl Feed {
             return Ok(Some(entries));
         }
         if self.follow {
-            Err(Failure::Unreachable("it ended the feed".to_owned()))
+            Err(Failure::Unreachable("it ended the feed".into()))
         } else {
             Ok(None)
         }

@@ -84,7 +84,7 @@ impl Client {
             ))),
             _ => Err(Error::Precondition(format!(
                 "that sender has used the ID {id} more than once, so name the payment by its position"
-            ))),
+            ).into())),
         }
     }
 

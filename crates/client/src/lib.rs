@@ -62,6 +62,7 @@ mod signed_receipt;
 mod silence;
 mod transfer;
 mod validation;
+mod why;
 mod window;
 
 pub use account::{Account, AccountId, AccountState};
@@ -85,3 +86,4 @@ pub use settlement::{BankPosition, BankState, Cycle, Debt, Positions, Returnable
 pub use signed_receipt::{Checkpoint, ReceiptKeys, ReceiptQuery, VerifiedReceipt};
 pub use transfer::{MAX_REQUEST_SIZE, Original, Transfer, TransferKind, new_transfer_id};
 pub use uuid::Uuid;
+pub use why::{Cause, Why};

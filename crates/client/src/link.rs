@@ -29,6 +29,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2;
 use hyper::http::uri::Authority;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use mendlog_api::reason::Reason;
 use mendlog_api::{
     GetStatusRequest, GetTransfersRequest, LedgerServiceClient, ReplicaServiceClient, Role,
 };
@@ -41,6 +42,7 @@ use uuid::Uuid;
 
 pub(crate) use self::incarnation::Incarnation;
 use crate::transfer::{IdForm, id_to_wire};
+use crate::{Cause, Why};
 use crate::{Error, Result, Tls};
 
 /// How often an idle connection is pinged. An unanswered ping closes the connection, which also
@@ -98,16 +100,16 @@ pub(crate) enum Failure {
     /// The replica did not answer within this time.
     Silent(Duration),
     /// The connection could not be made, or broke.
-    Unreachable(String),
+    Unreachable(Why),
     /// The replica said that it cannot answer now.
-    Unavailable(String),
+    Unavailable(Why),
     /// The replica refused the call because of overload or a rate limit.
-    Overloaded(String),
+    Overloaded(Why),
     /// The TLS session failed, most likely because one side rejected the other's certificate. The
     /// attempt may still succeed at another replica. A session can also fail after a write has run.
-    Untrusted(String),
+    Untrusted(Why),
     /// The replica answered that it does not accept the caller's certificate, so nothing ran.
-    Unauthenticated(String),
+    Unauthenticated(Why),
     /// Every replica would give this error, and nothing ran.
     Final(Error),
 }
@@ -115,7 +117,7 @@ pub(crate) enum Failure {
 impl Failure {
     /// The failure for a response that this client cannot decode.
     pub fn bad_answer() -> Self {
-        Self::Unavailable("its answer makes no sense to this version of the client".to_owned())
+        Self::Unavailable("its answer makes no sense to this version of the client".into())
     }
 
     /// Whether the replica itself said that it did not run the attempt.
@@ -123,31 +125,28 @@ impl Failure {
         matches!(self, Self::Final(_) | Self::Unauthenticated(_))
     }
 
-    fn transport(error: &dyn StdError) -> Self {
-        let root = std::iter::successors(Some(error), |&error| error.source())
-            .last()
-            .unwrap_or(error);
-        let text = root.to_string();
+    fn transport(error: &(dyn StdError + 'static)) -> Self {
+        let why = Why::of_transport(error);
         // Match on the text, because the HTTP/2 library keeps only the text of a socket's error.
-        if text.contains("received fatal alert") || text.contains("invalid peer certificate") {
-            Self::Untrusted(format!("a certificate was refused: {text}"))
+        if why.contains("received fatal alert") || why.contains("invalid peer certificate") {
+            Self::Untrusted(why.reworded(|it| format!("a certificate was refused: {it}")))
         } else {
-            Self::Unreachable(text)
+            Self::Unreachable(why)
         }
     }
 
     /// Converts this failure to the error that a caller gets if no further attempt is made.
     pub fn into_error(self, address: &Address) -> Error {
-        let address = address.as_str();
+        let at_address = |text: &str| format!("{}: {text}", address.as_str());
         match self {
             Self::Silent(waited) => {
-                Error::Unavailable(format!("{address}: silent for {waited:.0?}"))
+                Error::Unavailable(at_address(&format!("silent for {waited:.0?}")).into())
             }
-            Self::Unreachable(text) | Self::Unavailable(text) | Self::Overloaded(text) => {
-                Error::Unavailable(format!("{address}: {text}"))
+            Self::Unreachable(why) | Self::Unavailable(why) | Self::Overloaded(why) => {
+                Error::Unavailable(why.reworded(at_address))
             }
-            Self::Untrusted(text) | Self::Unauthenticated(text) => {
-                Error::Denied(format!("{address}: {text}"))
+            Self::Untrusted(why) | Self::Unauthenticated(why) => {
+                Error::Denied(why.reworded(at_address))
             }
             Self::Final(error) => error,
         }
@@ -159,24 +158,26 @@ impl From<ConnectError> for Failure {
         if let Some(source) = error.source() {
             return Self::transport(source);
         }
+        let cause = Cause::Replica(Reason::of(&error));
         let text = error
             .message
             .unwrap_or_else(|| error.code.as_str().to_owned());
+        let why = |text| Why::new(text, cause);
         match error.code {
             ErrorCode::InvalidArgument | ErrorCode::AlreadyExists => {
                 Self::Final(Error::Invalid(text))
             }
             ErrorCode::NotFound => Self::Final(Error::NotFound(text)),
-            ErrorCode::FailedPrecondition => Self::Final(Error::Precondition(text)),
-            ErrorCode::PermissionDenied => Self::Final(Error::Denied(text)),
-            ErrorCode::Unauthenticated => Self::Unauthenticated(text),
-            ErrorCode::ResourceExhausted => Self::Overloaded(text),
-            ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unavailable(text),
+            ErrorCode::FailedPrecondition => Self::Final(Error::Precondition(why(text))),
+            ErrorCode::PermissionDenied => Self::Final(Error::Denied(why(text))),
+            ErrorCode::Unauthenticated => Self::Unauthenticated(text.into()),
+            ErrorCode::ResourceExhausted => Self::Overloaded(why(text)),
+            ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unavailable(why(text)),
             // Another replica may have been upgraded.
             ErrorCode::Unimplemented => {
-                Self::Unavailable(format!("its release is older than this client's: {text}"))
+                Self::Unavailable(format!("its release is older than this client's: {text}").into())
             }
-            _ => Self::Unreachable(text),
+            _ => Self::Unreachable(text.into()),
         }
     }
 }

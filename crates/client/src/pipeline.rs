@@ -171,7 +171,7 @@ impl Pipeline {
             tokio::select! {
                 biased;
                 answer = answers.message() => {
-                    let ended = || Failure::Unreachable("it ended the stream".to_owned());
+                    let ended = || Failure::Unreachable("it ended the stream".into());
                     let answer = answer?.ok_or_else(ended)?;
                     let now = Instant::now();
                     self.batcher.answer(answer.view())?;
@@ -293,7 +293,7 @@ fn spawn_unary(route: Arc<Route>, numbering: Arc<Numbering>, mut inflight: Infli
                 biased;
                 answer = &mut write => break answer,
                 () = sleep_until(soonest), if soonest < deadline => {
-                    let cause = Error::Unavailable("no replica answered in time".to_owned());
+                    let cause = Error::Unavailable("no replica answered in time".into());
                     inflight.expire(soonest, &cause);
                 }
             }

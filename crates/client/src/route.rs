@@ -29,7 +29,7 @@ use crate::hedge::HedgeBudget;
 use crate::link::{Address, Failure, Incarnation, Link, Services};
 use crate::request::{Items, Request};
 use crate::silence::{self, answer_by};
-use crate::{Error, Options, Receipts, Result};
+use crate::{Cause, Error, Options, Receipts, Result, Why};
 
 /// The timeout of an attempt stops growing at this value, unless [`Options::attempt_timeout`] is
 /// itself longer. A replica promises an answer or an error within 5 s, so waiting much longer is
@@ -413,7 +413,7 @@ impl Route {
         let known = |receipts: Receipts| {
             let why = "a transfer did not run now, and this replica cannot say what became of it before: its archive is slow or out of reach, or it runs release 0.5";
             let receipts = Some(receipts.slice(items.clone())).filter(Receipts::are_known);
-            receipts.ok_or_else(|| Failure::Unavailable(why.to_owned()))
+            receipts.ok_or_else(|| Failure::Unavailable(why.into()))
         };
         self.write_until(request, deadline, known).await
     }
@@ -427,7 +427,7 @@ impl Route {
         let permit = timeout_at(deadline, self.write_permits.acquire()).await;
         if permit.is_err() || Instant::now() >= deadline {
             let error = Error::Unavailable(
-                "the deadline passed while earlier writes were unanswered".to_owned(),
+                "the deadline passed while earlier writes were unanswered".into(),
             );
             return Err(GaveUp {
                 error,
@@ -709,7 +709,11 @@ impl Retries {
             trouble.is_some() || !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
         let error = match (failure.into_error(&link.address), trouble) {
             (Error::Unavailable(what), Some(why)) => {
-                Error::Unavailable(format!("{what}; its status says: {why}"))
+                let cause = match what.cause() {
+                    known @ Cause::Replica(_) => known,
+                    _ => Cause::Replica(None),
+                };
+                Error::Unavailable(Why::new(format!("{what}; its status says: {why}"), cause))
             }
             (error, _) => error,
         };
@@ -727,7 +731,7 @@ impl Retries {
     pub fn cause(&self) -> Error {
         self.cause
             .clone()
-            .unwrap_or_else(|| Error::Unavailable("the deadline passed".to_owned()))
+            .unwrap_or_else(|| Error::Unavailable("the deadline passed".into()))
     }
 }
 

@@ -197,11 +197,19 @@ impl Returnable {
 }
 
 impl BankPosition {
-    /// How much more the bank may pay to other banks. `None` if it has no cap. A hold must fit in
-    /// this too, and also in the cap less `held` and `unsettled`.
+    /// How much more the bank may pay to other banks. `None` if it has no cap. A hold may
+    /// have [less room](Self::room_for_holds).
     pub fn headroom(&self) -> Option<i128> {
         let cap = i128::from(self.net_debit_cap?);
         Some((cap + self.totals.net - (self.held + self.unsettled).cast_signed()).max(0))
+    }
+
+    /// How much more the bank may hold for other banks. A hold may be posted in a later cycle, so what
+    /// the bank has received in this one does not cover it.
+    pub fn room_for_holds(&self) -> Option<i128> {
+        let next_cycle =
+            i128::from(self.net_debit_cap?) - (self.held + self.unsettled).cast_signed();
+        Some(self.headroom()?.min(next_cycle.max(0)))
     }
 
     fn from_wire(wire: &api::BankPositionView) -> Option<Self> {

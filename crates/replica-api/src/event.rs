@@ -412,6 +412,7 @@ impl StopReason {
                 "a copy of a member's files never serves. If this is the member's own machine, mount its state \
                  volume, and check --founding-file and the data disk. If that machine is gone, give this one the \
                  next member's number and an empty directory, and run `mendlog member replace`; see docs/operations.md. \
+                 If a restore with no archive wrote this directory, run `mendlog recover` on each new machine instead. \
                  To move a stopped cluster, or to rehearse on a copy, see docs/disaster-recovery.md"
             }
             Self::Unbound => {

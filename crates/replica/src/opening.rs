@@ -16,8 +16,6 @@ use mendlog_store::{Disk, Geometry};
 
 use crate::{BucketHealth, BucketStatus, Founding, LackedStore, Status};
 
-/// The message with which an `Open` fails while the check goes on.
-pub const COMPARING_STORES: &str = "the stores are still being compared with the log";
 /// How the message begins with which an `Open` is refused.
 pub const STAYS_CLOSED: &str = "the ledger stays closed";
 /// How many of the entries after `Restored` [`undone_restrictions`] needs. A raise may come first.
@@ -29,6 +27,8 @@ const MAX_LISTED: usize = 10;
 /// Why the ledger stays closed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
+    /// The stores are still being compared with the log, which may take long.
+    Comparing,
     /// Asking again may be enough.
     NotYet(String),
     /// The operator must act.
@@ -217,7 +217,7 @@ fn known_stores(status: &Status) -> Result<Vec<BucketStatus>, Refusal> {
     let is_known =
         |it: &BucketStatus| it.id.is_some() || matches!(it.health, BucketHealth::Failing(_));
     if !stores.iter().all(is_known) {
-        return Err(Refusal::NotYet(COMPARING_STORES.into()));
+        return Err(Refusal::Comparing);
     }
     // Its listings may lag, and hide entries from this check as they did from the plan.
     let is_uncompared = |it: &&BucketStatus| !it.is_compared && it.health == BucketHealth::Healthy;

@@ -59,7 +59,7 @@ pub use net::knock::{Listening, knock};
 pub use net::peers::AddressBook;
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles, is_valid_for};
 pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
-pub use rpc::{COMPARING_STORES, STAYS_CLOSED};
+pub use rpc::STAYS_CLOSED;
 pub use scratch::ScratchDirectory;
 pub use server::{Options, Server, StartError};
 pub use verdict::{ReplicaReport, Service, Verdict};

@@ -8353,8 +8353,10 @@ type ArchiveStatus struct {
 	Stores         []*StoreStatus `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
 	// From level 4, the stores that the log records. Empty unless the caller is the operator.
 	RecordedStores []*StoreRecord `protobuf:"bytes,5,rep,name=recorded_stores,json=recordedStores,proto3" json:"recorded_stores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That one of the replica's `warnings` which is about the stores or the anchors, if any is.
+	Warning       string `protobuf:"bytes,6,opt,name=warning,proto3" json:"warning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -8420,6 +8422,13 @@ func (x *ArchiveStatus) GetRecordedStores() []*StoreRecord {
 		return x.RecordedStores
 	}
 	return nil
+}
+
+func (x *ArchiveStatus) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // One store of the archive, as one replica sees it.
@@ -10088,13 +10097,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\ttransfers\x18\x01 \x01(\x04R\ttransfers\x12\x1f\n" +
 	"\vlatest_time\x18\x02 \x01(\x04R\n" +
 	"latestTime\x12 \n" +
-	"\vinterrupted\x18\x03 \x01(\bR\vinterrupted\"\x83\x02\n" +
+	"\vinterrupted\x18\x03 \x01(\bR\vinterrupted\"\x9d\x02\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
 	"\x11uploaded_position\x18\x02 \x01(\x04R\x10uploadedPosition\x12'\n" +
 	"\x0farchived_epochs\x18\x03 \x01(\rR\x0earchivedEpochs\x12/\n" +
 	"\x06stores\x18\x04 \x03(\v2\x17.mendlog.v1.StoreStatusR\x06stores\x12@\n" +
-	"\x0frecorded_stores\x18\x05 \x03(\v2\x17.mendlog.v1.StoreRecordR\x0erecordedStores\"\xa7\x01\n" +
+	"\x0frecorded_stores\x18\x05 \x03(\v2\x17.mendlog.v1.StoreRecordR\x0erecordedStores\x12\x18\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\xa7\x01\n" +
 	"\vStoreStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x16\n" +

@@ -10,6 +10,7 @@ use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::payment::{parse_account, parse_amount};
 use crate::proposing::{Proposing, needs_approval, propose};
+use crate::refusals::why_not_opened;
 
 /// Open, show, freeze or close accounts
 #[derive(clap::Args)]
@@ -273,14 +274,6 @@ impl Opened {
             (Outcome::Accepted, None) => format!("account {id} is already open"),
             (refusal, _) => format!("refused account {id}: {}", why_not_opened(refusal)),
         }
-    }
-}
-
-/// Why an account was not opened. The usual wording of `NotPermitted` is true only of a transfer.
-pub fn why_not_opened(refusal: Outcome) -> String {
-    match refusal {
-        Outcome::NotPermitted => "its number is outside your range, or its bank, currency or overdraft is not yours to choose".to_owned(),
-        other => other.to_string(),
     }
 }
 

@@ -220,18 +220,27 @@ fn table(positions: &Positions) -> String {
         .iter()
         .flat_map(|bank| &bank.positions)
         .map(row);
-    let mut text = format!(
-        "cycle {}, from position {} to {} so far\n{}",
-        positions.cycle,
-        positions.first_position,
-        positions.position,
-        output::table(headings, rows)
-    );
+    let span = match (positions.first_position, positions.position) {
+        (first, last) if last < first => "which has no entry yet".to_owned(),
+        (first, last) => format!("from position {first} to {last} so far"),
+    };
+    let table = output::table(headings, rows);
+    let mut text = format!("cycle {}, {span}\n{table}", positions.cycle);
     if let Some(cycles) = list_unsettled(positions) {
         text += &format!("\nunsettled cycles: {cycles}");
     }
     for state in &positions.banks {
         let BankState { bank, status, .. } = state;
+        for position in &state.positions {
+            if let Some(room) = position.room_for_holds()
+                && Some(room) < position.headroom()
+            {
+                let currency = &position.totals.currency;
+                text += &format!(
+                    "\nbank {bank} can hold only {room} more in {currency}, since what it has received covers no hold"
+                );
+            }
+        }
         if state.first_account != 0 {
             let range = format!("{} to {}", state.first_account, state.last_account);
             text += &format!("\nbank {bank} may open accounts {range}");

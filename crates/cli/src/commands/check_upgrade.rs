@@ -62,7 +62,8 @@ pub async fn run(args: Args) -> Result {
     if statuses.is_empty() {
         let said = reports.iter().find_map(|it| it.error.clone());
         let said = said.unwrap_or_default();
-        let error = Error::new(format!("no replica answered: {said}")).hint(&said);
+        let error = Error::new(format!("no replica answered: {said}"))
+            .hint(reports.iter().map(|it| it.cause));
         return Err(error.exit(Exit::NoAnswer));
     }
     let mut findings = vec![
@@ -231,6 +232,12 @@ fn archive(statuses: &[&GetStatusResponse]) -> Finding {
                 "store {nth} is {problem} for replica {replica}; see `mendlog status`"
             ));
         }
+        if !status.archive.warning.is_empty() {
+            return Err(format!(
+                "replica {replica} says: {}",
+                status.archive.warning
+            ));
+        }
     }
     Ok(match urls(statuses[0]).is_empty() {
         true => "there is none, so nothing could be restored without the disks".into(),
@@ -268,5 +275,12 @@ mod tests {
         assert!(wire(&[&speaking(oldest), &speaking(newest)]).is_ok());
         assert!(wire(&[&speaking(oldest), &speaking(oldest - 1)]).is_err());
         assert!(wire(&[&speaking(newest + 1)]).is_err());
+    }
+
+    #[test]
+    fn an_archive_whose_stores_are_healthy_fails_its_check_if_an_anchor_is_lost() {
+        let mut status = GetStatusResponse::default();
+        status.archive.get_or_insert_default().warning = "the anchor has lost its records".into();
+        assert!(archive(&[&status]).is_err());
     }
 }

@@ -14,8 +14,9 @@ use crate::proposing::{HOW_TO_PROPOSE, Proposing, propose};
 pub struct Controlling {
     #[command(flatten)]
     proposing: Proposing,
+    /// How the results are printed.
     #[command(flatten)]
-    format: Format,
+    pub format: Format,
     /// The cluster that the controls are sent to.
     #[command(flatten)]
     pub cluster: Cluster,

@@ -7,11 +7,11 @@ use mendlog_client::{Change, Control, Debt, Outcome, Positions};
 use serde::Serialize;
 
 use super::account::parse_bank;
-use super::controls::describe;
+use super::controls::{Controlling, describe};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
-use crate::proposing::{Proposing, needs_approval, propose};
+use crate::proposing::{needs_approval, propose};
 
 /// Record that banks have paid for a closed cycle, which frees their caps; only the operator may
 #[derive(clap::Args)]
@@ -37,11 +37,7 @@ pub struct Settle {
     #[arg(long)]
     currency: Option<String>,
     #[command(flatten)]
-    proposing: Proposing,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    cluster: Cluster,
+    controlling: Controlling,
 }
 
 /// List what banks owe from cycles that are closed and not yet settled
@@ -89,7 +85,8 @@ pub async fn list(args: Unsettled) -> Result {
 
 /// Runs `mendlog cycle settle`.
 pub async fn settle(args: Settle) -> Result {
-    let client = args.cluster.client()?;
+    let format = args.controlling.format;
+    let client = args.controlling.cluster.client()?;
     let positions = client.positions(None).await?;
     let cycle = args.cycle;
     if cycle >= positions.cycle {
@@ -127,8 +124,8 @@ pub async fn settle(args: Settle) -> Result {
     let controls: Vec<Control> = banks.into_iter().map(control).collect();
     let mut applied = Vec::new();
     if !controls.is_empty() {
-        if args.proposing.propose {
-            return propose(&client, Change::Controls(controls), args.format).await;
+        if args.controlling.proposes() {
+            return propose(&client, Change::Controls(controls), format).await;
         }
         let receipts = client.apply_controls(controls.clone()).await?;
         if receipts.outcomes.contains(&Outcome::NeedsApproval) {
@@ -153,7 +150,7 @@ pub async fn settle(args: Settle) -> Result {
             it.position
         )
     };
-    args.format.print_written(&applied, |all| {
+    format.print_written(&applied, |all| {
         Vec::from_iter(all.iter().map(line)).join("\n")
     })
 }

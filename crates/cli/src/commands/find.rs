@@ -135,10 +135,14 @@ pub async fn run(args: Args) -> Result {
         }
         progress.inc(SLICE_ENTRIES);
     }
-    match printed {
-        0 => Err(Error::new("no transfer matches in that range of time").exit(Exit::NotFound)),
-        _ => Ok(()),
+    if printed > 0 {
+        return Ok(());
     }
+    let mut error = Error::new("no transfer matches in that range of time");
+    if args.cluster.has_tls() && clients[0].is_bank().await.unwrap_or(false) {
+        error = error.help("a bank's search leaves out what was loaded from an older system; `mendlog statement` and `mendlog lookup` show that");
+    }
+    Err(error.exit(Exit::NotFound))
 }
 
 /// The matches in one slice, or at least the first `limit` of them.

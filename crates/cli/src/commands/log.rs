@@ -6,6 +6,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::{self, Format};
 use crate::payment::PeriodFilter;
+use crate::refusals::{transfer_verdict, why_not_opened};
 
 /// Print the log, or follow it as it grows
 #[derive(clap::Args)]
@@ -154,13 +155,14 @@ pub fn line(entry: &Entry) -> String {
     )
 }
 
-/// Says what became of an operation. The usual words for `NotPermitted` are about an account, which few
-/// controls have.
+/// Says what became of an operation. Some outcomes have several causes, which the operation tells apart.
 pub fn verdict(operation: Option<&Operation>, outcome: Outcome) -> String {
     match (operation, outcome) {
         (Some(Operation::Control(_)), Outcome::NotPermitted) => {
             "it does not fit the ledger's state, or has been done already".to_owned()
         }
+        (Some(Operation::Account(_)), _) => why_not_opened(outcome),
+        (Some(Operation::Transfer(transfer)), _) => transfer_verdict(transfer, outcome),
         _ => outcome.to_string(),
     }
 }

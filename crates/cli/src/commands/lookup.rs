@@ -11,6 +11,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::payment::{SenderFilter, parse_id};
+use crate::refusals::transfer_verdict;
 use crate::times::parse_time;
 
 /// Show transfers by their IDs, whether they were accepted or refused
@@ -285,7 +286,11 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
     let outcome = match entry.outcome? {
         Outcome::Accepted => "accepted".to_owned(),
         Outcome::Proposed => "proposed".to_owned(),
-        refusal => format!("refused: {refusal}"),
+        refusal => format!("refused: {}", transfer_verdict(transfer, refusal)),
+    };
+    let amount = match entry.outcome? {
+        Outcome::Proposed if transfer.up_to.is_some() => "decided when it runs".to_owned(),
+        _ => transfer.amount.to_string(),
     };
     let lines = [
         ("id", transfer.id.to_string()),
@@ -299,7 +304,7 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
         ),
         ("from", transfer.debit.to_string()),
         ("to", transfer.credit.to_string()),
-        ("amount", transfer.amount.to_string()),
+        ("amount", amount),
         ("terms", output::terms(transfer).unwrap_or_default()),
         ("reference", output::reference(transfer)),
         (

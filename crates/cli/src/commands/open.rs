@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use mendlog_client::Cause;
+use mendlog_client::api::reason::Reason;
 use mendlog_client::{Client, Control, Error as ClientError, Transfer};
-use mendlog_server::{COMPARING_STORES, STAYS_CLOSED};
+use mendlog_server::STAYS_CLOSED;
 use serde_json::json;
 
 use super::{early_ids, status};
@@ -150,8 +152,15 @@ async fn end_loading(client: &Client) -> Result<u64> {
 /// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client
 /// reports it as the cause of an unknown outcome.
 fn refusal(error: &ClientError) -> Option<String> {
-    let text = error.to_string();
-    Some(text[text.find(STAYS_CLOSED)?..].to_owned())
+    let why = error
+        .why()
+        .filter(|_| has_reason(error, Reason::StaysClosed))?;
+    // The replica's address may come first.
+    Some(why[why.find(STAYS_CLOSED).unwrap_or(0)..].to_owned())
+}
+
+fn has_reason(error: &ClientError, reason: Reason) -> bool {
+    error.why().map(|it| it.cause()) == Some(Cause::Replica(Some(reason)))
 }
 
 /// Logs an `Open`, and returns its position. The deadline does not run while a replica says that it
@@ -160,8 +169,8 @@ async fn open(client: &Client, control: &Control) -> std::result::Result<u64, Cl
     let mut was_comparing = false;
     loop {
         match client.apply_controls(vec![control.clone()]).await {
-            Err(error) if error.to_string().contains(COMPARING_STORES) => {
-                eprintln!("Waiting: {COMPARING_STORES}.");
+            Err(error) if has_reason(&error, Reason::ComparingStores) => {
+                eprintln!("Waiting: the stores are still being compared with the log.");
                 was_comparing = true;
             }
             // The deadline may have passed in the middle of an attempt.

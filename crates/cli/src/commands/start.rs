@@ -447,7 +447,6 @@ impl SecurityFlags {
                 let files = TlsFiles { ca, cert, key, deny_list, keeps_a_ca: keep_ca };
                 return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
                     Error::new(&error)
-                        .hint(&error.to_string())
                         .help("`mendlog certs` issues certificates; docs/security.md has the rules")
                 });
             }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use futures::future::join_all;
+use mendlog_client::Cause;
 use mendlog_client::Replica;
 use mendlog_client::api::{GetStatusResponse, MemberStatus, Role, StoreStatus};
 use mendlog_server::{ReplicaReport, Verdict};
@@ -61,6 +62,9 @@ pub struct Report {
     /// Why the replica did not answer, if it did not.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// The cause of that error.
+    #[serde(skip)]
+    pub cause: Cause,
 }
 
 /// One line of `--json`. Each has the same verdict, so that a script can read any of them.
@@ -88,12 +92,8 @@ pub async fn run(args: Args) -> Result {
     }
     let mut statuses = reports.iter().flat_map(|report| &report.status).peekable();
     let error = if statuses.peek().is_none() {
-        let said: String = reports
-            .iter()
-            .filter_map(|report| report.error.as_deref())
-            .collect();
         Error::new("no replica answered")
-            .hint(&said)
+            .hint(reports.iter().map(|it| it.cause))
             .help("check --addresses, or start a local cluster with `mendlog dev`")
     } else if !statuses.any(|status| status.role == Role::ROLE_PRIMARY) {
         let help = match reports
@@ -159,7 +159,7 @@ fn commit_position(reports: &[Report]) -> u64 {
 fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let Some(primary) = statuses.clone().find(|it| it.role == Role::ROLE_PRIMARY) else {
-        return Some("there is no primary".into());
+        return Some("none of the replicas that answered is the primary".into());
     };
     let unfit = (0..primary.replicas).find_map(|replica| {
         let Some(status) = statuses.clone().find(|it| it.replica == replica) else {
@@ -210,9 +210,12 @@ fn hears(status: &GetStatusResponse, replica: u32) -> bool {
 /// Asks all `replicas` for their status, concurrently.
 pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
     join_all(replicas.iter().map(async |replica| {
-        let answer = match tokio::time::timeout(STATUS_TIMEOUT, replica.status()).await {
+        let answer = tokio::time::timeout(STATUS_TIMEOUT, replica.status()).await;
+        let why = answer.as_ref().ok().and_then(|it| it.as_ref().err()?.why());
+        let cause = why.map(|it| it.cause()).unwrap_or_default();
+        let answer = match answer {
             Ok(answer) => answer.map_err(|error| match error {
-                mendlog_client::Error::Unavailable(why) => why,
+                mendlog_client::Error::Unavailable(why) => why.to_string(),
                 error => error.to_string(),
             }),
             Err(_) => Err(format!(
@@ -223,6 +226,7 @@ pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
         Report {
             address: replica.address().into(),
             error: answer.as_ref().err().cloned(),
+            cause,
             status: answer.ok(),
         }
     }))
@@ -613,6 +617,7 @@ mod tests {
         let report = |replica, role: Role, durable_position| Report {
             address: String::new(),
             error: None,
+            cause: Cause::Other,
             status: Some(GetStatusResponse {
                 replica,
                 replicas: 3,

@@ -61,6 +61,18 @@ async fn the_verdict_counts_the_spare_replicas_and_an_upgrade_needs_them_all() {
         "{ready}"
     );
 
+    let statuses = site.run("status --json").assert_ok();
+    let backup = statuses.lines().find_map(|line| {
+        let report: serde_json::Value = serde_json::from_str(line).unwrap();
+        let address = report["address"].as_str().map(String::from);
+        address.filter(|_| report["status"]["role"] == "ROLE_BACKUP")
+    });
+    let alone = site.run(&format!("check-upgrade --addresses {}", backup.unwrap()));
+    assert!(
+        alone.stdout.contains("that answered is the primary"),
+        "{alone:?}"
+    );
+
     site.kill([5]);
     await_verdict(&site, "serving, with 1 replica to spare", "would lose", 0).await;
     let refused = site.run("check-upgrade").assert_fails(1, "not ready");

@@ -229,6 +229,7 @@ async fn machines_that_come_back_empty_with_the_same_files_found_no_second_ledge
     site.assert_founds_nothing().await;
 
     site.kill(0..3).empty(0..3, "state").start(0..3);
+    site.assert_founds_nothing().await;
     site.run("found").assert_fails(3, ANOTHER_MACHINE);
     let ran = site.forget_founders().run("found");
     ran.assert_fails(3, "holds a ledger");
@@ -487,6 +488,29 @@ fn a_mistake_in_a_description_is_named_and_nothing_is_written() {
         ("\"harrowgate\"", "“harrowgate”", "line 1"),
         ("ledger-1", "ledger-0", "ledger-0 is given twice"),
         ("ledger-1", "ledger-1:7400", "without a port"),
+        ("\"1-2\"", "900", "\"1-900\" for that many"),
+        ("banks", "valid-for = '1m'\nbanks", "1min or 1months"),
+        ("banks", "id-window = '6M,9'\nbanks", "is ambiguous"),
+        (
+            "banks",
+            "anchor = 'file:///mnt/archive/a'\nbanks",
+            "is inside",
+        ),
+        (
+            "file:///mnt/archive",
+            "s3://ledger/inner",
+            "is inside s3://ledger",
+        ),
+        (
+            "/mnt/archive",
+            "/var/lib/mendlog/a",
+            "is inside /var/lib/mendlog,",
+        ),
+        (
+            "/mnt/archive",
+            "/etc/mendlog/state",
+            "is inside /etc/mendlog",
+        ),
         ("1-2", "2-1", "banks has \"2-1\""),
         ("1-2", "1-4000000000", "more than 100000"),
         ("=keys", "=hunter2", "its credentials file: cannot read"),
@@ -540,7 +564,8 @@ fn a_machines_script_installs_its_files_and_refuses_another_machine() {
 
     fs::write(site.path("machine/etc/mendlog/deny-list"), "bank-2\n").unwrap();
     let installed = tree(&site.path("machine"));
-    assert!(!install(1).assert_ok().contains("restart"));
+    let said = install(1).assert_ok();
+    assert!(!said.contains("restart") && said.contains("already running"));
     install(2).assert_fails(1, "another replica's");
     assert!(tree(&site.path("machine")) == installed);
 

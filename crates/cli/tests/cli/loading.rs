@@ -126,7 +126,8 @@ async fn a_migration_survives_kills_keeps_its_dates_and_pays_nothing_again() {
     let pay = "pay --from 2 --to 1 --amount 1 --deadline 2s";
     assert_eq!(run_as(&cluster, "bank-1", pay).code, Some(5));
     assert!(operate(&cluster, "open").contains("Nothing more can be loaded"));
-    run_as(&cluster, "operator", LOAD).assert_fails(3, "this ledger is open");
+    run_as(&cluster, "operator", LOAD).assert_fails(3, "this ledger is open, so");
+    run_as(&cluster, "bank-1", "load accounts.csv").assert_fails(1, "only the operator");
 
     // The hold that was overdue expires now. The other is posted by its payee, in the first cycle.
     let bank = |number: u32| cluster.client_as(&format!("certs/bank-{number}"));
@@ -178,6 +179,7 @@ async fn a_migration_survives_kills_keeps_its_dates_and_pays_nothing_again() {
         json(&cluster, "operator", &format!("find {range}"))["transfer"]["id"],
         id(0).to_string()
     );
+    run_as(&cluster, "bank-2", &format!("find {range}")).assert_fails(4, "what was loaded");
     run_as(&cluster, "bank-2", &format!("lookup {} {range}", id(0))).assert_ok();
     let at = json(
         &cluster,
@@ -247,6 +249,14 @@ async fn a_bad_line_is_named_and_the_load_goes_on_once_it_is_corrected() {
         .assert_fails(2, "line 3 of t.csv: there is no account 9");
     load(&[first, "ID,1,3,70,2024-01-02T00:00:00Z", last])
         .assert_fails(3, "line 3 of t.csv: the accounts' currencies differ");
+    let log = cluster.run("log").assert_ok();
+    assert!(
+        log.contains("its load had stopped at an earlier line"),
+        "{log}"
+    );
+    write(&cluster, "other.csv", "id,bank,currency\n1,7,GBP\n");
+    let other = cluster.run("load other.csv");
+    other.assert_fails(3, "account 1 is open already, for bank 1 in GBP");
     let said = load(&[first, second, last]).assert_ok();
     assert!(said.contains("had loaded 3 and 1"), "{said}");
 

@@ -187,7 +187,8 @@ async fn directories_that_were_restored_with_no_archive_run_only_where_a_recover
     let salvage = old.stop([0]).data(0).display().to_string();
     let [mut new, mut copy] = [(); 2].map(|()| Cluster::unformatted(1, &[]));
     let restore = format!("restore --salvage {salvage} --data 0 --gone 0");
-    new.run(&confirmed(&new, &restore)).assert_ok();
+    let said = new.run(&confirmed(&new, &restore)).assert_ok();
+    assert!(said.contains("run `mendlog recover` on each"), "{said}");
     copy_directory(&new.data(0), &copy.data(0));
     for cluster in [&mut new, &mut copy] {
         let flag = format!("--founding-file={}/founding", cluster.root().display());
@@ -228,4 +229,61 @@ async fn a_restore_that_needs_no_store_fills_only_a_directory_that_it_can_bind_t
 
     elsewhere.assert_fails(1, "own machine");
     new.run(&restore).assert_ok();
+}
+
+/// A sealed cluster of one, whose directory has been moved to `old`.
+async fn sealed_and_moved_aside(stores: &Path) -> Cluster {
+    let mut cluster = running(1, stores).await;
+    seal(cluster.stop([0]), 0);
+    fs::rename(cluster.data(0), cluster.root().join("old")).unwrap();
+    cluster
+}
+
+/// Bug S431.
+#[tokio::test]
+async fn a_restores_check_of_the_history_can_be_resumed_once_its_cluster_has_paid() {
+    let stores = tempfile::tempdir().unwrap();
+    let mut cluster = sealed_and_moved_aside(stores.path()).await;
+    let restore = confirmed(&cluster, "restore --salvage old --config 0.toml");
+    cluster.run(&restore).assert_ok();
+    cluster.start_and_open().await;
+    cluster.run(PAY).assert_ok();
+    cluster.stop([0]).start([0]);
+
+    let archive = format!(
+        "--archive file://{0}/a,file://{0}/b",
+        stores.path().display()
+    );
+    cluster
+        .run(&restore.replace("--config 0.toml", &archive))
+        .assert_ok();
+
+    assert_eq!(balance(&cluster, 2), 2);
+}
+
+/// Bug S432.
+#[tokio::test]
+async fn a_plan_that_was_killed_before_it_was_stored_whole_leaves_no_cluster_behind() {
+    let stores = tempfile::tempdir().unwrap();
+    let cluster = sealed_and_moved_aside(stores.path()).await;
+    let restore = confirmed(&cluster, "restore --salvage old --config 0.toml");
+    let incarnations = stores.path().join("a/incarnations");
+    let name = fs::read_dir(&incarnations)
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .file_name();
+    let ledger = &name.to_str().unwrap()[..16];
+    for kind in ["follows", "report"] {
+        fs::write(
+            incarnations.join(format!("{ledger}-0001000000000007-{kind}")),
+            "",
+        )
+        .unwrap();
+    }
+
+    let said = cluster.run(&restore).assert_ok();
+
+    assert!(!said.contains("MAY BE LOST"), "{said}");
 }

@@ -234,9 +234,7 @@ impl Client {
         };
         match searches.await {
             Ok(archived) => Ok(Uses { in_use, archived }),
-            Err(Error::Unavailable(cause)) => Err(Error::Unavailable(format!(
-                "the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}"
-            ))),
+            Err(Error::Unavailable(cause)) => Err(crate::error::search_failed(cause)),
             Err(error) => Err(error),
         }
     }
@@ -355,7 +353,7 @@ impl Client {
                 return Ok(first);
             } else if at_once == 0 {
                 let why = "some attachments could not be read; name the sender, and try again";
-                return Err(Error::Unavailable(why.to_owned()));
+                return Err(Error::Unavailable(why.into()));
             }
             let mut whole = HashMap::new();
             for ids in Vec::from_iter(ids).chunks(PARALLEL_CALLS * at_once) {

@@ -78,13 +78,11 @@ impl Client {
         request.skip_archive = false;
         let cause = match self.call_check(transfers, &request).await {
             Ok(Ok(receipts)) => return Ok(receipts),
-            Ok(Err(_)) => "the replica could not tell".to_owned(),
+            Ok(Err(_)) => "the replica could not tell".into(),
             Err(Error::Unavailable(cause)) => cause,
             Err(error) => return Err(error),
         };
-        Err(Error::Unavailable(format!(
-            "the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}"
-        )))
+        Err(crate::error::search_failed(cause))
     }
 
     /// Makes one call. If that leaves anything unknown, the inner error is its `unsearched`.

@@ -39,6 +39,6 @@ impl Incarnation {
             return Ok(());
         }
         let why = "the ledger has been restored meanwhile, which may have undone earlier work, so nothing more was sent";
-        Err(Failure::Final(Error::Precondition(why.to_owned())))
+        Err(Failure::Final(Error::Precondition(why.into())))
     }
 }

@@ -339,7 +339,7 @@ async fn a_malformed_payment_is_never_sent() {
     let fake = Fake::start(&[&[]]).await;
     let client = fake.client(long_timeouts());
 
-    let endless_hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::MAX);
+    let hold_for_no_time = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::ZERO);
     let long_reference = of(5).with_reference("é".repeat(36));
     let original = Original {
         id: of(5).id,
@@ -357,7 +357,7 @@ async fn a_malformed_payment_is_never_sent() {
         vec![return_of_nothing],
         vec![of(0)],
         vec![of(5).linked()],
-        vec![endless_hold],
+        vec![hold_for_no_time],
         vec![long_reference],
     ] {
         assert!(matches!(

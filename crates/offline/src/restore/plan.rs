@@ -139,6 +139,13 @@ pub struct SalvageReport {
 }
 
 impl Plan {
+    /// If the target is inside a batch, the first of that batch's entries. The plan keeps those up to the
+    /// target in a new batch, so its list of losses may have old blocks that held them.
+    pub fn first_rewritten(&self) -> Option<mendlog_base::Position> {
+        let whole = self.chain.end().position;
+        (whole < self.kept.position).then(|| whole + 1)
+    }
+
     /// What the operator must read before confirming the plan.
     pub fn report(&self) -> &Report {
         self.report

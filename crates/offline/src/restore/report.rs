@@ -56,7 +56,7 @@ pub struct SurveyedDisk {
 pub enum Caution {
     /// The log went on to this position, beyond a block that has no intact copy.
     #[error(
-        "the log went on to position {0}, but it has a hole; nothing after that can be kept, and no hash shows that what is kept belongs to the same log"
+        "the log went on to position {0}, but it has a hole; nothing after that can be kept, and no hash shows that what is kept belongs to the same log. A hole among the archive's last few objects need not be damage: a busy cluster uploads several at once, and may have stopped before one had arrived"
     )]
     Hole(Position),
     /// This many log blocks before the checkpoint have no intact copy.

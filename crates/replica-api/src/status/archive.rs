@@ -30,6 +30,8 @@ pub struct ArchiveStatus {
     pub recorded: Vec<StoreRecord>,
     /// The set of anchors, as the newest record in reach names it.
     pub anchors: Vec<Anchor>,
+    /// What the operator must put right in the stores or the anchors, although they take uploads.
+    pub warning: Option<String>,
 }
 
 /// The state of one bucket.

@@ -699,6 +699,7 @@ impl Archiver {
             loss: self.loss(checkpoints).filter(|_| is_halted),
             recorded: self.recorded.records().to_vec(),
             anchors: self.anchors.register(cx).anchors(),
+            warning: self.warning(),
             buckets,
         })
     }

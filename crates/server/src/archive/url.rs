@@ -65,6 +65,18 @@ impl ArchiveUrl {
         }
     }
 
+    /// Whether all this store's objects would also be in `other`, as far as the URLs show.
+    pub fn is_inside(&self, other: &Self) -> bool {
+        match (&self.location, &other.location) {
+            (Location::Directory(inner), Location::Directory(outer)) => inner.starts_with(outer),
+            (Location::S3(inner), Location::S3(outer)) => {
+                (&inner.endpoint, &inner.bucket) == (&outer.endpoint, &outer.bucket)
+                    && inner.prefix.starts_with(&outer.prefix)
+            }
+            _ => false,
+        }
+    }
+
     /// The URL `text`, in which the path of each file that an option names has been replaced.
     /// `replace` is given the option's name and that path.
     pub fn with_files<E: From<ArchiveUrlError>>(

@@ -4,6 +4,7 @@
 use connectrpc::ConnectError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use mendlog_api::reason::Reason;
 use mendlog_base::MemberId;
 use mendlog_ledger::{CertificateSerial, Request};
 use mendlog_replica::{Call, NoQuorum, Presented, Rejection, Reply};
@@ -22,10 +23,10 @@ pub(super) fn refusal(no_quorum: NoQuorum) -> ConnectError {
         ));
     }
     let members = std::collections::BTreeSet::from_iter(no_quorum.in_use.keys().map(|it| it.0));
-    ConnectError::failed_precondition(format!(
+    Reason::NoQuorumLeft.mark(ConnectError::failed_precondition(format!(
         "members {members:?} are using those certificates, so only {left} replicas would be known to serve, and undoing a denial \
          takes {needed}; nothing was denied; give those members new certificates first"
-    ))
+    )))
 }
 
 /// Makes a write, unless it denies the certificates of too many voters.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use buffa::EnumValue;
 use connectrpc::{ConnectError, ErrorCode};
 use mendlog_api as api;
+use mendlog_api::reason::Reason;
 use mendlog_base::Position;
 use mendlog_ledger::{
     Account, AccountState, Caller, Horizon, Operation, Original, Outcome, Step, Transfer,
@@ -36,7 +37,15 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         Rejection::ForgedReturn | Rejection::HoldTooLong => ErrorCode::InvalidArgument,
         Rejection::DataLoss => ErrorCode::DataLoss,
     };
-    ConnectError::new(code, refusal.to_string())
+    let error = ConnectError::new(code, refusal.to_string());
+    match refusal {
+        Rejection::Fenced(_) => Reason::Fenced.mark(error),
+        Rejection::LevelNotOffered(_)
+        | Rejection::NotAnchored
+        | Rejection::EarlyIdsUnchecked
+        | Rejection::LevelTooLow(_) => Reason::Level.mark(error),
+        _ => error,
+    }
 }
 
 /// The error for a reply whose kind does not match its call, which would be a bug in the replica.

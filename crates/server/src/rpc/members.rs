@@ -2,6 +2,7 @@
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
+use mendlog_api::reason::Reason;
 use mendlog_base::{MachineId, RosterError};
 use mendlog_replica::{MemberChange, MemberRefusal, Status};
 
@@ -39,6 +40,9 @@ pub fn refusal(refusal: MemberRefusal) -> ConnectError {
         | MemberRefusal::Checking
         | MemberRefusal::Roster(RosterError::Replacing) => {
             ConnectError::unavailable(refusal.to_string())
+        }
+        MemberRefusal::LevelTooLow => {
+            Reason::Level.mark(ConnectError::failed_precondition(refusal.to_string()))
         }
         _ => ConnectError::failed_precondition(refusal.to_string()),
     }

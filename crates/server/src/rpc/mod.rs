@@ -97,7 +97,7 @@ pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
 pub use dispatch::{BUFFERED_CALLS, Replies};
 use offload_thread::OffloadThread;
-pub use open_gate::{COMPARING_STORES, OpenGate, STAYS_CLOSED};
+pub use open_gate::{OpenGate, STAYS_CLOSED};
 use page_pacer::PagePacer;
 pub use placement::Placement;
 pub use rights::Right;

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use connectrpc::ConnectError;
+use mendlog_api::reason::Reason;
 use mendlog_archive::{Archive, Outage};
 use mendlog_base::Position;
 use mendlog_checker::{CheckError, Review};
 use mendlog_ledger::{Control, GaveUp, Restores};
+pub use mendlog_replica::opening::STAYS_CLOSED;
 use mendlog_replica::opening::{self, Refusal, StoreCheck};
-pub use mendlog_replica::opening::{COMPARING_STORES, STAYS_CLOSED};
 use mendlog_replica::{Config, Founding, Status};
 use mendlog_store::Disk;
 use tokio::sync::{Mutex, oneshot};
@@ -85,7 +86,7 @@ impl OpenGate {
             Duration::ZERO
         };
         let review = timeout(wait, self.review(check)).await;
-        review.map_err(|_| ConnectError::unavailable(COMPARING_STORES))?
+        review.map_err(|_| refused(Refusal::Comparing))?
     }
 
     /// Waits for a fresh result. If this is cancelled, the check goes on.
@@ -142,7 +143,10 @@ pub(super) async fn point_to_record(
 
 fn refused(refusal: Refusal) -> ConnectError {
     match refusal {
-        Refusal::NotYet(why) => ConnectError::unavailable(why),
-        Refusal::Refused(why) => ConnectError::failed_precondition(why),
+        Refusal::Comparing => Reason::ComparingStores.mark(ConnectError::unavailable(
+            "the stores are still being compared with the log",
+        )),
+        Refusal::NotYet(why) => Reason::StaysClosed.mark(ConnectError::unavailable(why)),
+        Refusal::Refused(why) => Reason::StaysClosed.mark(ConnectError::failed_precondition(why)),
     }
 }

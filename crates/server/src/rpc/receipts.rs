@@ -2,6 +2,7 @@
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
+use mendlog_api::reason::Reason;
 use mendlog_base::Position;
 use mendlog_ledger::{Caller, TransferId};
 use mendlog_state::{Answer, Found, NoProof, Query, ReceiptOf};
@@ -62,9 +63,9 @@ fn refusal(found: &Found) -> ConnectError {
     };
     match reason {
         NoProof::NoEntry => ConnectError::not_found("there is no such entry that you may see"),
-        NoProof::LevelTooLow => ConnectError::failed_precondition(
+        NoProof::LevelTooLow => Reason::Level.mark(ConnectError::failed_precondition(
             "this cluster gives no receipts until the operator runs `mendlog level raise`",
-        ),
+        )),
         NoProof::NoTree => ConnectError::failed_precondition(
             "nothing has been signed yet; receipts begin with the operator's first request",
         ),

@@ -238,6 +238,7 @@ fn redact(status: &mut Status) {
     }
     if let Some(archive) = &mut status.archive {
         archive.recorded.clear();
+        archive.warning = None;
     }
     for bucket in status.archive.iter_mut().flat_map(|it| &mut it.buckets) {
         bucket.name.clear();
@@ -376,6 +377,7 @@ fn archive(archive: ArchiveStatus) -> api::ArchiveStatus {
             .iter()
             .map(super::controls::encode_store)
             .collect(),
+        warning: archive.warning.unwrap_or_default(),
         stores: archive.buckets.into_iter().map(store).collect(),
         ..Default::default()
     }

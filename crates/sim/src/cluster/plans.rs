@@ -148,9 +148,9 @@ impl Cluster {
             match self.try_open(token) {
                 Ok(()) => return Ok(()),
                 Err(Refusal::Refused(why)) => return Err(why),
-                Err(Refusal::NotYet(why)) => {
+                Err(why @ (Refusal::NotYet(_) | Refusal::Comparing)) => {
                     let is_early = self.world.now() < deadline;
-                    ensure!(is_early, Guarantee::Live, "`open` still waits: {why}");
+                    ensure!(is_early, Guarantee::Live, "`open` still waits: {why:?}");
                     self.run_for(crate::millis(200));
                 }
             }

@@ -299,6 +299,13 @@ fn a_restore_to_a_position_keeps_whole_requests_even_inside_a_batch() {
     for past in [0, 1, 59, 60, 61, 179, 180, 299, 359, 360] {
         let plan = plan(&cluster, &to(Target::Position(start + past))).unwrap();
         assert_eq!(plan.kept.position, start + past / 60 * 60);
+        // The only kept entries on the list of losses are those that the plan says it writes again.
+        let listed = plan.report().given_up().filter_map(|it| it.entries);
+        if let Some(first) = listed.map(|it| it.first).min()
+            && first <= plan.kept.position
+        {
+            assert!(plan.first_rewritten().is_some_and(|it| it <= first));
+        }
     }
     let beyond = plan(&cluster, &to(Target::Position(start + 361)));
     assert!(matches!(beyond, Err(RestoreError::BeyondEnd(end)) if end == start + 360));

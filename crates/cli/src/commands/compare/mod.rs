@@ -71,6 +71,7 @@ async fn witness(cluster: &Cluster) -> Result<(usize, GetStatusResponse, Foundin
             return Err(Error::new(mismatch).help("give the addresses of one cluster only"));
         }
         let silence = reports.iter().find_map(|it| it.error.clone());
+        let causes = Vec::from_iter(reports.iter().map(|it| it.cause));
         let statuses = reports.into_iter().enumerate();
         let best = statuses
             .filter_map(|(nth, it)| Some((nth, it.status?)))
@@ -89,7 +90,7 @@ async fn witness(cluster: &Cluster) -> Result<(usize, GetStatusResponse, Foundin
         if began.elapsed() >= cluster.deadline {
             let why = silence.unwrap_or("`mendlog status` says why".into());
             return Err(Error::new(format!("no replica is serving: {why}"))
-                .hint(&why)
+                .hint(causes)
                 .exit(Exit::NoAnswer));
         }
         tokio::time::sleep(RETRY_PERIOD).await;

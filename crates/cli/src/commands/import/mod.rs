@@ -33,7 +33,6 @@ use self::senders::Senders;
 use self::sheet::{Lines, Sheet};
 use self::turns::{TakeOver, Turns};
 use self::uses::Uses;
-use super::account::why_not_opened;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
@@ -381,8 +380,7 @@ async fn send<T: Item>(
                             Outcome::DuplicateId if T::MOVES_MONEY => {
                                 eprintln!("line {line}: conflict: {outcome}: {}", item.id())
                             }
-                            _ if T::MOVES_MONEY => eprintln!("line {line}: refused: {outcome}"),
-                            _ => eprintln!("line {line}: refused: {}", why_not_opened(outcome)),
+                            _ => eprintln!("line {line}: refused: {}", item.verdict(outcome)),
                         });
                     }
                     summary.refused.push(Refusal {

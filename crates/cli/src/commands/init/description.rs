@@ -290,6 +290,7 @@ impl Keys {
                 return Err(Error::new(format!("[{written}] is a table"))
                     .help("a description has only lines of key = value"));
             }
+            check_is_unambiguous(&key, value.get_ref(), &text[value.span()])?;
             let is_repeated = if own.contains(&&*key) {
                 let items = items(text, value).context(written)?;
                 keys.own.insert(key.clone(), items).is_some()
@@ -335,6 +336,27 @@ impl Keys {
             Some(_) => Err(Error::new(format!("{key} takes one value"))),
         }
     }
+}
+
+/// Refuses a value that could well mean something other than how it would be read.
+fn check_is_unambiguous(key: &str, value: &DeValue, written: &str) -> Result {
+    let bare = written.trim_matches(['"', '\'', ' ']);
+    let is_list = matches!(value, DeValue::Array(_));
+    let readings = match key {
+        "banks" if !is_list && bare.parse::<u32>().is_ok_and(|it| it > 1) => {
+            format!("\"1-{bare}\" for that many banks, or [{bare}] for that bank alone")
+        }
+        "valid-for" | "keep" | "id-window" => {
+            let time = bare.split(',').next().unwrap_or_default().trim();
+            let count = time.strip_suffix(['m', 'M']).map(str::trim);
+            match count.and_then(|it| it.parse::<u32>().ok()) {
+                Some(count) => format!("{count}min or {count}months"),
+                None => return Ok(()),
+            }
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::new(format!("{key} = {written} is ambiguous")).help(format!("write {readings}")))
 }
 
 fn parse_item<T, E: Display>(

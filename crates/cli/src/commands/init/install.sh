@@ -58,7 +58,9 @@ start() {
     [ -e "${DESTDIR-}/etc/mendlog/deny-list" ] || put /etc/mendlog/deny-list ''
     systemctl daemon-reload
     [ "$option" != --no-start ] || return 0
+    state='is started'
+    ! systemctl is-active --quiet mendlog || state='was already running and is left as it is'
     systemctl enable --now mendlog
-    echo "mendlog is started, and \`journalctl -u mendlog\` shows its log"
+    echo "mendlog $state, and \`journalctl -u mendlog\` shows its log"
 }
 

@@ -137,6 +137,29 @@ impl Plan {
         urls.filter_map(path).collect()
     }
 
+    /// Fails if a store or the anchor would be lost together with another, or with a machine's files.
+    pub fn check_stores_are_apart(&self) -> Result {
+        let urls = (self.stores().into_iter()).chain(self.description.anchor.clone());
+        let urls = Vec::from_iter(urls.filter_map(|it| it.parse::<ArchiveUrl>().ok()));
+        let own = self.description.members().flat_map(|it| self.paths(it));
+        let own = Vec::from_iter(own);
+        for (nth, url) in urls.iter().enumerate() {
+            let mut others = urls.iter().enumerate().filter(|it| it.0 != nth);
+            let outer = others.find(|it| url.is_inside(it.1));
+            let holder = url
+                .directory()
+                .and_then(|path| own.iter().find(|it| path.starts_with(it)));
+            let outer = outer.map(|it| it.1.to_string());
+            if let Some(outer) = outer.or(holder.map(|it| it.display().to_string())) {
+                return Err(Error::new(format!(
+                    "{url} is inside {outer}, and would be lost with it"
+                ))
+                .help("give each store and the anchor a bucket or a share of its own"));
+            }
+        }
+        Ok(())
+    }
+
     /// The settings `archive` and `anchor`. Each file that they name by a relative path is passed to
     /// `place` with a name for it, and is replaced by the result. An absolute path is left as it is.
     fn archive_settings(

@@ -160,6 +160,7 @@ fn checked_machines(plan: &Plan) -> Result<Vec<(&Member, Files)>> {
         settings::parse_text::<start::Args>(&files[SETTINGS_FILE])?.check()?;
         machines.push((member, files));
     }
+    plan.check_stores_are_apart()?;
     Ok(machines)
 }
 

@@ -10,18 +10,18 @@ use std::time::Instant;
 use ahash::HashSet;
 use futures::stream::{self, StreamExt};
 use mendlog_client::api::LoadingStatus;
-use mendlog_client::{Client, Error as ClientError, MAX_ITEMS, Outcome, Receipt};
+use mendlog_client::{AccountState, Client, Error as ClientError, MAX_ITEMS, Outcome, Receipt};
 use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::files::with_help_for_postgresql;
 use self::files::{Files, Line, Times};
 use self::resume::Loaded;
-use super::account::why_not_opened;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::Item;
 use crate::output::{self, Format};
+use crate::refusals::{transfer_verdict, why_not_opened};
 
 /// How many transfers go in one call. They fit in a request whatever their references.
 const TRANSFERS_PER_CALL: usize = 5_000;
@@ -101,7 +101,9 @@ pub async fn run(args: Args) -> Result {
     let client = args.cluster.client()?;
     check_accounts_exist(&client, &files).await?;
     let (position, loader) = match client.begin_loading().await {
-        Err(ClientError::Refused(receipt)) => return Err(why_not_begun(&args, receipt).await),
+        Err(ClientError::Refused(receipt)) => {
+            return Err(why_not_begun(&args, receipt).await);
+        }
         begun => begun?,
     };
     let loaded = async {
@@ -165,7 +167,7 @@ async fn why_not_begun(args: &Args, receipt: Receipt) -> Error {
         Error::new("the ledger has been restored or recovered, so nothing more can be loaded")
             .help("begin again with a new cluster, or run `mendlog open` if `mendlog reconcile` finds no difference")
     } else {
-        Error::new("this ledger is open, or you are not its operator, so nothing was loaded")
+        Error::new("this ledger is open, so nothing was loaded")
             .help("only a ledger that has never had an account, or a restore, can begin to load; set up a new cluster")
             .help("`mendlog import` makes new payments on an open ledger")
     };
@@ -222,9 +224,15 @@ async fn open_accounts(client: &Client, files: &Files) -> Result<usize> {
     let mut answers = stream::iter(calls).buffered(CALLS_AT_ONCE);
     let mut earlier = 0;
     while let Some((lines, results)) = answers.next().await {
-        for ((_, place), result) in lines.iter().zip(results?) {
+        for ((account, place), result) in lines.iter().zip(results?) {
             if result.outcome != Outcome::Accepted {
-                let why = why_not_opened(result.outcome);
+                let why = match client.account(account.id).await {
+                    Ok(Some(AccountState { account: open, .. })) => format!(
+                        "account {} is open already, for bank {} in {} with an overdraft limit of {}",
+                        open.id, open.bank, open.currency, open.overdraft_limit
+                    ),
+                    _ => why_not_opened(result.outcome),
+                };
                 return Err(refused(format!("line {}: {why}", files.name(*place))));
             }
             earlier += usize::from(result.earlier);
@@ -249,7 +257,10 @@ async fn load_transfers(loader: &Client, files: &Files, earlier: Loaded) -> Resu
         for (line, receipt) in lines.iter().zip(receipts?.iter()) {
             if receipt.outcome != Outcome::Accepted || receipt.earlier {
                 let name = files.name(line.place);
-                return Err(refused(format!("line {name}: {}", why_refused(receipt))));
+                return Err(refused(format!(
+                    "line {name}: {}",
+                    why_refused(line, receipt)
+                )));
             }
             through = receipt.position;
         }
@@ -258,18 +269,10 @@ async fn load_transfers(loader: &Client, files: &Files, earlier: Loaded) -> Resu
     Ok(through)
 }
 
-fn why_refused(receipt: Receipt) -> String {
-    match receipt.outcome {
-        _ if receipt.earlier => format!("the transfer at position {} has its ID", receipt.position),
-        Outcome::TooOld => {
-            "its time is in the future by the cluster's clock, or before the last that is loaded"
-                .to_owned()
-        }
-        Outcome::NotPermitted => "another load has begun, or the ledger has been opened".to_owned(),
-        Outcome::HoldNotOpen => {
-            "no hold with its hold_id and its accounts was open at its time".to_owned()
-        }
-        other => other.to_string(),
+fn why_refused(line: &Line, receipt: Receipt) -> String {
+    match receipt.earlier {
+        true => format!("the transfer at position {} has its ID", receipt.position),
+        false => transfer_verdict(&line.transfer(), receipt.outcome),
     }
 }
 

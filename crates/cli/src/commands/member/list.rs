@@ -58,7 +58,7 @@ pub async fn run(args: Args) -> Result {
             "no member answered with a list: {}",
             said.join("; ")
         ))
-        .hint(&said.concat())
+        .hint(reports.iter().map(|it| it.cause))
         .exit(Exit::NoAnswer));
     };
     print(status, &reports, args.format)

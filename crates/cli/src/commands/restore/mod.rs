@@ -264,7 +264,7 @@ pub fn run(args: Args) -> Result {
     planning
         .format
         .print_one(&installed_json(&plan, &directories, &installed), || {
-            describe_installed(&plan, &directories, &installed)
+            describe_installed(&plan, &directories, &installed, installer.is_some())
         })?;
     // Unlock the new directories, so that their replicas can start meanwhile.
     drop((destinations, machine));
@@ -489,6 +489,7 @@ fn describe_installed(
     plan: &Plan,
     directories: &[(&Path, ReplicaId)],
     installed: &Installed,
+    is_on_own_machine: bool,
 ) -> String {
     let mut lines = vec![String::new()];
     for (path, replica) in directories {
@@ -523,6 +524,13 @@ fn describe_installed(
         lines.push(format!(
             "For the other replicas, run `mendlog restore` with --confirm {token}."
         ));
+    }
+    if plan.can_start_unseen() && !is_on_own_machine {
+        lines.push(
+            "Move each directory to its machine. If the replicas have founding files, and a machine is new or the ledger was \
+             below level 6, none starts until you have run `mendlog recover` on each. That needs seals or --gone again."
+                .into(),
+        );
     }
     let geometry = GeometryName::flag_for(plan.cluster.geometry)
         .filter(|_| plan.cluster.geometry != Geometry::STANDARD);

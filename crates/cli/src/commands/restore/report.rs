@@ -51,6 +51,13 @@ pub fn describe(plan: &Plan, size: Option<CopySize>) -> String {
         let lines: String = losses.map(|it| format!("\n  {it}")).collect();
         sections.extend((!lines.is_empty()).then(|| format!("{heading}{lines}")));
     }
+    sections.extend(plan.first_rewritten().map(|first| {
+        let last = plan.kept.position;
+        format!(
+            "Position {last} is inside a batch, whose positions {first} to {last} the plan writes again, with the same \
+             outcomes. Those are NOT given up, although the old blocks that held them may be listed above."
+        )
+    }));
     let unknowns = report.census.unknowns.iter();
     let unknowns: String = unknowns.map(|it| format!("\n  {it}")).collect();
     sections.push(format!(

@@ -109,6 +109,11 @@ async fn two_operators_return_what_is_left_of_a_payment_from_a_frozen_account() 
     }
     let recover = format!("return {id} --up-to all --despite-freeze --reason FRAD");
     run("bank-2", &recover).assert_fails(3, "only the operator");
+    let feed = run("bank-2", "log").assert_ok();
+    assert!(
+        feed.contains("only the operator may pass a freeze"),
+        "{feed}"
+    );
     run("operator-alice", &recover).assert_fails(3, "--propose");
 
     let proposal = run("operator-alice", &format!("{recover} --propose --json")).assert_ok();
@@ -117,6 +122,13 @@ async fn two_operators_return_what_is_left_of_a_payment_from_a_frozen_account() 
     assert!(
         shown.contains("up to all, despite a freeze from 92 to 91"),
         "{shown}"
+    );
+    assert!(shown.contains("decided when it runs"), "{shown}");
+    let own = run("operator-alice", &format!("approval grant {position}"));
+    assert!(
+        !own.assert_fails(1, "another name")
+            .stderr
+            .contains("--tls-ca")
     );
     let granted = run("operator-bob", &format!("approval grant {position}")).assert_ok();
     assert!(granted.contains("380"), "{granted}");

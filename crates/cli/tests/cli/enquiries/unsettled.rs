@@ -56,3 +56,30 @@ async fn a_closed_cycle_uses_the_cap_until_two_operators_record_its_settlement()
     run("bank-1", pay).assert_ok();
     cluster.assert_converges().await;
 }
+
+#[tokio::test]
+async fn a_bank_is_told_that_what_it_has_received_covers_no_hold() {
+    let cluster = with_holders(1).await;
+    let run = |line| run_as(&cluster, "operator", line);
+    for line in [
+        "account create 91 --bank 1 --currency GBP --overdraft-limit 9000",
+        "account create 92 --bank 2 --currency GBP --overdraft-limit 9000",
+        "bank cap 1 --currency GBP --amount 50",
+        "pay --from 92 --to 91 --amount 500",
+    ] {
+        run(line).assert_ok();
+    }
+    let hold = "hold --from 91 --to 92 --amount 51 --timeout 1h";
+    run(hold).assert_fails(3, "whatever the bank has received");
+    let shown = run("bank show").assert_ok();
+    assert!(
+        shown.contains("bank 1 can hold only 50 more in GBP"),
+        "{shown}"
+    );
+    run("cycle close 1").assert_ok();
+    let shown = run("bank show").assert_ok();
+    assert!(
+        shown.starts_with("cycle 2, which has no entry yet"),
+        "{shown}"
+    );
+}

@@ -18,6 +18,8 @@ use std::{fs, future, io, mem, thread};
 use mendlog_base::ReplicaId;
 use mendlog_ledger::CertificateSerial;
 use parking_lot::Mutex;
+use rustls::CertificateError::UnknownIssuer;
+use rustls::Error::InvalidCertificate;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
 
@@ -411,6 +413,9 @@ impl Reader {
         let why = match keys.own_identity() {
             Ok(mine) if mine.identity == me => return Ok((Arc::new(keys), mine)),
             Ok(other) => format!("it is {}'s certificate, and this is {me}", other.identity),
+            Err(CertRejection::Chain(InvalidCertificate(UnknownIssuer))) => {
+                "its peers would refuse it, since --tls-ca is not the CA that issued it".into()
+            }
             Err(rejection) => format!("its peers would refuse it: {rejection}"),
         };
         Err(TlsError::about(&self.files.cert)(why))
