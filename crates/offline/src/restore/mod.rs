@@ -288,7 +288,9 @@ pub enum RestoreError {
     #[error("too few of the ledger's anchors have answered; these have not: {}", .0.join(", "))]
     TooFewAnchors(Vec<String>),
     /// The anchors' last start is not the one that the token covers.
-    #[error("a cluster has been started, or another plan confirmed, since this plan was made")]
+    #[error(
+        "a cluster has been started, or another plan confirmed, since this plan was made, or the anchors have lost their records"
+    )]
     StartedSince,
     /// Another writer changed the anchors while the fence was being written.
     #[error("something else is writing to the ledger's anchors")]

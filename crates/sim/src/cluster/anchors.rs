@@ -170,7 +170,7 @@ impl Cluster {
 
 impl SimulatedBucket {
     /// Whether the anchor's last object was garbled as it was put. It stays so once the bucket behaves.
-    pub(super) fn has_garbled_record(&self) -> bool {
+    pub(crate) fn has_garbled_record(&self) -> bool {
         let last = self.keys(ANCHOR_KEYS).pop();
         last.is_some_and(|it| self.service().garbled.contains(&it))
     }

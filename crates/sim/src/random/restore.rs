@@ -39,26 +39,21 @@ impl Nemesis {
             // wiped yet.
             return true;
         };
-        confirm(cluster, &mut plan, &salvaged);
-        let losses = plan.report().losses.iter();
-        let losses = losses.filter_map(|it| Some((it.incarnation?, it.blocks.end)));
-        self.listed_losses.extend(losses);
-        let is_blind = has_missed_a_tip(&cluster.world, plan.kept.blocks, &self.listed_losses);
-        self.has_planned_blindly |= is_blind;
-        cluster.wipe(cluster.all());
-        self.forget_old_disks();
-
-        let count = self
-            .rng
-            .within(cluster.world.setup.quorum() as u64..=everyone.len() as u64);
-        let members = self.rng.several(count as usize, everyone.iter());
-        let mut is_whole = true;
-        for (nth, &member) in members.iter().enumerate() {
-            // Only the first machine can read the old disks. The others restore from the archive.
-            let sources = cluster.restore_sources(salvaged.iter().filter(|_| nth == 0));
-            is_whole &= self.install(cluster, &plan, &sources, member);
-        }
-        let members: ReplicaSet = members.into_iter().collect();
+        let (members, is_whole, is_blind) = loop {
+            confirm(cluster, &mut plan, &salvaged);
+            let listed = self.listed_losses.clone();
+            let losses = plan.report().losses.iter();
+            let losses = losses.filter_map(|it| Some((it.incarnation?, it.blocks.end)));
+            self.listed_losses.extend(losses);
+            let is_blind = has_missed_a_tip(&cluster.world, plan.kept.blocks, &self.listed_losses);
+            self.has_planned_blindly |= is_blind;
+            if let Some((members, is_whole)) = self.install_on_some(cluster, &plan, &salvaged) {
+                break (members, is_whole, is_blind);
+            }
+            self.listed_losses = listed;
+            let again = self.plan_restore(cluster, &mut salvaged);
+            plan = again.unwrap_or_else(|| Guarantee::Live.broken(format_args!("no second plan")));
+        };
         cluster.accept_restore(&plan, members, &salvaged);
         if is_whole {
             cluster
@@ -81,6 +76,30 @@ impl Nemesis {
             return false;
         }
         is_whole
+    }
+
+    /// Empties every disk, and carries out the plan on at least a quorum. Returns those members, and whether
+    /// every block was found, or `None` if the plan must be made again.
+    fn install_on_some(
+        &mut self,
+        cluster: &mut Cluster,
+        plan: &Plan,
+        salvaged: &[Image],
+    ) -> Option<(ReplicaSet, bool)> {
+        let everyone = cluster.world.setup.everyone();
+        cluster.wipe(cluster.all());
+        self.forget_old_disks();
+        let count = self
+            .rng
+            .within(cluster.world.setup.quorum() as u64..=everyone.len() as u64);
+        let members = self.rng.several(count as usize, everyone.iter());
+        let mut is_whole = true;
+        for (nth, &member) in members.iter().enumerate() {
+            // Only the first machine can read the old disks. The others restore from the archive.
+            let sources = cluster.restore_sources(salvaged.iter().filter(|_| nth == 0));
+            is_whole &= self.install(cluster, plan, &sources, member)?;
+        }
+        Some((members.into_iter().collect(), is_whole))
     }
 
     /// Whether the cluster halts when it can see all that its stores hold. Only another plan ends that.
@@ -178,14 +197,14 @@ impl Nemesis {
     }
 
     /// Carries out the plan on one disk, starting again after each interruption. Returns whether
-    /// every block of the plan's log was found.
+    /// every block of the plan's log was found, or `None` if the anchors have lost the record that the plan follows.
     fn install(
         &mut self,
         cluster: &mut Cluster,
         plan: &Plan,
         sources: &Sources,
         member: ReplicaId,
-    ) -> bool {
+    ) -> Option<bool> {
         let history = self
             .rng
             .of(&[History::Recent, History::Recent, History::All]);
@@ -201,9 +220,12 @@ impl Nemesis {
                 .world
                 .end(member, self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]));
             match result {
-                Ok(installed) => return installed.lost_blocks.is_empty(),
+                Ok(installed) => return Some(installed.lost_blocks.is_empty()),
                 Err(_) if was_interrupted => cluster.world.coverage.reach(Mark::RestoreInterrupted),
                 Err(_) if tries < TRIES => {}
+                Err(RestoreError::StartedSince) if has_lost_every_record(&cluster.world) => {
+                    return None;
+                }
                 Err(error) => {
                     Guarantee::Live.broken(format_args!("the restore failed on {member}: {error}"))
                 }
@@ -211,6 +233,12 @@ impl Nemesis {
         }
         unreachable!()
     }
+}
+
+/// Whether the last record of every anchor was garbled as it was put.
+fn has_lost_every_record(world: &World) -> bool {
+    let mut anchors = world.buckets.iter().chain(&world.anchor);
+    anchors.all(|it| it.has_garbled_record())
 }
 
 /// Confirms a plan, and tries again while the buckets fail.

@@ -131,7 +131,10 @@ impl Model {
         self.shared.lasting.extend(lasting);
         self.window.rely_on(position, time);
         let date = self.window.refusing_date(transfer, time, true);
-        if let Some(date) = date.filter(|_| self.level() >= Level::V6) {
+        // The horizon reaches a date no later for this entry than for the earlier one that refused it.
+        let first_use = self.shared_use(sender, transfer);
+        let is_covered = |date| first_use.is_some_and(|at| self.window.will_refuse(at, date));
+        if let Some(date) = date.filter(|&it| self.level() >= Level::V6 || is_covered(it)) {
             self.window.rely_on(position, date);
         }
         let owners = self.owners.entry(transfer.id).or_default();
