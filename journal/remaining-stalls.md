@@ -15,6 +15,7 @@ Every known way in which payments or reads stop, as of 10 January 2027. None los
 | [S390](bugs/S390.md) | Slow disks during an upgrade | Fixed | Late promises stand in for the disks' reports |
 | [S392](bugs/S392.md) | A cut-off primary at a first start | Fixed | No record lists too few machines |
 | [S394](bugs/S394.md) | Much damage, and a cold start | Fixed | The start no longer waits for repairs of history |
+| [S397](bugs/S397.md) | A renamed replica among five, and a cold start | Fixed | The primary gives way to another election |
 | [S393](bugs/S393.md) | A copy's pruned disk | Fixed for lost messages | If that replica is cut off as it stops, waiting is the only safe answer |
 | [W1](bugs/W1.md) | The archive down, and no `--sender` | The only safe answer | Only the archive shows whether another sender paid under that random ID long ago, and hiding that was [N3](bugs/N3.md) |
 | [W9](bugs/W9.md) | An operator's slip | The only safe answer | The empty store may be a new one that holds payments |

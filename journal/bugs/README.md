@@ -865,3 +865,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S396](S396.md) | The simulator times a disk's first reading from its process's start | fixed |
 | [S431](S431.md) | A restore's check of the history cannot be resumed once its cluster runs | fixed |
 | [S432](S432.md) | A plan that is killed between its first objects leaves a cluster that never existed | fixed |
+| [S397](S397.md) | A cold start of five waits for good beside one renamed replica | fixed |
+| [S398](S398.md) | The model doubts a final refusal at level 5 | fixed |
+| [S399](S399.md) | A restore blames a start when its only anchor has lost its record | fixed |

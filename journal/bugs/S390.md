@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** seed 3902114947000362 of six replicas on f7f6749e. Seeds 4135750587000179 of six, 60022002000007 of five, and 1896877227000279 and 1638540469000171 of three, on ab0a1ee8, failed in the same way.
+**Found by** seed 3902114947000362 of six replicas on f7f6749e. Seeds 4135750587000179 and 2761814054000142 of six, 60022002000007 of five, and 1896877227000279 and 1638540469000171 of three, on ab0a1ee8, failed in the same way.
 
 **How it showed.** Four disks took 333 ms for a flush, and two replicas were cut off from two others. Views took 4 to 14 s to form, and each primary handed over after a second, before it had answered a payment.
 

@@ -227,7 +227,7 @@ pub const IDLE_SURVEY_ROUND: Duration = Duration::from_secs(3 * 3600);
 /// hold payments that the disks lack.
 pub const SILENT_STORE_WAIT: Duration = Duration::from_secs(5);
 
-/// How long the primary of a cold start waits for its anchors before it gives way to a peer that reaches more.
+/// How long the primary of a cold start waits before it gives way, if a peer reaches more anchors or other voters would do.
 pub const COLD_START_HAND_OVER: Duration = Duration::from_secs(6);
 
 /// How often an unchanged record is written again. That shows that the anchors take writes, and keeps

@@ -26,6 +26,8 @@ pub(crate) struct StartFacts {
     pub hosts: Hosts,
     /// Whether a witness set of the voters have the peer names under which they last served.
     pub keeps_names: bool,
+    /// The same of the replicas that are in touch, whether or not they voted.
+    pub others_keep_names: bool,
     /// Whether anything else keeps a cold start from serving.
     pub has_other_wait: bool,
 }

@@ -372,12 +372,8 @@ impl Start {
             Ruling::Record if is_late => unrecorded_wait(facts),
             _ => None,
         };
-        // Only the primary writes to the anchors, and a peer may reach more of them.
         election.is_over = is_primary
-            && matches!(ruling, Ruling::Wait(Doubt::Silence | Doubt::Unanchored))
-            && answers
-                .iter()
-                .any(|it| stores::reaches_more(it, &facts.answers))
+            && another_view_may_serve(ruling, facts, &answers)
             && has_been_formed(cx, COLD_START_HAND_OVER);
         self.wait = wait;
         match ruling {
@@ -551,6 +547,19 @@ impl Peer {
     /// Whether the peer has said that it is in this view.
     fn is_in(&self, election: &Election) -> bool {
         self.said.election == Some(election.id)
+    }
+}
+
+/// Whether a view change might end a wait. `answers` has each member's answers about the stores.
+fn another_view_may_serve(ruling: Ruling, facts: &StartFacts, answers: &[&Answers]) -> bool {
+    match ruling {
+        // Only the primary writes to the anchors, and a peer may reach more of them.
+        Ruling::Wait(Doubt::Silence | Doubt::Unanchored) => {
+            (answers.iter()).any(|it| stores::reaches_more(it, &facts.answers))
+        }
+        // Only voters' names count, since only their logs were weighed.
+        Ruling::Wait(Doubt::Renamed) => facts.others_keep_names,
+        _ => false,
     }
 }
 

@@ -253,6 +253,15 @@ impl MachineClaims {
         voters.iter().filter(keeps_name).count()
     }
 
+    /// [How many keep their names](Self::unrenamed), of this process and those in touch that have seats.
+    pub fn unrenamed_in_touch(&self, cx: &Context) -> usize {
+        let has_seat =
+            |member| (cx.roster.place_of(member)).is_some_and(|it| cx.roster.is_seat(it));
+        let others = self.answering(cx).filter(|it| has_seat(it.0));
+        let boots = Vec::from_iter(others.map(|it| it.1.boot).chain([cx.boot]));
+        self.unrenamed(cx, &boots)
+    }
+
     fn is_renamed(&self, cx: &Context) -> bool {
         self.renamed_since.is_some() && self.renamed_since == cx.founding
     }

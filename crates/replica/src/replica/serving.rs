@@ -194,6 +194,8 @@ impl Replica {
                 .machines()
                 .unrenamed(cx, support.fencing.voters())
                 >= cx.quorums.witnesses(),
+            others_keep_names: support.members.machines().unrenamed_in_touch(cx)
+                >= cx.quorums.witnesses(),
             has_other_wait: self.wait().is_some() || self.start_to_lead().is_some() && lacks_time(),
         }
     }

@@ -1,5 +1,6 @@
 //! A member is one machine. A copy of its files never counts, and a new data disk needs no operator.
 
+use mendlog_archive::OutageCause;
 use mendlog_base::{Level, ReplicaId};
 use mendlog_replica::MemberRefusal::{NoColdStart, NoMajority};
 use mendlog_replica::{Event, Lane, StopReason};
@@ -301,4 +302,25 @@ fn no_sound_voter_is_replaced_while_two_others_acknowledge_nothing() {
 
     assert!(matches!(answer, Err(NoMajority(_))), "{answer:?}");
     cluster.replace([(E, 6)]);
+}
+
+/// Bug S397. Replicas that have caught up in a waiting start need only a bare majority for the next view.
+#[test]
+fn a_cold_start_of_five_holds_another_election_if_its_few_voters_include_a_renamed_one() {
+    let setup = Setup {
+        buckets: 2,
+        has_machine_ids: true,
+        ..Setup::of(5)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().crash(0..5);
+    cluster.world.machine(ReplicaId(C)).identity.name += 1;
+    set_outage(&mut cluster, Some(OutageCause::Unreachable));
+    cluster.nominate(A).start(0..5).run_for(seconds(2)).heal();
+
+    cluster.partition([A, B]).run_for(seconds(2));
+    set_outage(cluster.heal(), None);
+
+    cluster.assert_serves().assert_holds(paid);
 }
