@@ -8,7 +8,7 @@ drive() { ! has_device "$1" || echo "${*:2}" >>"$home/device-$1/control"; }
 serve_device() {
     mkdir "$home/device-$1"
     # It is no job of the shell's, because it must outlive the file system that is on it.
-    "$BLACKBOX" device --image "$home/image-$1" --mount "$home/device-$1" &
+    "${promptly[@]}" "$BLACKBOX" device --image "$home/image-$1" --mount "$home/device-$1" &
     devices+=($!) && disown
     for _ in {1..300}; do [ -e "$home/device-$1/image" ] && return || sleep 0.1; done
     false

@@ -14,12 +14,13 @@ export_for() {
 
 follow_exports() { while ((SECONDS < end)); do export_for "$((1 + RANDOM % 15)).$((RANDOM % 100))" --follow --every 1s; done; }
 
-# Exports the last closed cycle every few seconds. A third of the runs are killed within 0.2 s.
+# Exports the last closed cycle every few seconds, unless it has been. A third of the runs are killed within 0.2 s.
 export_cycles() {
-    local limits
+    local limits cycle
     while sleep 5 && ((SECONDS < end)); do
         limits=(20 20 "0.$((RANDOM % 2))$((1 + RANDOM % 9))")
-        ! "$MENDLOG" cycle show 1 --addresses "$addresses" --deadline 3s >/dev/null 2>&1 || export_for "${limits[RANDOM % 3]}"
+        cycle=$("$MENDLOG" cycle show --json --addresses "$addresses" --deadline 3s 2>/dev/null | grep -om 1 '"cycle":"\?[0-9]*' | tr -dc 0-9)
+        [[ -z $cycle || -e $home/exports/cycle-$cycle ]] || export_for "${limits[RANDOM % 3]}" --cycle "$cycle"
     done
 }
 

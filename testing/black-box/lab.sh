@@ -39,6 +39,10 @@ each() {
     return $failed
 }
 
+# The recorder, and the programs that stand for disks and links, come before the replicas. Otherwise a busy machine stalls
+# them, and that looks like a pause of the cluster.
+promptly=(nice -n -10)
+
 all_but() { tr -d "$1 " <<<"$all" | sed 's/./& /g'; }
 
 # tell REPLICA CHANGE [SECONDS]: appends a line to the file for `blackbox check --faults`.
@@ -552,13 +556,13 @@ echo "seed $seed" && RANDOM=$seed
 ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward
 echo 0 | tee /proc/sys/net/ipv4/conf/{all,default}/rp_filter >/dev/null
 detour fog 9 && detour miles 20 || exit 2
-"$BLACKBOX" blur --device fog &
+"${promptly[@]}" "$BLACKBOX" blur --device fog &
 for replica in $all; do build "$replica" || exit 2; done
 STORE_DISK=64M build_store p || exit 2
 "$BLACKBOX" probe --file "$home/disk-p/probe" &
 if [ -n "${APART:-}" ]; then
     mkfifo "$home/links"
-    "$BLACKBOX" distance --device miles --round-trip "$APART" <>"$home/links" &
+    "${promptly[@]}" "$BLACKBOX" distance --device miles --round-trip "$APART" <>"$home/links" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
     [ -z "$standbys" ] || priority=20 both_ways "$standbys" "2 3 4 5" table 20 || exit 2
 fi
@@ -567,8 +571,8 @@ if [ -n "${ARCHIVE:-}" ]; then
     each "a b" build_store || exit 2
     export MENDLOG_ARCHIVE=file://$home/disk-a/store,file://$home/disk-b/store
     if [ -n "${STORE_DELAY:-}" ]; then
-        "$BLACKBOX" store --data "$home/disk-a/store" --listen 10.0.0.1:9001 --delay "$STORE_DELAY" &
-        "$BLACKBOX" store --data "$home/disk-b/store" --listen 10.0.0.1:9002 --delay "$STORE_DELAY" &
+        "${promptly[@]}" "$BLACKBOX" store --data "$home/disk-a/store" --listen 10.0.0.1:9001 --delay "$STORE_DELAY" &
+        "${promptly[@]}" "$BLACKBOX" store --data "$home/disk-b/store" --listen 10.0.0.1:9002 --delay "$STORE_DELAY" &
         export MENDLOG_ARCHIVE=s3://a?endpoint=http://10.0.0.1:9001,s3://b?endpoint=http://10.0.0.1:9002 AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any
     fi
     export MENDLOG_KEEP=${KEEP:-0s} MENDLOG_GEOMETRY=${GEOMETRY:-tiny} MENDLOG_ID_WINDOW=10s,1000
@@ -587,7 +591,7 @@ if [ -n "${PREVIOUS:-}" ]; then each "$standbys" tell struck; else open_membersh
 
 # The checker's controls would hit the banks of `mendlog bench`, unless it is given others.
 [[ $singles = 0 || ${BENCH:-} = *--first-bank* ]] && controls=true || controls=false
-"$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
+"${promptly[@]}" "$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
     --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" --controls=$controls \
     --abandon="${ABANDON:-1}" "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))

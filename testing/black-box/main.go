@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 )
@@ -91,6 +92,8 @@ func recordCommand(flags *flag.FlagSet) func() error {
 		if cluster.recorder, err = NewRecorder(*path); err != nil {
 			return err
 		}
+		// On a busy machine each collection stops every client for a long time, and the heap is small.
+		debug.SetGCPercent(800)
 		return errors.Join(load.Run(cluster), cluster.recorder.Close())
 	}
 }

@@ -32,7 +32,8 @@ open_membership() {
     for machine in $standbys; do enlist "$machine" || return; done
     await_spare
     rm -rf "$home/proofs" "$home/first-receipt" && mkdir "$home/proofs" && insist receipt keys && cp "$home/answer" "$home/keys" &&
-        cp "$home/keys" "$home/first-keys" && insist receipt get --position 2 --keys "$home/keys" --output "$home/first-receipt"
+        cp "$home/keys" "$home/first-keys" && insist position-at 2200-01-01 && cp "$home/answer" "$home/first-position" &&
+        insist receipt get --position "$(cat "$home/first-position")" --keys "$home/keys" --output "$home/first-receipt"
 }
 
 # After a restore, the first six machines are the founders, and members are counted again.
@@ -97,6 +98,6 @@ verify_with_extended_keys() {
     said=$("$MENDLOG" receipt verify-entry "$home/first-receipt" --keys "$home/keys" 2>&1) ||
         [[ $said = *"only retired keys"* ]] || { echo "$said" && return 1; }
     "$MENDLOG" receipt verify-entry "$home/first-receipt" --keys "$home/first-keys" >/dev/null &&
-        "$MENDLOG" receipt get --addresses "$addresses" --position 2 --keys "$home/keys" >/dev/null &&
+        "$MENDLOG" receipt get --addresses "$addresses" --position "$(cat "$home/first-position")" --keys "$home/keys" >/dev/null &&
         "$MENDLOG" receipt checkpoint --addresses "$addresses" --keys "$home/keys" --trusted "$home/first-receipt" >/dev/null
 }
