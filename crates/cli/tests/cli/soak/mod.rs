@@ -74,7 +74,7 @@ async fn disk_memory_and_restart_time_stay_flat_through_many_id_windows() {
     }
     let output = std::env::var_os("SOAK_OUTPUT").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
     report::write(Path::new(&output), &windows);
-    report::assert_flat(&windows);
+    report::assert_flat(&windows, 5..10);
 }
 
 /// A cluster with two archive stores and short epochs, which deletes history as early as it may.

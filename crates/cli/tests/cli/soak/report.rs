@@ -2,12 +2,13 @@
 
 use std::fmt::{self, Write};
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 const MIB: f64 = (1 << 20) as f64;
-/// The factor by which a measurement in the last five ID windows may exceed the same measurement in
-/// windows 6 to 10.
+/// The factor by which a measurement in the last ID windows may exceed the same measurement in as many
+/// early ones.
 const TOLERANCE: f64 = 1.1;
 
 /// What was measured in one ID window.
@@ -92,15 +93,15 @@ impl fmt::Display for Window {
     }
 }
 
-/// Asserts that the last five ID windows used at most [`TOLERANCE`] times the disk space, memory
-/// and restart time of windows 6 to 10, and that old history kept leaving the ID window and the
+/// Asserts that the last ID windows used at most [`TOLERANCE`] times the disk space, memory and
+/// restart time of as many `early` ones, and that old history kept leaving the ID window and the
 /// disks.
-pub fn assert_flat(windows: &[Window]) {
-    let early = &windows[5..10];
-    let late = &windows[windows.len() - 5..];
+pub fn assert_flat(windows: &[Window], early: Range<usize>) {
+    let early = &windows[early];
+    let late = &windows[windows.len() - early.len()..];
     for (title, value) in FIGURES {
         println!(
-            "{title}: {:.1} in the second five windows, {:.1} in the last five",
+            "{title}: {:.1} in the early windows, {:.1} in the last ones",
             value(early),
             value(late)
         );

@@ -6,6 +6,7 @@
 //! about 125 bytes for each payment, under `TEST_CLUSTERS_DIR` if that is set.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -13,7 +14,7 @@ use futures::future::join_all;
 use mendlog_client::{Account, AccountId, Client, Outcome, Transfer, Uuid};
 
 use super::report::{self, Window};
-use super::{MIN_WINDOWS, RESTARTS_PER_WINDOW, STEADY, bucket, measure, setting, time_restart};
+use super::{RESTARTS_PER_WINDOW, STEADY, bucket, measure, setting, time_restart};
 use crate::cluster::{Cluster, Ran};
 use crate::curl;
 use crate::operating::sample;
@@ -23,6 +24,10 @@ const BANKS: u64 = 900;
 const PAYEE: AccountId = AccountId(BANKS + 1);
 /// The most payments in one request.
 const REQUEST_PAYMENTS: u64 = 1000;
+/// The windows that the last ones are compared with. Memory takes 15 windows to reach its level. A
+/// window is a tenth longer than an epoch, so disk use rises and falls every ten or eleven windows,
+/// and a group that did not span whole rounds would measure only its place in one.
+const EARLY_WINDOWS: Range<usize> = 15..36;
 
 /// A bank, which has the account with its own number.
 struct Bank {
@@ -37,11 +42,11 @@ struct Bank {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "sends 100 million payments; run it with `make soak-uetrs`"]
+#[ignore = "sends 126 million payments; run it with `make soak-uetrs`"]
 async fn uetrs_are_never_refused_or_paid_twice_and_take_no_more_room_with_age() {
-    let count = setting("SOAK_WINDOWS", 100);
+    let count = setting("SOAK_WINDOWS", 126);
     let payments = setting("SOAK_WINDOW_PAYMENTS", 1_000_000);
-    assert!(count >= MIN_WINDOWS);
+    assert!(count as usize >= EARLY_WINDOWS.end + EARLY_WINDOWS.len());
     let mut cluster = secure_cluster(setting("SOAK_REPLICAS", 6) as usize, payments).await;
     let mut banks = open_banks(&cluster, payments).await;
 
@@ -87,7 +92,7 @@ async fn uetrs_are_never_refused_or_paid_twice_and_take_no_more_room_with_age() 
     cluster.assert_converges().await;
     let output = std::env::var_os("SOAK_OUTPUT").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
     report::write(Path::new(&output), &windows);
-    report::assert_flat(&windows);
+    report::assert_flat(&windows, EARLY_WINDOWS);
 }
 
 /// A cluster with an ID window of `entries` entries, which deletes history as early as it may.
