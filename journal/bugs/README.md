@@ -868,3 +868,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S397](S397.md) | A cold start of five waits for good beside one renamed replica | fixed |
 | [S398](S398.md) | The model doubts a final refusal at level 5 | fixed |
 | [S399](S399.md) | A restore blames a start when its only anchor has lost its record | fixed |
+| [S400](S400.md) | The simulated operator leaves down the only store that the log records | fixed |

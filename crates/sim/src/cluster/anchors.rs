@@ -36,19 +36,21 @@ impl World {
         urls.filter(|it| register.anchor_at(it).is_some()).collect()
     }
 
+    /// Whether the log of some running replica records the store at this URL.
+    fn is_recorded(&self, url: &str) -> bool {
+        let statuses = self.machines.iter().filter_map(|it| it.status());
+        let mut recorded = statuses
+            .filter_map(|it| it.archive)
+            .flat_map(|it| it.recorded);
+        recorded.any(|it| it.name == StoreName::of(url))
+    }
+
     /// Whether every other bucket is a sound anchor, and the log records each other store, so that a cold start needs no plan without this one.
     pub(crate) fn can_spare_anchor(&self, bucket: &SimulatedBucket) -> bool {
         let anchors = self.anchors();
-        let statuses = self.machines.iter().filter_map(|it| it.status());
-        let recorded = Vec::from_iter(
-            statuses
-                .filter_map(|it| it.archive)
-                .flat_map(|it| it.recorded),
-        );
-        let is_recorded = |url: &str| recorded.iter().any(|it| it.name == StoreName::of(url));
         let mut stores = self.buckets.iter();
         let mut all = self.buckets.iter().chain(&self.anchor);
-        (stores.all(|it| it.name == bucket.name || is_recorded(&it.name)))
+        (stores.all(|it| it.name == bucket.name || self.is_recorded(&it.name)))
             && all.all(|it| {
                 it.name == bucket.name || anchors.contains(&it.name) && !it.service().is_harmed
             })
@@ -123,7 +125,15 @@ impl Cluster {
             |it: &&Arc<SimulatedBucket>| it.has_garbled_record() || it.service().is_faulty();
         let faulty = Vec::from_iter(all.filter(is_faulty));
         let mut levels = self.running().iter().map(|it| self.status(it.0).level);
-        let has_spare = world.anchors().len() == 3 && levels.all(|it| it >= Level::V6);
+        // A start also needs a store that the log records, and one that has been down all along is none.
+        let mut recorded = world
+            .buckets
+            .iter()
+            .filter(|it| world.is_recorded(&it.name))
+            .peekable();
+        let lacks_store = recorded.peek().is_some() && recorded.all(|it| is_faulty(&it));
+        let has_spare =
+            world.anchors().len() == 3 && levels.all(|it| it >= Level::V6) && !lacks_store;
         if faulty.len() <= usize::from(has_spare) {
             return false;
         }
