@@ -43,7 +43,7 @@ func (m *Model) makeFinal(item Item) {
 }
 
 // shareIDs sends each of its IDs several times, as the operator and as each bank, from each bank's account and with
-// different dates. It also looks them up.
+// different dates. It also looks them up, and others ask for their receipts.
 func (l *Load) shareIDs() {
 	writers := []*Writer{l.newWriter(), l.newWriter(), l.writerAs(1), l.writerAs(2), l.writerAs(3)}
 	var sent Sample[*api.Transfer]
@@ -58,7 +58,8 @@ func (l *Load) shareIDs() {
 		} else if t.Id = earlier.Id; oneIn(2) {
 			t.CreatedAt, t.Amount = earlier.CreatedAt, earlier.Amount
 		}
-		b.send(b.request(t))
+		write := b.request(t)
+		b.remember(write, b.send(write))
 		request := &api.GetTransfersRequest{Ids: []string{sent.pick().Id}, OwnOnly: oneIn(2), SeveralLegs: l.level.Load() >= machinesLevel}
 		request.IncludeKept = request.OwnOnly && oneIn(2)
 		call := Call{Method: GetTransfers, Replica: l.anyReplica(), Caller: writers[rand.IntN(len(writers))].caller}
