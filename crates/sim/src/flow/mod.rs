@@ -19,6 +19,7 @@ use mendlog_replica::{Event, Tuning};
 
 use crate::{Cluster, Rng, Setup, Trace, micros, millis, seconds};
 pub use congestion::{LoadedSites, Service};
+use traffic::requests_per_transfer;
 pub use traffic::{Mix, Offer, Traffic};
 
 const REPLICAS: u8 = 6;
@@ -91,14 +92,17 @@ impl Scenario {
     }
 
     /// About the most memory that a [`check`](Self::check) needs, in bytes. It grows with the transfers
-    /// that the disks can log in the few seconds of a run.
+    /// that the disks can log in the few seconds of a run, and with the requests that they come in.
     pub fn memory(&self) -> u64 {
         const TRANSFERS_PER_BLOCK: f64 = 122.0;
         const MOST_PER_SECOND: f64 = 1e6;
         const SECONDS_AT_THE_PEAK: f64 = 4.5;
         const BYTES_PER_TRANSFER: f64 = 2000.0;
+        const BYTES_PER_REQUEST: f64 = 2000.0;
         let peak = MOST_PER_SECOND.min(TRANSFERS_PER_BLOCK / self.setup.block_time.as_secs_f64());
-        (peak * SECONDS_AT_THE_PEAK * BYTES_PER_TRANSFER) as u64
+        let requests: f64 = requests_per_transfer(&self.mix).map(|it| it.1).sum();
+        let bytes = BYTES_PER_TRANSFER + BYTES_PER_REQUEST * requests;
+        (peak * SECONDS_AT_THE_PEAK * bytes) as u64
     }
 
     /// Measures the peak throughput, in transfers a second.

@@ -297,7 +297,7 @@ fn accounts_of(bank: u32) -> [u64; 2] {
 /// For each request size in a mix, returns the size and the mean number of requests of that size
 /// per transfer offered. Multiplying that number by a rate in transfers a second gives requests a
 /// second.
-fn requests_per_transfer(mix: &Mix) -> impl Iterator<Item = (usize, f64)> {
+pub(super) fn requests_per_transfer(mix: &Mix) -> impl Iterator<Item = (usize, f64)> {
     mix.iter().map(|&(size, share)| (size, share / size as f64))
 }
 
