@@ -869,3 +869,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S398](S398.md) | The model doubts a final refusal at level 5 | fixed |
 | [S399](S399.md) | A restore blames a start when its only anchor has lost its record | fixed |
 | [S400](S400.md) | The simulated operator leaves down the only store that the log records | fixed |
+| [S401](S401.md) | Small banks wait too long in an overload on slow disks | open |

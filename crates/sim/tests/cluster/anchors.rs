@@ -310,6 +310,20 @@ fn with_old_disks(count: usize) -> Cluster {
 }
 
 #[test]
+fn a_store_that_fails_briefly_is_heard_although_the_other_two_anchors_are_a_majority() {
+    let mut cluster = with_old_disks(3);
+    cluster.bucket(1).service().outage = Some(OutageCause::Refused);
+    let before = cluster.world.truth.commit_position();
+
+    cluster.start(ALL).run_for(seconds(1));
+    cluster.submit(A, transfer(1, 2, 1));
+    cluster.run_for(seconds(1)).bucket(1).heal();
+
+    cluster.assert_waits(WaitKind::OldDisks);
+    assert_eq!(cluster.world.truth.commit_position(), before);
+}
+
+#[test]
 fn a_slow_store_is_heard_although_the_other_two_anchors_are_a_majority() {
     let mut cluster = with_old_disks(3);
     cluster.bucket(1).service().latency = millis(200);

@@ -72,7 +72,8 @@ fn an_erased_end_of_the_log_proves_nothing_to_a_recovery() {
 fn with_long_logs() -> [Cluster; 2] {
     let [mut small, mut large] = [six(), six()];
     small.commit_blocks(300);
-    for _ in 0..6 {
+    // One write takes 256 blocks, and the rest of its last batch.
+    while large.world.truth.committed().len() < 600 {
         large.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 10_000]);
     }
     [small, large]

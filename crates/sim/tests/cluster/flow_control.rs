@@ -62,6 +62,12 @@ fn small_banks_are_served_promptly_in_an_overload_with_large_requests() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the small bank's p99 went from")]
+fn known_bug_s401_a_small_bank_is_served_promptly_beside_a_flood_between_distant_sites() {
+    Scenario::draw(39).check(Requirement::Flood);
+}
+
 /// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the
 /// answer.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {

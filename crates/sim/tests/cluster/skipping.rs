@@ -173,7 +173,8 @@ fn a_restarted_backup_skips_nothing_although_three_others_hold_it() {
 #[test]
 fn an_empty_backup_skips_nothing() {
     let mut cluster = Cluster::led_by(A, setup());
-    withhold_batches(cluster.commit_blocks(70).wipe([F]))
+    // Too few for a checkpoint, which F would take instead.
+    withhold_batches(cluster.commit_blocks(40).wipe([F]))
         .start([F])
         .run_for(seconds(1));
     cluster
