@@ -855,6 +855,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S321](S321.md) | A look-up in a range of time misses a loaded transfer | fixed |
 | [S341](S341.md) | A file with no IDs is loaded twice | fixed |
 | [S370](S370.md) | A repeat of a loaded hold of over 30 days is called invalid | fixed |
+| [S460](S460.md) | The checker asks for a block beyond the end of the kept log | fixed |
 | [S371](S371.md) | `init`'s files found a second ledger after the loss of every machine and store | fixed |
 | [S390](S390.md) | Slow disks that are not reported keep the lead moving | fixed |
 | [S391](S391.md) | The operator's unshared use of an ID hides a bank's forgotten payment | fixed |

@@ -198,7 +198,11 @@ impl Kept {
         Ok(None)
     }
 
+    /// The hash of the block at `index`, unless the log is shorter or that hash cannot be read.
     fn hash(&self, index: u64) -> Result<Option<Hash>, CheckError> {
+        if index >= self.head.blocks {
+            return Ok(None);
+        }
         let within = |end: u64, hashes: &Hashes| hashes.get((end - 1 - index) as usize).copied();
         if let Some(hash) = within(self.head.blocks, &self.tail) {
             return Ok(hash);

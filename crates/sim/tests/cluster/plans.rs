@@ -6,7 +6,7 @@ use mendlog_offline::restore::{
     Applied, Destination, History, Plan, RestoreError, SealError, Sequential, Settings, Sources,
     Survey,
 };
-use mendlog_replica::{Event, StopReason};
+use mendlog_replica::{Event, Founding, StopReason};
 use mendlog_sim::{
     Cluster, Coverage, CrashKind, Mark, Setup, Trace, seconds, simulate_plans, transfer,
 };
@@ -55,6 +55,37 @@ fn a_majority_of_seals_stands_for_the_operators_word() {
     let mut plan = Cluster::plan_in_place(&sources, None).unwrap();
 
     (cluster.confirm_checked(&mut plan, &sources, |_| false)).unwrap();
+}
+
+/// Bug S460.
+#[test]
+fn a_plan_may_keep_a_shorter_log_than_a_restore_that_was_never_published() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 1,
+        ..Setup::of(1)
+    });
+    let first = cluster.commit(transfer(1, 2, 1));
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.start([A]).open(&plan).commit_blocks(4);
+    cluster.assert_archived().destroy_all_disks();
+    let unpublished = cluster.restore(&Settings::default(), &[]);
+    let Founding {
+        ledger,
+        incarnation,
+    } = unpublished.founding;
+    let origin = format!("incarnations/{:016x}-{incarnation:016x}", ledger.0);
+    let objects = cluster.bucket(0).objects.clone();
+    objects.with_objects(|it| it.remove(&origin)).unwrap();
+
+    let settings = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+    let plan = Plan::new(&cluster.restore_sources([]), &settings, &Sequential).unwrap();
+
+    assert!((first.position..unpublished.fork.position).contains(&plan.kept.position));
+    assert!(plan.report().may_lose_entries());
 }
 
 /// Bug S142.
