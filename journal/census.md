@@ -37,7 +37,7 @@ a plan with no store says that later ones will not know of it. Marking the salva
 
 ## The simulation
 
-`crates/sim/src/random/sites.rs` draws four rounds of restores, recoveries and undos, and checks up to 48 plans for each seed. Each incarnation runs in a world of its own, made by replaying its parent's steps,
+`crates/sim/src/random/sites/` draws four rounds of restores, recoveries and undos, and checks up to 48 plans for each seed. Each incarnation runs in a world of its own, made by replaying its parent's steps,
 since the checkers follow one log. The NOT KNOWN items would cover any loss, so the oracle accepts one only if the disks really are copies, or the cluster's plan really reached no store that was read.
 
 Five of the first 140 seeds failed. The one that was read was the oracle's fault: a recovery from copies had not yet run, and its disks were recovered again. They were still copies, and the first plan's list had covered that.

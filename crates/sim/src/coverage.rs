@@ -207,6 +207,10 @@ pub enum Mark {
     /// A cold start (see [`Self::ColdStart`]) happened while some running replica's disk had been
     /// rolled back.
     ColdStartWithOldDisk,
+    /// A cluster served after a cold start with several old disks.
+    ColdStartWithOldDisks,
+    /// Replicas that had not restarted served beside several old disks, with no operator.
+    ServedBesideOldDisks,
     /// The cluster survived several disks being rolled back at once.
     SeveralOldDisks,
     /// A primary stepped down.

@@ -42,11 +42,11 @@ pub use disk::{
 use mendlog_base::{ReplicaId, ReplicaSet};
 pub use operations::{account, hold, transfer};
 pub use random::{
-    Cover, Run, check_write_to_full_disks, scrub_despite_bucket_faults, simulate,
+    Cover, Overlap, Run, check_write_to_full_disks, scrub_despite_bucket_faults, simulate,
     simulate_copy_in_flight, simulate_disaster, simulate_disaster_with_loss,
-    simulate_every_feature, simulate_fork, simulate_loading, simulate_members, simulate_plans,
-    simulate_sites, simulate_slips, simulate_statement_index, simulate_wrong_disks,
-    start_after_disaster,
+    simulate_every_feature, simulate_fork, simulate_loading, simulate_members, simulate_old_disks,
+    simulate_overlapping_sites, simulate_plans, simulate_sites, simulate_slips,
+    simulate_statement_index, simulate_wrong_disks, start_after_disaster,
 };
 pub use rng::Rng;
 pub use setup::{Setup, with_commit_records};

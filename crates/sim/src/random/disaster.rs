@@ -98,6 +98,9 @@ fn run_disaster(seed: u64, replicas: u8, trace: Trace, rolls_all_back: bool) -> 
     if seed % 4 == 3 {
         super::simulate_sites(seed, replicas, trace);
     }
+    if seed >= Setup::FIRST_FULL_SEED && seed.is_multiple_of(8) {
+        super::simulate_overlapping_sites(seed, replicas, trace);
+    }
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = world.setup.has_shipped_timeouts();
     Run {

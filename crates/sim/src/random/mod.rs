@@ -15,6 +15,7 @@ mod foundings;
 mod member_changes;
 mod members;
 mod nemesis;
+mod old_disks;
 mod plans;
 mod quorum_stress;
 mod restore;
@@ -38,8 +39,9 @@ use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
+pub use old_disks::simulate_old_disks;
 pub use plans::simulate_plans;
-pub use sites::{Cover, simulate_sites};
+pub use sites::{Cover, Overlap, simulate_overlapping_sites, simulate_sites};
 pub use slips::simulate_slips;
 pub use special_scenarios::check_write_to_full_disks;
 use upgrades::Upgrades;
@@ -109,6 +111,9 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         && replicas >= mendlog_base::Roster::MIN_SEATS
     {
         coverage.add(&simulate_loading(seed, replicas, trace));
+    }
+    if seed >= Setup::FIRST_FULL_SEED && seed % 8 == 6 && replicas >= 5 {
+        coverage.add(&simulate_old_disks(seed, replicas, trace));
     }
     if seed % 8 == 7 {
         coverage.add(&simulate_statement_index(seed, replicas, trace));

@@ -236,10 +236,10 @@ impl Scene {
     }
 }
 
-type Action = Box<dyn FnOnce() + Send>;
+pub(super) type Action = Box<dyn FnOnce() + Send>;
 
 /// The same sources, but after `puts` puts an `action` runs. With none, every later put fails instead.
-fn interrupted(sources: &Sources, puts: usize, action: Option<Action>) -> Sources {
+pub(super) fn interrupted(sources: &Sources, puts: usize, action: Option<Action>) -> Sources {
     let fuse = Arc::new(Fuse {
         fails: action.is_none(),
         state: Mutex::new((puts, action)),

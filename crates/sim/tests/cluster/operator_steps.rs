@@ -21,10 +21,11 @@ use mendlog_offline::restore::{
 };
 use mendlog_replica::{Call, Founding, Reply};
 use mendlog_sim::{
-    Cluster, Cover, Coverage, Image, Mark, Rng, Setup, Trace, millis, replicas, seconds,
-    simulate_sites, simulate_slips, transfer,
+    Cluster, Cover, Coverage, Image, Mark, Overlap, Rng, Setup, Trace, millis, replicas, seconds,
+    simulate_overlapping_sites, simulate_sites, simulate_slips, transfer,
 };
 use mendlog_store::{FileName, MemoryDisk};
+use rayon::prelude::*;
 
 use crate::fixtures::*;
 use crate::recovery::recover_without_the_archive;
@@ -493,6 +494,22 @@ fn sites_that_act_alone_give_up_no_payment_that_a_confirmed_list_does_not_cover(
         Cover::NoTrace,
     ] {
         assert!(covers.contains(&cover), "never reached: {cover:?}");
+    }
+}
+
+#[test]
+fn sites_whose_steps_overlap_get_past_no_fence_and_give_up_no_payment_in_silence() {
+    let run = |seed| simulate_overlapping_sites(seed, 3, Trace::Off);
+    let seeds = Vec::from_iter(seeds("0..16")).into_par_iter();
+    let reached: Vec<_> = seeds.flat_map(run).collect();
+    for wanted in [
+        Overlap::MixedDisks,
+        Overlap::KeptUnfinishedPlan,
+        Overlap::Resumed,
+        Overlap::TwoClusters,
+        Overlap::Fenced,
+    ] {
+        assert!(reached.contains(&wanted), "never reached: {wanted:?}");
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use mendlog_sim::{
     Coverage, Mark, Run, Setup, Trace, simulate, simulate_copy_in_flight, simulate_every_feature,
-    simulate_wrong_disks,
+    simulate_old_disks, simulate_wrong_disks,
 };
 use rayon::prelude::*;
 
@@ -178,6 +178,18 @@ fn a_copy_that_was_made_with_a_batch_in_flight_loses_nothing_and_brings_in_nothi
         coverage.add(&simulate_copy_in_flight(seed, replicas, Trace::OnFailure));
     }
     assert!(coverage.reached(Mark::CopyCommittedBatchInFlight) > 0);
+}
+
+#[test]
+fn several_old_disks_under_load_lose_nothing_and_need_no_operator_beside_running_replicas() {
+    let run = |seed: u64| simulate_old_disks(seed, [6, 6, 5][seed as usize % 3], Trace::OnFailure);
+    let runs: Vec<_> = (0..12).into_par_iter().map(run).collect();
+    for mark in [Mark::ColdStartWithOldDisks, Mark::ServedBesideOldDisks] {
+        assert!(
+            runs.iter().any(|it| it.reached(mark) > 0),
+            "never reached: {mark:?}"
+        );
+    }
 }
 
 #[test]
