@@ -11,6 +11,8 @@ Its next superblock went to the spare file first, as it must. `WriteOrder` forgo
 
 **Fix.** `WriteOrder` treats the two alike, so the next superblock must have a spare. That replaces the special case for W224.
 
-**Test.** `a_new_voter_may_give_up_a_superblock_that_failed_to_reach_the_spare_file` runs the seed.
+That also excused a missing spare when no write had failed. So each job that writes a superblock must now leave it with its spare, unless the disk returned an error during that job.
+
+**Test.** `a_superblock_whose_write_failed_may_be_given_up_once_the_disk_is_read_again` and `a_job_that_did_not_fail_must_have_written_the_spare`. `a_new_voter_may_give_up_a_superblock_that_failed_to_reach_the_spare_file` runs the seed.
 
 **Cost.** None. Only the simulator changed.

@@ -1,6 +1,8 @@
 //! The expected answer to each kind of read, computed from the log and the model at the answer's
 //! position. The history checker compares every actual answer with the expected answer.
 
+mod contested;
+
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
@@ -202,32 +204,14 @@ pub(crate) fn is_right(
         }
         (
             &Query::Receipt {
-                of: ReceiptOf::Transfer(_, id),
+                of: ReceiptOf::Transfer(sender, id),
                 ..
             },
             _,
-        ) if model.is_contested(id) => match found {
-            Found::Receipt(found) => {
-                let of = ReceiptOf::Position(found.0.position);
-                id_of(&found.0) == Some(id)
-                    && entry_for_receipt(model, log, caller, of).as_ref() == Some(&found.0)
-            }
-            _ => matches!(found, Found::NoProof(_)),
-        },
-        (&Query::Receipt { of, .. }, _) => {
-            let due = entry_for_receipt(model, log, caller, of);
-            match found {
-                Found::Receipt(found) => due.as_ref() == Some(&found.0),
-                Found::NoProof(NoProof::NoEntry) => due.is_none(),
-                &Found::NoProof(NoProof::BeforeTree(first)) => {
-                    due.is_none_or(|it| it.position < first)
-                }
-                _ => matches!(
-                    found,
-                    Found::NoProof(NoProof::LevelTooLow | NoProof::NoTree)
-                ),
-            }
+        ) if model.is_contested(id) => {
+            contested::is_receipt(model, log, caller, (sender, id), found)
         }
+        (&Query::Receipt { of, .. }, _) => is_receipt(model, log, caller, of, found),
         // Any proof is accepted here, because `receipts.rs` checks it against the whole log. The
         // proof may cover entries after the answer's position, which `log` does not include.
         (Query::Consistency { .. }, Found::Consistency(_)) => true,
@@ -242,6 +226,20 @@ pub(crate) fn is_right(
             .agrees_with(found, log.last().map_or(Timestamp(0), |it| it.time)),
         (Query::Restores, Found::Restores(restores)) => restores.is_closed() == model.is_closed(),
         _ => false,
+    }
+}
+
+/// Whether `found` is a right answer to `GetReceipt`.
+fn is_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf, found: &Found) -> bool {
+    let due = entry_for_receipt(model, log, caller, of);
+    match found {
+        Found::Receipt(found) => due.as_ref() == Some(&found.0),
+        Found::NoProof(NoProof::NoEntry) => due.is_none(),
+        &Found::NoProof(NoProof::BeforeTree(first)) => due.is_none_or(|it| it.position < first),
+        _ => matches!(
+            found,
+            Found::NoProof(NoProof::LevelTooLow | NoProof::NoTree)
+        ),
     }
 }
 
@@ -419,8 +417,7 @@ fn id_of(entry: &Entry) -> Option<TransferId> {
     Some(entry.result?.0.as_transfer()?.id)
 }
 
-/// Whether `found` is a right answer to `GetTransfers`. For a [contested](Model::is_contested) ID, it must have
-/// nothing that the caller may not see, and must have the entry that has decided the ID for the owner in question.
+/// Whether `found` is a right answer to `GetTransfers`.
 fn is_look_up(
     model: &Model,
     log: &[Entry],
@@ -434,43 +431,17 @@ fn is_look_up(
         ids.iter().partition(|&&it| model.is_contested(it));
     let is_shared = |it: &Entry| id_of(it).is_some_and(|id| shared_ids.contains(&id));
     let (shared, others): (Vec<_>, Vec<_>) = found.iter().cloned().partition(is_shared);
-    let at = |position: Position| &log[position.0 as usize - 1];
-    let is_shown_rightly = |shown: &Entry| {
-        let entry = at(shown.position);
-        let may_see = caller == Caller::Operator
-            || entry.sender() == Some(caller)
-            || names(entry, |id| model.may_see(caller, id));
-        may_see && *shown == looked_up(model, caller, entry)
-    };
-    let owner = sender.unwrap_or(caller);
-    let has_first_use = |&id: &TransferId| {
-        let mut uses = model.uses_among(Owner::Sender(owner), id);
-        uses.all(|position| {
-            let is_searched = match times {
-                Some(times) => {
-                    let own = [at(position).time, shown_time(at(position))];
-                    sender.is_some() && own.iter().any(|it| times.contains(it))
-                }
-                None => include_kept || position > model.window.horizon.position,
-            };
-            let is_duplicate = at(position)
-                .result
-                .is_some_and(|it| it.1 == Outcome::DuplicateId);
-            !is_searched || is_duplicate || shared.iter().any(|it| it.position == position)
-        })
-    };
-    let is_entitled = caller == Caller::Operator || caller == owner;
-    others
-        == look_up(
+    let search = (sender, times);
+    others == look_up(model, log, caller, search, include_kept, &other_ids)
+        && contested::is_look_up(
             model,
             log,
             caller,
-            (sender, times),
+            search,
             include_kept,
-            &other_ids,
+            &shared_ids,
+            &shared,
         )
-        && shared.iter().all(is_shown_rightly)
-        && (!is_entitled || shared_ids.iter().all(has_first_use))
 }
 
 /// The expected answer to `GetTransfers`, for IDs that are not contested.
@@ -499,7 +470,10 @@ fn look_up(
         let searched = model.owners(id).iter().copied().filter(is_searched);
         let (lost, owners): (Vec<_>, Vec<_>) =
             searched.partition(|it| has(it.1, Outcome::DuplicateId));
-        let has_own = times.is_none() && owners.iter().any(|it| it.0 == owner);
+        let is_own = |it: &(Caller, Position)| {
+            it.0 == owner || model.took_for(Owner::Sender(owner), id, it.1)
+        };
+        let has_own = times.is_none() && owners.iter().any(is_own);
         let only = sender.or(has_own.then_some(caller));
         // What the operator sent for a bank below level 5, or without TLS, stands in for that bank's own entry.
         let is_early = |it| {

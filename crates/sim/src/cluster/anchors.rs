@@ -36,21 +36,25 @@ impl World {
         urls.filter(|it| register.anchor_at(it).is_some()).collect()
     }
 
-    /// Whether the log of some running replica records the store at this URL.
-    fn is_recorded(&self, url: &str) -> bool {
-        let statuses = self.machines.iter().filter_map(|it| it.status());
-        let mut recorded = statuses
-            .filter_map(|it| it.archive)
-            .flat_map(|it| it.recorded);
-        recorded.any(|it| it.name == StoreName::of(url))
+    /// The stores that the running replicas know the log to record.
+    pub(crate) fn recorded_stores(&self) -> Vec<StoreName> {
+        let statuses = self.machines.iter().filter_map(|it| it.status()?.archive);
+        let records = statuses.flat_map(|it| it.recorded);
+        records.map(|it| it.name).collect()
     }
 
-    /// Whether every other bucket is a sound anchor, and the log records each other store, so that a cold start needs no plan without this one.
-    pub(crate) fn can_spare_anchor(&self, bucket: &SimulatedBucket) -> bool {
+    /// Whether every other bucket is a sound anchor, and each other store is `recorded` in the log, so that a
+    /// cold start needs no plan without this one.
+    pub(crate) fn can_spare_anchor(
+        &self,
+        bucket: &SimulatedBucket,
+        recorded: &[StoreName],
+    ) -> bool {
         let anchors = self.anchors();
+        let is_recorded = |url: &str| recorded.contains(&StoreName::of(url));
         let mut stores = self.buckets.iter();
         let mut all = self.buckets.iter().chain(&self.anchor);
-        (stores.all(|it| it.name == bucket.name || self.is_recorded(&it.name)))
+        (stores.all(|it| it.name == bucket.name || is_recorded(&it.name)))
             && all.all(|it| {
                 it.name == bucket.name || anchors.contains(&it.name) && !it.service().is_harmed
             })
@@ -126,10 +130,11 @@ impl Cluster {
         let faulty = Vec::from_iter(all.filter(is_faulty));
         let mut levels = self.running().iter().map(|it| self.status(it.0).level);
         // A start also needs a store that the log records, and one that has been down all along is none.
+        let names = world.recorded_stores();
         let mut recorded = world
             .buckets
             .iter()
-            .filter(|it| world.is_recorded(&it.name))
+            .filter(|it| names.contains(&StoreName::of(&it.name)))
             .peekable();
         let lacks_store = recorded.peek().is_some() && recorded.all(|it| is_faulty(&it));
         let has_spare =

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_offline::restore::Token;
 use mendlog_replica::{Blocked, Call, Reply, Role, Wait, WaitKind};
 
@@ -116,11 +116,11 @@ impl Cluster {
     /// Notes which disks could cause a doubt, and which processes have served.
     fn note_causes(&mut self) {
         let now = self.world.now();
+        self.note_wrong_disks();
         let is_any = |test: fn(&Machine) -> bool| self.world.machines.iter().any(test);
         // An empty disk leaves a bare majority only at an odd size. It may also have replaced a wrong one.
         let doubts_empty = self.world.setup.replicas % 2 == 1 || self.has_unsound_disk();
-        if is_any(|it| it.condition.old || it.foreign || it.has_old_lineage)
-            || doubts_empty && is_any(|it| it.condition.empty)
+        if !self.operator.heard_wrong.is_empty() || doubts_empty && is_any(|it| it.condition.empty)
         {
             self.operator.unsound_at = Some(now);
         }
@@ -151,6 +151,22 @@ impl Cluster {
         }
     }
 
+    /// Notes the wrong disks on which a replica has run. Until then, the others cannot know of one.
+    fn note_wrong_disks(&mut self) {
+        let world = &self.world;
+        let operator = &mut self.operator;
+        let boots = Vec::from_iter(world.machines.iter().map(Machine::boots));
+        let wrong = world.those(|it| it.condition.old || it.foreign || it.has_old_lineage);
+        let may_have_run = |it: &ReplicaId| {
+            operator.heard_wrong.contains(*it)
+                || operator.were_up.contains(*it)
+                || operator.boots.get(it.index()) != Some(&boots[it.index()])
+        };
+        operator.heard_wrong = wrong.iter().filter(may_have_run).collect();
+        operator.were_up = world.those(Machine::is_up);
+        operator.boots = boots;
+    }
+
     fn process_of(&self, replica: ReplicaId) -> (ReplicaId, u64) {
         (replica, self.world.machines[replica.index()].boots())
     }
@@ -176,6 +192,11 @@ impl Cluster {
     /// Checks that a doubt about the log has a cause, so that the operator hides no needless wait.
     fn check_doubt(&self, wait: &Wait) {
         ensure!(
+            self.world.setup.replicas % 2 == 1 || !wait.doubt.contains("the rest are too few"),
+            Guarantee::Live,
+            "a majority of an even number is never bare, and yet {wait}"
+        );
+        ensure!(
             self.has_unsound_disk()
                 || wait.doubt.contains("have lost their last blocks")
                     && self.is_recent(self.operator.damaged_tail_at)
@@ -198,6 +219,11 @@ pub(super) struct Operator {
     pub skips_fence: bool,
     kinds: Vec<WaitKind>,
     due: std::time::Duration,
+    /// The replicas whose disks are old or another cluster's, and that may have run on them.
+    heard_wrong: ReplicaSet,
+    /// The replicas that were up when the operator last looked, and each one's boot number then.
+    were_up: ReplicaSet,
+    boots: Vec<u64>,
     /// When some disk was last seen that could cause a doubt about the log.
     unsound_at: Option<std::time::Duration>,
     /// When some disk was last seen to have lost the end of its log, while there was no primary.

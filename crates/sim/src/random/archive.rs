@@ -11,6 +11,9 @@ use mendlog_base::ReplicaSet;
 use mendlog_replica::{Call, Event, Reply};
 use mendlog_store::{Address, FileName, LedgerId, TableKind};
 
+use mendlog_ledger::StoreName;
+use mendlog_replica::Founding;
+
 use crate::check::{Guarantee, ensure};
 use crate::{
     BucketLie, Cluster, Fault, Rng, Setup, SimulatedBucket, World, micros, millis, seconds,
@@ -37,12 +40,16 @@ const LIES: [(BucketLie, Fault); 7] = [
 /// do not change which other faults a seed produces.
 pub(super) struct BucketFaults {
     rng: Rng,
+    /// The incarnation, and the stores that its log was last seen to record. They are remembered so that
+    /// objects can also be destroyed while every replica is down or is starting.
+    recorded: (Option<Founding>, Vec<StoreName>),
 }
 
 impl BucketFaults {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             rng: Rng::new(seed.rotate_left(29)),
+            recorded: (None, Vec::new()),
         }
     }
 
@@ -88,6 +95,10 @@ impl BucketFaults {
         if world.buckets.is_empty() || self.rng.one_in(2) {
             return;
         }
+        let recorded = world.recorded_stores();
+        if !recorded.is_empty() || self.recorded.0 != world.recovered {
+            self.recorded = (world.recovered, recorded);
+        }
         let all = Vec::from_iter(world.buckets.iter().chain(&world.anchor).cloned());
         let nth = self.rng.below(all.len());
         let bucket = all[nth].clone();
@@ -126,7 +137,7 @@ impl BucketFaults {
             5 | 6
                 if nth + 1 != world.buckets.len()
                     && bucket.service().foreign_objects.is_none()
-                    && world.can_spare_anchor(&bucket) =>
+                    && world.can_spare_anchor(&bucket, &self.recorded.1) =>
             {
                 self.destroy(&bucket)
             }

@@ -165,10 +165,7 @@ impl Nemesis {
                 // this cluster's log in two.
                 Err(RestoreError::TwoLogs(branches))
                     if settings.branch.is_none()
-                        && (has_new_tip
-                            || (self.has_planned_blindly || has_cut_objects(&cluster.world))
-                                && are_pieces_of_a_lost_log(&cluster.world, &branches)
-                            || are_parted_by_a_hole(&cluster.world, &branches)) =>
+                        && self.explains_branches(&cluster.world, &branches, has_new_tip) =>
                 {
                     settings.branch = Some(branches[0].hash);
                 }
@@ -176,6 +173,27 @@ impl Nemesis {
             }
         }
         None
+    }
+
+    /// Whether the first branch is this cluster's log, and a fault explains why each other one is listed.
+    /// `has_deleted_object` is whether the operator has just deleted an earlier incarnation's log object.
+    fn explains_branches(
+        &self,
+        world: &World,
+        branches: &[Branch],
+        has_deleted_object: bool,
+    ) -> bool {
+        let [own, others @ ..] = branches else {
+            return false;
+        };
+        let is_cut = has_deleted_object || has_cut_objects(world);
+        // The restore that gave up a log names it, unless an object has been cut from it or a listing hid it.
+        let may_be_unnamed = is_cut || self.has_planned_blindly;
+        let is_explained = |other: &Branch| {
+            may_be_unnamed && is_given_up(world, other)
+                || is_cut && is_parted_by_a_hole(world, other, own)
+        };
+        !is_given_up(world, own) && others.iter().all(is_explained)
     }
 
     fn draw_target(&mut self, world: &World) -> Target {
@@ -264,29 +282,22 @@ fn is_own_ledger(world: &World, plan: &Plan) -> bool {
     first.is_none_or(|it| it.block().ledger() == plan.founding.ledger)
 }
 
-/// Whether the first branch is this cluster's log, and the rest are from a log that an earlier restore
-/// gave up. That restore names them, unless an object has been cut from them or a listing hid them.
-fn are_pieces_of_a_lost_log(world: &World, branches: &[Branch]) -> bool {
-    let (Some(founding), [own, others @ ..]) = (world.recovered, branches) else {
-        return false;
-    };
-    let is_given_up = |it: &Branch| world.truth.was_given_up(it.hash, founding.first_view());
-    !is_given_up(own) && others.iter().all(is_given_up)
+/// Whether a branch is from a log that an earlier restore gave up.
+fn is_given_up(world: &World, branch: &Branch) -> bool {
+    let founding = world.recovered;
+    founding.is_some_and(|it| world.truth.was_given_up(branch.hash, it.first_view()))
 }
 
-/// Whether every branch is a part of this cluster's log, the first is the furthest, and a damaged or
-/// missing object has left no bucket with some block between them. No hash leads across such a hole,
-/// so the planner cannot compare the parts.
-fn are_parted_by_a_hole(world: &World, branches: &[Branch]) -> bool {
+/// Whether both branches are parts of this cluster's log, and no bucket has some block between the end of
+/// the `shorter` and that of the `longer`. No hash leads across such a hole, so the planner cannot compare them.
+fn is_parted_by_a_hole(world: &World, shorter: &Branch, longer: &Branch) -> bool {
     let log = world.truth.committed();
     let end_of = |branch: &Branch| log.iter().position(|it| it.head().hash == branch.hash);
-    let ends: Option<Vec<usize>> = branches.iter().map(end_of).collect();
-    let Some(ends) = ends.filter(|it| it.iter().max() == it.first()) else {
+    let Some((shorter, longer)) = end_of(shorter).zip(end_of(longer)) else {
         return false;
     };
     let held = Vec::from_iter((0..world.buckets.len()).map(|nth| world.is_archived(nth)));
-    let mut between = ends.iter().flat_map(|&end| end + 1..ends[0]);
-    has_cut_objects(world) && between.any(|block| held.iter().all(|it| !it[block]))
+    (shorter + 1..longer).any(|block| held.iter().all(|it| !it[block]))
 }
 
 fn has_cut_objects(world: &World) -> bool {
@@ -369,6 +380,44 @@ mod tests {
         let failure = std::panic::catch_unwind(|| plans_again(false)).unwrap_err();
         let failure = failure.downcast::<String>().unwrap();
         assert!(failure.contains("hold different logs"), "{failure}");
+    }
+
+    /// Bug W263.
+    #[test]
+    fn a_hole_in_every_store_explains_only_the_branches_that_end_before_it() {
+        let mut cluster = Cluster::with(Setup {
+            buckets: 1,
+            ..Setup::of(1)
+        });
+        let mut ends = Vec::new();
+        let mut keys = Vec::new();
+        for _ in 0..4 {
+            cluster.commit_blocks(1).run_for(seconds(5));
+            let log = cluster.world.truth.committed();
+            ends.push(log[log.len() - 1].head());
+            keys.extend(cluster.bucket(0).keys("/log/").pop());
+        }
+        let nemesis = Nemesis::draw(crate::Rng::new(0), 1);
+        let is_explained = |order: &[usize]| {
+            let branch = |&nth: &usize| Branch {
+                hash: ends[nth].hash,
+                position: ends[nth].position,
+                time: ends[nth].time,
+                sources: Vec::new(),
+            };
+            let branches = Vec::from_iter(order.iter().map(branch));
+            nemesis.explains_branches(&cluster.world, &branches, true)
+        };
+        assert!(!is_explained(&[3, 0]));
+
+        cluster
+            .bucket(0)
+            .objects
+            .with_objects(|it| it.remove(&keys[1]));
+
+        assert!(is_explained(&[3, 0]));
+        assert!(!is_explained(&[3, 2, 0]));
+        assert!(!is_explained(&[0, 3]));
     }
 
     /// Bug W264.

@@ -793,6 +793,7 @@ impl World {
         take_bucket_time(self.buckets.iter().chain(&self.anchor));
         machine.disk.drive().job_writes = Some(Vec::new());
         let earlier_flushes = machine.disk.drive().flushes;
+        let earlier_failures = machine.disk.drive().failed_changes;
         let done = Box::new(job.run());
         let bucket_time = take_bucket_time(self.buckets.iter().chain(&self.anchor));
 
@@ -801,6 +802,7 @@ impl World {
         let writes = drive.job_writes.take().unwrap_or_default();
         // Tiny geometries spread one append over many files, which no real one does.
         let flush_time = machine.flush_time * (drive.flushes - earlier_flushes).min(4) as u32;
+        let has_failed = drive.failed_changes > earlier_failures;
         let dead = drive.dead;
         let crash_kind = machine.crash_kind;
         drop(drive);
@@ -830,6 +832,7 @@ impl World {
         let delay = stall + flush_time + bucket_time + self.rng.about(work + micros(10));
         if let Some(process) = &mut self.machines[me.index()].process {
             (process.write_order).observe(me, lane, handed_out..self.now + delay, &writes);
+            process.write_order.end_job(me, has_failed);
         }
         self.schedule(
             delay,

@@ -106,7 +106,7 @@ fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
 
 #[test]
 fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
-    let mut cluster = with_open_windows(6);
+    let mut cluster = six();
     let max_delay = cluster.world.setup.tuning.max_queue_delay;
     cluster.hold(Messages::of("forward"));
     let flood: Vec<_> = (0..80).map(|_| send(&mut cluster, F, 1, 200)).collect();
