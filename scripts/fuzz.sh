@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 
 seconds=${1:-60}
 targets=("${@:2}")
-[ ${#targets[@]} -gt 0 ] || targets=(requests blocks compact packed messages receipts log tables cluster)
+[ ${#targets[@]} -gt 0 ] || targets=(requests blocks compact packed messages receipts log tables cluster equipped)
 
 home=$PWD/target/fuzz
 host=$(rustc --print host-tuple)

@@ -1,4 +1,4 @@
-//! The `cluster` fuzz target: running replicas that receive forged messages and restart on forged
+//! The `cluster` and `equipped` fuzz targets: running replicas that receive forged messages and restart on forged
 //! superblocks.
 //!
 //! This target cannot use the simulator, which stops at the first violated guarantee, because a
@@ -11,10 +11,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, MachineId, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_ledger::Caller;
-use mendlog_replica::{Call, CallToken, Config, Effect, Job, Message, Now, Replica};
-use mendlog_sim::{Medium, Packet, Rng, Setup, SimulatedDisk, millis};
+use mendlog_replica::{
+    ArchiveConfig, Call, CallToken, Config, Effect, Job, Message, Now, Replica, WatermarkFile,
+};
+use mendlog_sim::{Medium, Packet, Rng, Setup, SimulatedBucket, SimulatedDisk, millis};
 use mendlog_store::superblock::{self, Change};
 use mendlog_store::{BLOCK_SIZE, FileName, LedgerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -31,7 +33,7 @@ const CHECKSUM_SIZE: usize = 8;
 /// The offset of the ledger ID in a block's header.
 const LEDGER_OFFSET: usize = 32;
 
-/// The name of every kind of message. The test requires each to be forged at least once.
+/// The kinds of message that the `cluster` target forges. The test requires each to be forged at least once.
 pub const MESSAGE_KINDS: [&str; 28] = [
     "pre-vote",
     "pre-vote-ok",
@@ -63,10 +65,47 @@ pub const MESSAGE_KINDS: [&str; 28] = [
     "commit-hash",
 ];
 
-/// Runs the target on one input.
+/// The kinds that the `equipped` target forges. They have a target of their own, since a longer list would
+/// change what the regression inputs do.
+pub const FURTHER_KINDS: [&str; 15] = [
+    "read-records",
+    "read-records-ok",
+    "record-commit",
+    "sent",
+    "archived",
+    "clearance",
+    "clock",
+    "commit-recorded",
+    "testimony",
+    "environment",
+    "machine",
+    "place",
+    "roster",
+    "tree-root",
+    "watermark",
+];
+
+/// Runs the `cluster` target on one input.
 pub fn run(input: &mut Input) {
     let &replicas = input.of(&[3, 3, 6, 1]);
-    let mut world = World::new(replicas);
+    let setup = Setup::of(replicas);
+    run_in(World::new(setup, &MESSAGE_KINDS), input);
+}
+
+/// Runs the `equipped` target, whose replicas have stores, machine IDs and watermarks.
+pub fn run_equipped(input: &mut Input) {
+    let setup = Setup {
+        buckets: *input.of(&[0, 1, 2]),
+        has_machine_ids: !input.one_in(4),
+        keeps_watermarks: !input.one_in(4),
+        ..Setup::of(*input.of(&[3, 3, 6]))
+    };
+    let mut world = World::new(setup, &FURTHER_KINDS);
+    world.pass(input.below(4) * 40 * TURNS, input);
+    run_in(world, input);
+}
+
+fn run_in(mut world: World, input: &mut Input) {
     for _ in 0..STEPS {
         if input.is_empty() {
             break;
@@ -79,6 +118,9 @@ pub fn run(input: &mut Input) {
 
 struct World {
     setup: Setup,
+    /// The kinds of message that are forged.
+    kinds: &'static [&'static str],
+    buckets: Vec<Arc<SimulatedBucket>>,
     machines: Vec<Machine>,
     now: Duration,
     packets: Vec<Packet>,
@@ -100,8 +142,10 @@ struct Machine {
 }
 
 impl World {
-    fn new(replicas: u8) -> Self {
-        let mut setup = Setup::of(replicas).tiny();
+    fn new(setup: Setup, kinds: &'static [&'static str]) -> Self {
+        let mut setup = setup.tiny();
+        let bucket = |nth| Arc::new(SimulatedBucket::new(nth, 0));
+        let buckets = (0..setup.buckets).map(bucket).collect();
         setup.tuning.grace = millis(50);
         setup.tuning.relay_blocks = 1;
         let machine = |me| {
@@ -119,6 +163,8 @@ impl World {
             Default::default();
         let mut world = Self {
             setup,
+            kinds,
+            buckets,
             machines,
             now,
             packets,
@@ -148,10 +194,9 @@ impl World {
             ),
             6 => self.call(me, input.of(&[Call::Scrub, Call::StateHash]).clone()),
             7..=10 => {
-                _ = self.pending_edits.insert(
-                    *input.of(&MESSAGE_KINDS),
-                    (input.edits(), 1 + input.below(8)),
-                )
+                _ = self
+                    .pending_edits
+                    .insert(*input.of(self.kinds), (input.edits(), 1 + input.below(8)))
             }
             11..=13 => self.replay(me, input),
             14 => {
@@ -182,13 +227,26 @@ impl World {
         let config = Config {
             offered: mendlog_base::Level::NEWEST,
             expected_founding: None,
-            watermark: Default::default(),
-            machine: None,
+            watermark: match self.setup.keeps_watermarks {
+                true => WatermarkFile::Kept(None),
+                false => WatermarkFile::NotKept,
+            },
+            machine: self
+                .setup
+                .has_machine_ids
+                .then(|| mendlog_replica::Machine {
+                    id: MachineId::of(&[me.0]),
+                    renamed_since: None,
+                    sealed: None,
+                }),
             environment: 0,
             cluster: self.setup.cluster(),
             me,
             tuning: self.setup.tuning.clone(),
-            archive: Default::default(),
+            archive: ArchiveConfig {
+                buckets: self.buckets.iter().map(|it| it.link(me)).collect(),
+                ..ArchiveConfig::default()
+            },
             key_seed: mendlog_ledger::KeySeed([1; 32]),
             uptime: None,
             hash_seed: mendlog_replica::HashSeed(1),
@@ -212,7 +270,7 @@ impl World {
     /// Sends one or eight edited copies of an earlier message. The replica `other` may replace the
     /// message's receiver or its sender.
     fn replay(&mut self, other: ReplicaId, input: &mut Input) {
-        let Some(mut packet) = self.last_messages.get(input.of(&MESSAGE_KINDS)).cloned() else {
+        let Some(mut packet) = self.last_messages.get(input.of(self.kinds)).cloned() else {
             return;
         };
         match input.below(3) {

@@ -26,7 +26,7 @@ mod state_machine;
 
 use std::collections::BTreeSet;
 
-pub use cluster::MESSAGE_KINDS;
+pub use cluster::{FURTHER_KINDS, MESSAGE_KINDS};
 use input::Input;
 
 /// One fuzz target.
@@ -39,7 +39,7 @@ pub struct Target {
 
 impl Target {
     /// Every target.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self {
             name: "requests",
             run: decoders::requests,
@@ -75,6 +75,10 @@ impl Target {
         Self {
             name: "cluster",
             run: cluster::run,
+        },
+        Self {
+            name: "equipped",
+            run: cluster::run_equipped,
         },
     ];
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::panic::catch_unwind;
 use std::path::Path;
 
-use mendlog_fuzz::{MESSAGE_KINDS, Target};
+use mendlog_fuzz::{FURTHER_KINDS, MESSAGE_KINDS, Target};
 use mendlog_sim::Rng;
 
 fn fuzz(name: &str, inputs: u64, expected: &[&str]) {
@@ -94,6 +94,11 @@ fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
     ];
     let reached = [&MESSAGE_KINDS[..], &others].concat();
     fuzz("cluster", 600, &reached);
+}
+
+#[test]
+fn forged_messages_about_stores_machines_clocks_and_records_panic_no_replica() {
+    fuzz("equipped", 150, &FURTHER_KINDS);
 }
 
 /// Each file in `regressions/` is an input that once failed. The file's name starts with the name
