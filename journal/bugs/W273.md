@@ -10,8 +10,8 @@
 
 **Fix.** It accepts the owner that the operator repeated, unless the operator has a transfer of its own in use under the ID.
 
-An independent reader agreed that the product was right, and found four wrong answers that the new check would pass. Two are now refused: one to a bank, and a loser's own duplicate. It still passes an owner that had left the window, and a bank's entry while the operator's own old hold is open.
+An independent reader agreed that the product was right, and found four wrong answers that the new check would pass. All are now refused: one to a bank, a loser's own duplicate, an owner that had left the window, and a bank's entry while the operator's own old hold is open.
 
-**Test.** The lab. No unit test covers it, and the case is rare.
+**Test.** `TestTheOperatorGetsARepeatedOwnersReceiptOnlyWhileThatOwnsTheID` covers the last two. The case is rare in the lab.
 
 **Cost.** None. Only the checker changed.

@@ -14,17 +14,21 @@ c.found()
 acked = []
 
 
-def load(n, seconds=20):
+def load(n: int, seconds: int = 20, is_dated: bool = True) -> dict | None:
+    """Sends `n` requests, and returns the first refusal."""
     for _ in range(n):
-        # An undated ID is kept for good, and a million of those would take half of each disk.
-        r = request([transfer(createdAt=time.time_ns()) for _ in range(10000)])
+        date = {"createdAt": time.time_ns(), "namedByDate": True} if is_dated else {}
+        r = request([transfer(**date) for _ in range(10000)])
         a = c.write(r, seconds=seconds)
         if "code" in a:
             return a
         acked.append((r, a))
 
 
-check("P90", "1,000,000 entries pass through disks of 80 MiB", not (a := load(100)), (a, c.cli("status")[1]))
+# An undated ID is kept for good, and a million of those would take half of each disk.
+a = load(100, is_dated=False)
+check("P90", "undated IDs are accepted, or refused for lack of room", not a or a["code"] == "resource_exhausted", a)
+check("P90", "1,000,000 dated entries then pass through disks of 80 MiB", not (a := load(100)), (a, c.cli("status")[1]))
 real = StoreCall.do_PUT
 for round in range(2):
     StoreCall.do_PUT = lambda self: (
