@@ -204,6 +204,7 @@ async fn one_command_founds_six_replicas_restarts_them_and_rebuilds_a_replaced_d
     let mut site = Site::local(6);
     site.start(0..5).logs(0..5, "{5} have yet to claim").await;
     site.kill([2]).start([2, 5]).open_and_pay().await;
+    assert!(site.read("3.log").contains("for a new cluster"));
     let first = site.run("log --limit 1").assert_ok();
     assert!(first.contains("172800 s"), "{first}");
     let limits = site.run("limits show").assert_ok();
