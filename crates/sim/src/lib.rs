@@ -56,7 +56,7 @@ pub use world::*;
 /// The seed from which every simulated replica would derive the ledger's secret key. It is a
 /// constant because the reference model must derive the same key, and the API does not reveal the
 /// seed.
-const KEY_SEED: mendlog_ledger::KeySeed = mendlog_ledger::KeySeed([7; 32]);
+pub const KEY_SEED: mendlog_ledger::KeySeed = mendlog_ledger::KeySeed([7; 32]);
 
 /// Shorthand for [`Duration::from_micros`].
 pub const fn micros(count: u64) -> Duration {

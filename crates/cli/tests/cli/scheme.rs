@@ -193,13 +193,6 @@ async fn a_bank_that_knows_the_operators_first_request_cannot_forge_a_return() {
     let genuine = payee.returnable(position).await.unwrap();
 
     let entries = operator.read_log(0).next().await.unwrap().unwrap();
-    let first = &entries[0];
-    let first_request = ledger::RequestId {
-        caller: ledger::Caller::Operator,
-        client: ledger::ClientId(first.client_id.as_u128()),
-        number: first.request_number,
-    };
-    let guessed_key = ledger::MacKey::derive(first_request, Timestamp(first.time), None);
     let claimed = ledger::Original {
         id: ledger::TransferId(genuine.original.id.as_u128()),
         position: Position(position),
@@ -207,15 +200,25 @@ async fn a_bank_that_knows_the_operators_first_request_cannot_forge_a_return() {
         amount: 500,
         mac: 0,
     };
-    let mut forged = genuine;
-    forged.debit = AccountId(1);
-    forged.original.seal = guessed_key.mac(&claimed, ledger::AccountId(2), ledger::AccountId(1), 0);
+    // The primary's own requests may come before the operator's first.
+    for entry in entries.iter().take_while(|it| it.position <= position) {
+        let request = ledger::RequestId {
+            caller: ledger::Caller::Operator,
+            client: ledger::ClientId(entry.client_id.as_u128()),
+            number: entry.request_number,
+        };
+        let guessed_key = ledger::MacKey::derive(request, Timestamp(entry.time), None);
+        let mut forged = genuine;
+        forged.debit = AccountId(1);
+        forged.original.seal =
+            guessed_key.mac(&claimed, ledger::AccountId(2), ledger::AccountId(1), 0);
 
-    let receipts = forger.submit(vec![forged.pay_back(500)]).await.unwrap();
-    assert_eq!(
-        receipts.iter().next().unwrap().outcome,
-        Outcome::OriginalNotFound
-    );
+        let receipts = forger.submit(vec![forged.pay_back(500)]).await.unwrap();
+        assert_eq!(
+            receipts.iter().next().unwrap().outcome,
+            Outcome::OriginalNotFound
+        );
+    }
     payee.pay(genuine.pay_back(500)).await.unwrap();
     for replica in cluster.all() {
         let returned = cluster.client_of(replica).returnable(position).await;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use mendlog_archive::{Bucket, BucketError, Identity, OutageCause, PutMode};
@@ -14,7 +15,8 @@ use mendlog_offline::restore::{
 };
 use mendlog_replica::{Founding, ROLL_CALL_WAIT};
 use mendlog_sim::{
-    Cluster, Corruption, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer,
+    ANCHOR_KEYS, Cluster, Corruption, CrashKind, Image, Paid, Setup, SimulatedBucket, millis,
+    replicas, seconds, transfer,
 };
 use mendlog_state::{Found, Query};
 use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LogBlock, MemoryDisk, TableKind};
@@ -287,6 +289,29 @@ fn a_script_may_confirm_only_a_plan_from_a_majority_of_the_disks_and_the_rest_ar
         let gone_from = |first| plan.expect_stopped(|it| it.1.0 >= first);
         assert!(gone_from(D).is_err() && gone_from(C).is_ok());
     }
+}
+
+/// The anchors' records name the stores too, so this deletes them.
+#[test]
+fn the_log_alone_puts_a_store_on_the_list_if_it_is_left_out_or_only_its_copy_is_read() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::MAX));
+    let cluster = cluster.run_for(seconds(10)).assert_archived();
+    cluster.destroy_all_disks();
+    (0..2).for_each(|nth| _ = cluster.bucket(nth).remove(ANCHOR_KEYS));
+    let mut sources = cluster.restore_sources([]);
+    let real = sources.buckets.pop().unwrap().name().to_owned();
+    let unread = |sources: &Sources| {
+        let plan = Plan::new(sources, &Settings::default(), &Sequential).unwrap();
+        plan.report().census.unread_stores.clone()
+    };
+    assert_eq!(unread(&sources), [real.as_str()]);
+
+    let copy = Arc::new(SimulatedBucket::new(7, 0));
+    let objects = cluster.bucket(1).objects.with_objects(|it| it.clone());
+    copy.objects.with_objects(|it| *it = objects);
+    sources.buckets.push(copy.link(ReplicaId(0)));
+
+    assert_eq!(unread(&sources), [real]);
 }
 
 #[test]

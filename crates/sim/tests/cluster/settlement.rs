@@ -5,10 +5,11 @@ use std::time::Duration;
 use mendlog_archive::OutageCause;
 use mendlog_base::Position;
 use mendlog_ledger::{
-    Account, BankId, BankStatus, Control, Operation, Outcome, Reason, Transfer, TransferKind,
+    Account, BankId, BankStatus, Control, KeySeed, MacKey, Operation, Outcome, Reason, Transfer,
+    TransferKind,
 };
 use mendlog_replica::{Call, Rejection};
-use mendlog_sim::{Cluster, Setup, account, hold, seconds, transfer};
+use mendlog_sim::{Cluster, KEY_SEED, Setup, account, hold, seconds, transfer};
 use mendlog_state::{Found, MAX_EXPIRIES, Query};
 
 use crate::fixtures::*;
@@ -233,4 +234,25 @@ fn a_new_ledger_gets_its_limit_of_unsettled_cycles_once_and_before_any_request()
         cluster.crash([primary]).settle().start([primary]).settle();
         assert_eq!(cluster.assert_converges().status(A).commit, end);
     }
+}
+
+#[test]
+fn no_request_in_the_log_gives_the_key_that_seals_returnable_payments() {
+    let mut cluster = Cluster::of(1);
+    let paid = cluster.commit(transfer(1, 2, 500));
+    let Found::Returnable(Some(genuine)) = cluster.read(Query::Returnable(paid.position)) else {
+        panic!("the payment cannot be returned");
+    };
+    let log = cluster.read_log();
+
+    let gives_key = |seed: Option<&KeySeed>| {
+        let mut requests = log.iter().filter_map(|it| Some((it.request?, it.time)));
+        requests.any(|(id, time)| {
+            let key = MacKey::derive(id, time, seed);
+            key.mac(&genuine.original, genuine.credit, genuine.debit, 0) == genuine.original.mac
+        })
+    };
+
+    assert!(!gives_key(None));
+    assert!(gives_key(Some(&KEY_SEED)));
 }

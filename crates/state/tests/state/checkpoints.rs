@@ -2,6 +2,7 @@
 //! one of the same name.
 
 use fastrand::Rng;
+use mendlog_base::Level;
 use mendlog_state::{MaintenanceKind, Manifest};
 use mendlog_store::{Disk, FileName, Geometry, TableKind};
 
@@ -215,4 +216,31 @@ fn the_state_hash_is_of_where_the_state_machine_stood_at_its_first_step() {
     rig.commit(&[request(2, 1, [payment(1, 1, 100_000)])]);
     assert_eq!(hashing.finish().unwrap(), before);
     assert_ne!(rig.state_hash().1, before.1);
+}
+
+#[test]
+fn a_checkpoint_is_the_same_if_the_receipt_tree_is_hashed_after_all_other_work() {
+    let [mut prompt, mut late] = [(); 2].map(|()| Rig::at_level(TINY, Level::V4));
+    let mut traffic = Traffic::new(1);
+    let mut hashing = Vec::new();
+    for _ in 0..30 {
+        let requests = traffic.requests();
+        prompt.commit(&requests);
+        prompt.finish_maintenance();
+        late.commit(&requests);
+        while let Some(mut task) = late.maintainer.next_task() {
+            if task.kind == MaintenanceKind::ReceiptTree {
+                hashing.push(task);
+                continue;
+            }
+            while task.work.step().unwrap().is_none() {}
+        }
+    }
+    assert!(!hashing.is_empty());
+
+    late.maintenance = hashing;
+    late.finish_maintenance();
+
+    let (end, last) = late.checkpoints.last_key_value().unwrap();
+    assert_eq!(prompt.checkpoints[end], *last);
 }

@@ -267,6 +267,16 @@ fn an_intact_checkpoint_that_cannot_be_parsed_is_reported_as_that() {
         wrong_accounts.account_tables[0] = sound.checkpoint.manifest;
         let mut wrong_snapshot = sound.clone();
         wrong_snapshot.snapshot = sound.checkpoint.manifest;
+        // Pruning relies on this check, which loads no ledger.
+        let parse_in_pieces = |manifest: &Manifest| {
+            let mut left = manifest.pieces(&rig.store, |_| false)?;
+            while let Some(pieces) = left {
+                left = pieces.step(&rig.store)?;
+            }
+            Ok::<_, mendlog_store::Damage>(())
+        };
+        assert_eq!(parse_in_pieces(sound), Ok(()));
+        assert!(parse_in_pieces(&wrong_snapshot).is_err());
         for manifest in [wrong_accounts, wrong_snapshot] {
             let damage = manifest.parse_state(&rig.store).unwrap_err();
             assert_eq!(damage.flaw, mendlog_store::Flaw::Unparsable);
