@@ -26,6 +26,37 @@
 | K100 | | It lists reviews and runs, not tests. None was made here |
 | K101 | | It lists promises, not tests. None was widened here |
 
+## The second pass
+
+Another model took up what the table above leaves. Its changes have not been checked independently.
+
+| ID | Put back | Not put back |
+|---|---|---|
+| K84 | A wrong disk excuses a doubt only once a replica has run on it, and a bare majority only at an odd size. Beside three replicas that have not restarted, no wait is accepted. After a deleted object, each listed branch must be from a log that was given up, or end before a hole | A cold start may still have any doubt beside an old disk that has run. The guarantee allows that wait, and telling a needless one would take a second copy of `choose` |
+| K90 | `random/old_disks.rs` rolls back two or three disks under load, repeatedly, in warm and cold starts, with messages from before the rollback. An eighth of fresh seeds run it at five and six replicas | The nemesis keeps to one old disk, since its partitions can leave four witnesses. A177 and E117 are open, so it still avoids them. The vacant seat, half-used reserves and four wrong reads were not tried |
+| K91 | `random/sites/overlap.rs` runs clusters at the same time, starts listed ones again, cuts plans short at any write, resumes them later, and mixes two incarnations' disks. It also checks that no cluster gets past a fence. An eighth of fresh disasters run it. **It found [S460](bugs/S460.md)** | Addresses, the roll call, and races inside a job. A cut plan's disks are written only once it is in force |
+| K94 | `room.py` sends undated IDs until they are refused, and then demands that a million dated entries pass | |
+| K97 | One test of flow control has the default window again. A170's test runs seed 0 | Four tests fail with the default window, since they script a larger one. 17 ms, 200 ms without notice and 5 ms are from before commits were recorded, which costs a far site half a round trip more. The narrow lines were not tried again |
+| K98 | | None applies. Silence no longer counts as a stopped replica, and `restore_closed` demands that refusal. K27's old commands are refused outright, and that is tested. A full replica evicts nobody, writes are hedged, and keys take 2.3 bytes, all by design |
+| K99 | The fuzzer's `equipped` target forges 15 more kinds of message. `status --wait` must name a replica with another store. The faults of W224, W262 and W263 have unit tests beside their seeds | 13 kinds of message that its short runs never send, such as `successor` and `bucket-news`. `recover` asks for the token and `--gone` where it once refused, and a new plan has a new token, both by design. The other pinned seeds may no longer reach their faults |
+
+[W262](bugs/W262.md), [W263](bugs/W263.md) and [W273](bugs/W273.md) are narrowed too. W263 still does not demand that the index is lost.
+
+Each early failure of the two new runs, apart from S460, was the run's own mistake:
+
+- A recovery in place is carried out on images, so if the old cluster goes on, those were copies. The plan does admit that.
+- A replica that votes may still lack history, so one round could roll back the last holder of an earlier round's entry. Each round now begins with whole disks.
+- `accept-log` was sent in the instant when only one replica showed the wait. That replica took it and never stood for election, so the start went on waiting until the command was repeated. The product is unchanged, and the run repeats it.
+
+Six planted bugs that a later run missed now have tests that isolate them:
+
+| Missed | Why |
+|---|---|
+| `limits-not-in-a-checkpoint`, `prune-an-old-checkpoint-is-not-parsed` | Only data from below level 4 reaches that code, and no replica serves it now. Tests of the ledger and the state machine do reach it |
+| `receipts-a-segment-is-flushed-before-it-is-hashed` | Nothing in its test made the hashing late. A new test holds it back |
+| `returns-the-key-has-no-seed` | The test guessed the key from the log's first entry alone. A new one tries every request, and shows that the seed does give the key |
+| `plan-a-copy-of-a-store-counts`, `plan-a-recorded-store-is-passed-over` | The anchors' records name the stores too. A new test deletes those |
+
 ## Planted bugs
 
 The first whole run in a long time caught 607 of 616. It took 16 minutes, a cold build included, with the tests on six cores. No miss hid a bug in the product.

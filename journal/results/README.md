@@ -10,6 +10,7 @@ summarizes the latest. The reviewers on these pages were models.
 | 2027-01-10 | [Beside TigerBeetle, on a real disk](2027-01-10-tigerbeetle.md) | Full and small batches with both kinds of ID, on an idle machine |
 | 2027-01-10 | [The manual's figures before it was shortened](2027-01-10-figures-of-the-manual.md) | Every figure and calculation of the old pages on performance and sizing |
 | 2027-01-10 | [Production on separate machines](2027-01-10-separate-machines.md) | A million a second with a site down, the loss and return of a site, and 9,000 banks |
+| 2027-01-10 | [A third review of the changed tests](2027-01-10-third-review-of-changed-tests.md) | Three that are looser, and the rest, by reading |
 | 2027-01-10 | [The third tests of level 6](2027-01-10-third-tests-of-level-6.md) | Two independent tests of the new features, and a review of the changed tests |
 | 2027-01-10 | [Copies and second ledgers](2027-01-10-copies-finished.md) | The causes of the failed seeds, the outside scripts, and the size of the code |
 | 2027-01-10 | [Fresh seeds with shared IDs](2027-01-10-seeds-with-shared-ids.md) | The runs, and the causes of those that failed |
