@@ -85,6 +85,8 @@ pub(super) struct Nemesis {
     pub(super) listed_losses: Vec<(u64, u64)>,
     /// Whether a restore was planned while a store's listings hid some of the log that it gave up.
     pub(super) has_planned_blindly: bool,
+    /// Whether a store denied having some object while the latest plan was made.
+    pub(super) was_plan_misled: bool,
     scheduled: Vec<(Duration, Action)>,
 }
 
@@ -134,6 +136,7 @@ impl Nemesis {
             member_changes: None,
             listed_losses: Vec::new(),
             has_planned_blindly: false,
+            was_plan_misled: false,
             enabled_faults,
             fault_rates,
             gap: rng.span(millis(30), millis(600)),

@@ -131,7 +131,9 @@ impl Nemesis {
                 mend_buckets(&mut cluster.world);
                 has_new_tip = earlier_log_objects(&cluster.world) < before;
             }
+            let omissions = count_omissions(&cluster.world);
             let result = Plan::new(&cluster.restore_sources(&*salvaged), &settings, &Sequential);
+            self.was_plan_misled = count_omissions(&cluster.world) > omissions;
             cluster.world.ignore_operators_calls();
             cluster.world.trace(format_args!(
                 "planning {settings:?} gives {:?}",
@@ -215,7 +217,7 @@ impl Nemesis {
     }
 
     /// Carries out the plan on one disk, starting again after each interruption. Returns whether
-    /// every block of the plan's log was found, or `None` if the anchors have lost the record that the plan follows.
+    /// every block of the plan's log was found, or `None` if the anchors have lost or hidden their last record.
     fn install(
         &mut self,
         cluster: &mut Cluster,
@@ -241,7 +243,9 @@ impl Nemesis {
                 Ok(installed) => return Some(installed.lost_blocks.is_empty()),
                 Err(_) if was_interrupted => cluster.world.coverage.reach(Mark::RestoreInterrupted),
                 Err(_) if tries < TRIES => {}
-                Err(RestoreError::StartedSince) if has_lost_every_record(&cluster.world) => {
+                Err(RestoreError::StartedSince)
+                    if self.was_plan_misled || has_lost_every_record(&cluster.world) =>
+                {
                     return None;
                 }
                 Err(error) => {
@@ -251,6 +255,16 @@ impl Nemesis {
         }
         unreachable!()
     }
+}
+
+/// How often a store has left keys out of a listing, or falsely said "not found".
+fn count_omissions(world: &World) -> usize {
+    let is_omission =
+        |it: &&BucketLie| matches!(it, BucketLie::StaleList | BucketLie::FalseNotFound);
+    let anchors = world.buckets.iter().chain(&world.anchor);
+    anchors
+        .map(|it| it.service().told.iter().filter(is_omission).count())
+        .sum()
 }
 
 /// Whether the last record of every anchor was garbled as it was put.
