@@ -27,6 +27,7 @@ mod leap;
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_replica_api::config::{
     CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_STEP, MAX_CLOCK_UNCERTAINTY,
@@ -38,6 +39,10 @@ use mendlog_replica_api::{ClockBounds, Now, PeerClockStatus};
 pub use arrival::Arrival;
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
+
+/// A value for each of some replicas' clocks. The primary makes several such lists in every poll, so
+/// they do not allocate.
+type ByClock<T> = ArrayVec<T, REPLICAS>;
 
 /// Bounds on the true time.
 #[derive(Clone, Copy)]
@@ -195,7 +200,7 @@ impl Clocks {
     fn confirmed_memory(&self, cx: &Context, peers: &[Time]) -> Option<Timestamp> {
         let wrong = cx.quorums.witnesses() - 1;
         let peers = peers.iter().map(|clock| clock.earliest);
-        let mut clocks: Vec<_> = peers.chain([self.memory(cx)?]).collect();
+        let mut clocks: ByClock<_> = peers.chain([self.memory(cx)?]).collect();
         clocks.sort_unstable();
         clocks.into_iter().nth_back(wrong)
     }
@@ -389,8 +394,7 @@ impl Clocks {
     /// The bounds that follow from the recent readings, the remembered bound and the log. Returns
     /// `None` if too few clocks have been read to give a lower bound.
     fn combine(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
-        let mut peers = Vec::with_capacity(REPLICAS);
-        peers.extend(self.recent_peer_clocks(cx, reachable));
+        let peers: ByClock<_> = self.recent_peer_clocks(cx, reachable).collect();
         let proven = self.proven.max(self.confirmed_memory(cx, &peers));
         self.combine_with(cx, peers, proven, logged)
     }
@@ -398,7 +402,7 @@ impl Clocks {
     fn combine_with(
         &self,
         cx: &Context,
-        mut clocks: Vec<Time>,
+        mut clocks: ByClock<Time>,
         proven: Option<Timestamp>,
         logged: Timestamp,
     ) -> Option<Time> {
@@ -483,13 +487,13 @@ fn log_floor(logged: Timestamp) -> Timestamp {
 /// Combines the bounds of several `clocks`, of which at most `wrong` are wrong, into bounds on the
 /// true time. `proven` is a lower bound that was found earlier.
 fn bound(
-    mut clocks: Vec<Time>,
+    mut clocks: ByClock<Time>,
     wrong: usize,
     proven: Option<Timestamp>,
     logged: Timestamp,
 ) -> Option<Time> {
     let includes_a_right_clock = clocks.len() > wrong;
-    let mut latest: Vec<_> = clocks.iter().filter_map(|clock| clock.latest).collect();
+    let mut latest: ByClock<_> = clocks.iter().filter_map(|clock| clock.latest).collect();
     latest.sort_unstable();
 
     // Leave out any clock that is far behind the log's last timestamp. That timestamp is never far

@@ -17,7 +17,7 @@ use mendlog_replica_api::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_UNCERTAINTY};
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::message::{Body, ClockSample};
 
-use super::{Clocks, Time, run_on};
+use super::{ByClock, Clocks, Time, run_on};
 
 /// How some requests reached the primary.
 #[derive(Clone, Copy)]
@@ -109,7 +109,7 @@ impl Clocks {
     }
 
     /// This replica's `own` upper bound, and each peer's that was computed since an arrival.
-    fn bounds_since(&self, cx: &Context, own: Timestamp, arrival: Arrival) -> Vec<Timestamp> {
+    fn bounds_since(&self, cx: &Context, own: Timestamp, arrival: Arrival) -> ByClock<Timestamp> {
         let bound_of = |peer: ReplicaId| {
             let carried = arrival.upper_bound.filter(|_| peer == arrival.from);
             let reply = self.peers[peer.index()].upper_bound;
@@ -130,21 +130,21 @@ impl Clocks {
         reachable: ReplicaSet,
         arrival: Arrival,
         value: impl Fn(&Now) -> Timestamp,
-    ) -> Vec<Timestamp> {
+    ) -> ByClock<Timestamp> {
         let read = |peer: ReplicaId| {
             let readings = self.peers[peer.index()].at_most.iter().flatten();
             let later = readings.filter(|reading| reading.instant > arrival.at);
             let recent = later.filter(|it| cx.now - it.instant < cx.tuning.outage_threshold());
             recent.map(&value).min()
         };
-        let mut clocks: Vec<_> = reachable.iter().filter_map(read).collect();
+        let mut clocks: ByClock<_> = reachable.iter().filter_map(read).collect();
         clocks.push(self.own.wall);
         clocks
     }
 }
 
 /// The lowest time that a witness set of `readings` are at or below.
-fn witnessed(cx: &Context, mut readings: Vec<Timestamp>) -> Option<Timestamp> {
+fn witnessed(cx: &Context, mut readings: ByClock<Timestamp>) -> Option<Timestamp> {
     readings.sort_unstable();
     readings.get(cx.quorums.witnesses() - 1).copied()
 }
