@@ -11,6 +11,8 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::memory::{Line, prefetch_all};
+
 /// An immutable list. Up to `N` items are stored inline; longer lists are reference-counted, so
 /// clones are cheap. It has the same encoding as a `Vec`.
 #[derive(Clone)]
@@ -20,6 +22,24 @@ pub struct Few<T, const N: usize>(Storage<T, N>);
 enum Storage<T, const N: usize> {
     InPlace(ArrayVec<T, N>),
     Shared(Arc<Vec<T>>),
+}
+
+impl<T, const N: usize> Few<T, N> {
+    /// Starts bringing a shared list's header into the cache. Cloning, dropping and reading it all need that.
+    #[inline]
+    pub fn prefetch_header(&self) {
+        if let Storage::Shared(items) = &self.0 {
+            Line::of(Arc::as_ptr(items)).fetch();
+        }
+    }
+
+    /// Starts bringing up to `count` of a shared list's first items into the cache. This waits for the header.
+    #[inline]
+    pub fn prefetch_items(&self, count: usize) {
+        if let Storage::Shared(items) = &self.0 {
+            prefetch_all(&items[..items.len().min(count)]);
+        }
+    }
 }
 
 impl<T, const N: usize> Deref for Few<T, N> {

@@ -372,6 +372,20 @@ impl Request {
         self.items.len()
     }
 
+    /// Starts bringing into the cache what cloning or dropping the request needs. Another core has
+    /// usually touched that last.
+    #[inline]
+    pub fn prefetch_header(&self) {
+        self.items.prefetch_header();
+    }
+
+    /// Starts bringing the operations' first bytes into the cache. Each item's place depends on the one
+    /// before, so a walk over them would otherwise wait for one line at a time.
+    #[inline]
+    pub fn prefetch_items(&self) {
+        self.items.prefetch_items(PREFETCHED_BYTES);
+    }
+
     /// Each operation's encoding.
     pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
         self.annexed_items().map(|(item, _)| item)
@@ -459,6 +473,9 @@ impl BorshDeserialize for Request {
 /// How many bytes of operations a request stores without allocating. This is enough for all but the
 /// longest single transfers.
 const ONE_ITEM: usize = 88;
+
+/// The most bytes that [`Request::prefetch_items`] fetches. That is about 500 transfers.
+const PREFETCHED_BYTES: usize = 32 << 10;
 
 /// The bytes reserved for each operation when encoding. This fits a transfer with a short
 /// reference, so that most requests allocate once.

@@ -99,7 +99,13 @@ pub fn seal_with(
         key_seed: sealing.key_seed,
         prefix: Vec::new(),
     };
-    for request in requests {
+    for (nth, request) in requests.iter().enumerate() {
+        if let Some(later) = requests.get(nth + 6) {
+            later.prefetch_header();
+        }
+        if let Some(soon) = requests.get(nth + 2) {
+            soon.prefetch_items();
+        }
         sealer.push_request(request);
     }
     let mut bytes = Vec::new();

@@ -42,6 +42,10 @@ impl StateMachine {
     /// Estimates how many reads of the disk it would take to look up a request's IDs. It tests one
     /// ID in every `stride`, from the one at index `first`. It does not block.
     pub fn estimate_id_reads(&self, request: &Request, first: usize, stride: usize) -> usize {
+        if first >= request.count() {
+            return 0;
+        }
+        request.prefetch_items();
         let sample = request.items().skip(first).step_by(stride);
         let sample = prepare(sample.filter_map(Operation::decode));
         let uses = uses_of(request.id().caller, &sample);

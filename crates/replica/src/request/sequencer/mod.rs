@@ -25,6 +25,7 @@ mod stamper;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_cluster::clock::{Clocks, Time};
 use mendlog_cluster::gossip::Peers;
@@ -167,6 +168,7 @@ impl Sequencer {
     ) -> Vec<Lookup> {
         let mut answers = Answers::default();
         let mut lookups = Vec::new();
+        requests.iter().for_each(|(_, it)| it.prefetch_header());
         for (call, request) in requests {
             let origin = Origin {
                 replica,
@@ -548,6 +550,8 @@ impl Sequencer {
             // send their requests again.
             while let Some((sealed, (origins, requests))) = self.batcher.pop_applied(cx, head) {
                 let results = if sealed == head { &results[..] } else { &[] };
+                prefetch_all(results);
+                requests.iter().for_each(Request::prefetch_header);
                 for (nth, (origin, request)) in origins.into_iter().zip(requests).enumerate() {
                     let result = results.get(nth);
                     if let Some(RequestResult::Ran(receipt)) = result {
