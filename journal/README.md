@@ -152,6 +152,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [binary-ids.md](binary-ids.md) | Binary IDs and the compact feed, and how clients use them during an upgrade |
 | [encoding-once.md](encoding-once.md) | The cost of leaves and of feeds' pages, and why followers that fell behind never caught up |
 | [the-flat-profile.md](the-flat-profile.md) | What was left to gain in processor time, and how to measure gains of 2% on a noisy machine |
+| [the-primarys-driver.md](the-primarys-driver.md) | What the primary's driver does, what each way of relieving it gains, and how to compare variants within one run |
+| [single-transfers.md](single-transfers.md) | Where `peak` and `mixed` stand against the reference server, and eleven variants that did not close the gap |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
 | [roles.md](roles.md) | Holders with less than total power, the authors of entries, and the two-person rule |
