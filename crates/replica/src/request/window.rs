@@ -173,6 +173,16 @@ impl ReplicationWindow {
             + span.processing
     }
 
+    /// Whether the path is between distant sites, and has been seen to carry so much that the longest gaps
+    /// between batches could hold it back. Otherwise those gaps follow the disk, and keep bursts from
+    /// queueing at it in front of small requests.
+    pub fn outruns_timer(&self, tuning: &Tuning) -> bool {
+        let is_distant = tuning.distant_batch_gap(self.round_trip()) > tuning.linger;
+        let gaps = self.duration(WHOLE).div_duration_f64(tuning.busy_linger());
+        let timed_transfers = gaps * MAX_BATCH_TRANSFERS as f64;
+        is_distant && self.whole.size(tuning) as f64 > timed_transfers / 2.0
+    }
+
     /// How far one bank's share may shrink to keep within its span.
     ///
     /// It usually keeps room for two requests of the largest size, so that one is processed while the

@@ -2,9 +2,9 @@
 //! more scenarios.
 
 use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
-use mendlog_replica::{Call, CallToken, Lane, Overload, Rejection, Unavailability};
-use mendlog_sim::flow::{Requirement, Scenario};
-use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
+use mendlog_replica::{Call, CallToken, Lane, Overload, Rejection, Tuning, Unavailability};
+use mendlog_sim::flow::{Offer, Requirement, Scenario, Traffic};
+use mendlog_sim::{Cluster, Messages, Setup, Trace, micros, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -280,6 +280,35 @@ fn a_new_primary_starts_with_a_window_for_the_rate_that_it_has_just_seen() {
     let busy = first_window(millis(10));
     assert!((4_000..=6_000).contains(&busy), "{busy}");
     assert_eq!(first_window(seconds(2)), 1_000);
+}
+
+/// The window is full for a moment after the fail-over. Batches that were then sealed only by their timer
+/// would carry little more than is offered, and the backlog would stay.
+#[test]
+fn the_backlog_of_a_fail_over_between_distant_sites_is_sealed_as_fast_as_the_window_allows() {
+    const BANKS: u32 = 12;
+    let setup = Setup {
+        tuning: Tuning::default(),
+        geometry: mendlog_store::Geometry::STANDARD,
+        site_latency: millis(10),
+        trace: Trace::Off,
+        encoded: 0.0,
+        ..Setup::of(6)
+    };
+    let mut traffic = Traffic::new(Cluster::led_by(A, setup), BANKS);
+    traffic.offer((1..=BANKS).map(|bank| Offer {
+        bank,
+        mix: vec![(50, 0.5), (400, 0.5)],
+        rate: Some(380_000.0 * f64::from(bank).powf(-1.3)),
+        replicas: vec![C + (bank % 4) as u8],
+    }));
+    traffic.run_for(millis(700));
+    traffic.cluster.pause([A, B]);
+    let fail_over = traffic.run_for(millis(500));
+    traffic.finish();
+
+    let p99 = traffic.p99(&fail_over, |_| true);
+    assert!(p99 < millis(330), "{p99:?}");
 }
 
 #[test]

@@ -35,6 +35,10 @@ pub(super) struct Batcher {
     /// Until when batches are spaced as for a full window. Each applied batch frees a little room, and
     /// sealing at once into that would spend a slow disk's time on padding and on short writes.
     backlogged_until: Instant,
+    /// Whether the last batch left out a request only for its own size, although the window had room.
+    /// On a fast path the next is then not spaced, or a backlog would hold the rate to one batch in each
+    /// gap, and so keep itself going.
+    has_overflowed: bool,
     /// Whether the replication window is closed to new requests until it is empty. This is set when
     /// a batch stays unapplied for longer than the call timeout.
     is_draining: bool,
@@ -180,7 +184,8 @@ impl Batcher {
         // When judging whether a batch would be full, count only the requests that have room in the
         // window. Otherwise a long queue would always seem to make a full batch, and a tiny batch
         // would be sealed whenever a little room was freed.
-        let room = if is_backlogged {
+        let keeps_pace = self.has_overflowed && self.window.outruns_timer(&cx.tuning);
+        let room = if is_backlogged && !keeps_pace {
             0
         } else {
             limits.all.saturating_sub(self.window.in_flight())
@@ -226,6 +231,7 @@ impl Batcher {
     pub fn take_batch(&mut self, cx: &Context, queue: &mut Queue) -> Taken {
         let limits = self.limits(cx);
         let mut taken = Taken::default();
+        self.has_overflowed = false;
         if self.all_fit(queue, limits) {
             taken.extend(
                 queue
@@ -237,9 +243,11 @@ impl Batcher {
         let mut transfers = 0;
         while let Some(next) = self.next_request(queue, limits)
             && next.has_room
-            && (transfers == 0 || transfers + next.transfers <= MAX_BATCH_TRANSFERS)
-            && let Some((origin, request)) = queue.pop_if(cx.now, |_| true)
         {
+            self.has_overflowed = transfers > 0 && transfers + next.transfers > MAX_BATCH_TRANSFERS;
+            let Some((origin, request)) = queue.pop_if(cx.now, |_| !self.has_overflowed) else {
+                break;
+            };
             self.window.reserve(&request);
             transfers += request.load();
             taken.extend([(origin, request)]);
