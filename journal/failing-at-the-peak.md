@@ -65,6 +65,69 @@ The cores that the host took were 0.1 to 0.2 in the audit's runs, and were not r
   Refusing reads would save less than their 11%, since a refusal still costs its HTTP/2 call. So nothing new is refused.
 - **That the limit on a start's first 300 ms was free.** On an idle cluster it slowed a distant backup to one pull in each round trip, which an existing test caught. It now ends once the primary is heard to be idle.
 
+## The lasting bad state, traced
+
+Near its capacity the production benchmark left about 3% of its transfers unanswered, with cores idle. Two things showed why. `run.py --timeline` now prints each second's window, longest queue and fullest threads.
+And a patched client printed, for each large bank's stream, what it had in flight, what was waiting and why it moved. **There were five causes, and two of them were in the benchmark.**
+
+| Cause | What showed it | Change | Gain by itself |
+|---|---|---|---|
+| [S350](bugs/S350.md). For 100 ms after the window had been full, batches were sealed only by their timer. That is 4,000 transfers in 4 ms, or in 8 while the primary's disk is busy | In the simulator, after a failover, 20,000 were in flight in a window of 116,000 while requests waited. They left in bursts, exactly 100 ms apart | Between distant sites, a batch that overflows is followed at once | The simulated failover's p99 fell from 464 ms to under 330. The real one's worst second fell from 864 ms to 565 and 541 |
+| [S351](bugs/S351.md). A client's stream had at most 40,000 transfers in flight | The largest bank's busier stream offers 170,000 a second. It stood at 40,000 in flight with 400,000 waiting, while the primary's queue was empty | The limit is what was lately answered in 400 ms, and a new stream starts at the old one's pace | Not separated. With both this limit and the replica's raised, one failover lost nothing where another had lost a million, but the host took 5 cores only from the latter |
+| [S352](bugs/S352.md). A client whose own thread was behind timed out while opening each replica in turn | One stream was answered nothing for 7 s, and moved at least six times, while the primary's queue was short | A timeout counts only after 32 more turns of the runtime | Not timed. With turns of 100 ms, a test's client moves twice without it and never with it |
+| The benchmark ran its load and its links at nice 0, beside replicas' threads at nice -10 | After a site's return the fullest load thread ran for 19 to 40% of the time and waited for the rest, with 3 to 4 cores idle. The window was 5 to 20% used | They run at -10 too | Not separated from the next |
+| The thread with the largest bank also had an eighth of the others | It was 70% busy at a million a second | Clients are dealt out by their shares | 51% busy |
+
+Neither change to the benchmark is more lenient. It offers the same requests at the same times, counts each wait from when the request was due, and now takes more processor time from the replicas.
+**But figures from before them are partly the load's own,** and do not compare with later ones.
+
+**Idle cores did not mean spare cores.** With six replicas at a million a second, 3 to 6 of the 32 stayed idle while threads waited for one. I infer that the kernel stops searching for an idle core on so full a machine.
+
+Two more changes were made beside these.
+
+| Change | Gain |
+|---|---|
+| The feeds' loader rests only while it reads twice as fast as the log grows | 900 feeds that began 7 s late at a million a second were all within a second of the log 7 s later. Before, they gained nothing in 15 s. The worst second's p99 meanwhile was 102 ms |
+| A primary whose log grows by over 10 MB a second is judged by its lowest distance in ten seconds | In the simulator it keeps the lead through two queues of 45 ms that last 4 s each. A busy primary that really is distant now leads for ten seconds more. Not run on separate machines, where the hand-overs were seen |
+
+### What is measured now
+
+These are single runs on 32 EPYC cores with the data in memory, and were not alternated with the old build. The first row lacked the fix of S350. Production's runs were checked, with nothing wrong or unanswered, except the last, which was not waited for. **The audit's were ended before their checks.**
+
+| Goal | Measured | Cause of the gap |
+|---|---|---|
+| A site returns in production at a million: at most half above the usual p99 | **Missed narrowly.** 112 ms in the worst ten seconds and 129 in the worst second of the return, against 70. It voted within 3 s, and was whole within 12 | Six replicas fill the machine. With all six level the seconds had 71 to 98 |
+| The primary's site fails: no second's p99 above 500 | **Missed.** 565 and 541 ms. The pauses were 86 and 74 | The bank at the dead replica waits for its sockets to close, and the largest banks get the whole backlog, since the queue is fair |
+| `site-returns` | **Missed.** 123 ms, against about 67 with four replicas | The same full machine |
+| `storm`: 100 ms | **Missed.** 2.4 and 9.7 s | See below |
+| Offered 2 million | 1.50 million a second, against 1.29 before, when the host took 3 cores. With 8 taken it was 0.88 | The window is now full, and the primary's driver and the load's fullest thread run or wait for a core over 90% of the time |
+| Blank disks | Not run again. Nothing here changes what is fetched before a vote | The checkpoint's size, as above |
+
+### The storm is mostly the audit's own wait for a core
+
+The audit's generator and its proxies between sites also run at nice 0. A patched replica ran every thread ten steps lower, which is what `nice -n 10 mendlog start` does as root. The runs alternated.
+
+| Worst p99, ms | As it is | Ten steps lower |
+|---|---|---|
+| `storm` | 2,425; 9,699 | 182; 442 |
+| Its generator's lateness at p99 | 160; 274 | 45; 87 |
+| Its thousands of transfers a second, of 750 | 717; 636 | 746; 741 |
+| `site-returns` | 123 | 106 |
+
+In a profile of a storm the machine was 80% busy: the generator 14%, resolving 13, reads 12, background work 11, banks' sockets 10, the drivers 8 and applying 6.
+Half of its duplicates are of any earlier ID, which every replica must find in the index, and that probably explains why resolving costs twice its usual time. A refusal could not save that, since a duplicate is found by looking.
+
+**The default was not changed.** Lowering the other threads, instead of raising those that payments wait for, would keep their order, need no privilege, and starve no neighbour.
+But in a control group of its own, as under systemd or Kubernetes, a replica would gain nothing from it. And beside a program that hogs the cores it would lose what [nice -10 gained](peak-latency.md). That side was not measured.
+A gap of five steps was also tried once: with the audit its worst p99s were 1,507 and 680 ms, each from a stall of a second or two, before the fix of S350.
+
+### What did not work, and wrong guesses
+
+- **Following every overflowing batch at once.** At one site the timer's gaps follow the disk, and keep bursts from queueing at it. Without them small banks' p99 in an overload rose to 63 ms against a limit of 50, and one scenario kept only 88% of its peak.
+  Asking that the path be fast mended the second. Asking that the disk also have room did not mend the first. So within a site a backlog is still sealed at 4,000 transfers in three of the disk's write times.
+- **The memory quota, the limit on open calls and admission** were suspected. No timeline showed a refusal for memory or calls, and admission refused only in true overload.
+- **Larger fixed limits on what is in flight** did not raise the rate when 2 million were offered, and turned waits in the client into refusals at the primary.
+
 ## Not checked
 
 `make flow-control` was not run to its end. About ten of its 200 checks ran, and none of those was seen to fail. With 12 threads, and again with 5, it ran out of 16 GB of memory, and the cause was not traced.

@@ -872,3 +872,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S400](S400.md) | The simulated operator leaves down the only store that the log records | fixed |
 | [S401](S401.md) | Small banks wait too long in an overload on slow disks | open |
 | [S402](S402.md) | The simulated operator keeps to a plan that missed the last start | fixed |
+| [S350](S350.md) | A backlog holds the primary to a million transfers a second, or half that | fixed |
+| [S351](S351.md) | A busy bank's Rust client cannot catch up while answers are slow | fixed |
+| [S352](S352.md) | A Rust client whose own thread is behind moves from replica to replica | fixed |
