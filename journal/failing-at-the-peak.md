@@ -92,16 +92,30 @@ Two more changes were made beside these.
 
 ### What is measured now
 
-These are single runs on 32 EPYC cores with the data in memory, and were not alternated with the old build. The first row lacked the fix of S350. Production's runs were checked, with nothing wrong or unanswered, except the last, which was not waited for. **The audit's were ended before their checks.**
+These are single runs on 32 EPYC cores with the data in memory, and were not alternated with the old build. Production's runs at a million were checked, with nothing wrong or unanswered. Those at 2 million were not waited for. **The audit's were ended before their checks.**
 
 | Goal | Measured | Cause of the gap |
 |---|---|---|
-| A site returns in production at a million: at most half above the usual p99 | **Missed narrowly.** 112 ms in the worst ten seconds and 129 in the worst second of the return, against 70. It voted within 3 s, and was whole within 12 | Six replicas fill the machine. With all six level the seconds had 71 to 98 |
-| The primary's site fails: no second's p99 above 500 | **Missed.** 565 and 541 ms. The pauses were 86 and 74 | The bank at the dead replica waits for its sockets to close, and the largest banks get the whole backlog, since the queue is fair |
+| A site returns in production at a million: at most half above the usual p99 | **Missed narrowly.** 112 ms in the worst ten seconds before the fix of S350, and 106 after it, against about 68. The worst seconds of the return had 129 and 135. It voted within 3 s, and was whole within 12 | Six replicas fill the machine. With all six level the seconds had 71 to 98 |
+| The primary's site fails: no second's p99 above 500 | **Met in one run of three:** 565, 541 and 426 ms. The pauses were 86, 74 and 89. In the third the site returned 8 s later, and no second then passed 109 | The bank at the dead replica waits for its sockets to close, and the largest banks get the whole backlog, since the queue is fair |
 | `site-returns` | **Missed.** 123 ms, against about 67 with four replicas | The same full machine |
 | `storm`: 100 ms | **Missed.** 2.4 and 9.7 s | See below |
 | Offered 2 million | 1.50 million a second, against 1.29 before, when the host took 3 cores. With 8 taken it was 0.88 | The window is now full, and the primary's driver and the load's fullest thread run or wait for a core over 90% of the time |
 | Blank disks | Not run again. Nothing here changes what is fetched before a vote | The checkpoint's size, as above |
+
+### A billion accounts
+
+`testing/scale/restart.py restart --accounts 1e9 --transfers 5e6` ran once on one replica, with 32 EPYC cores, 128 GiB and a virtual disk. It had no TLS, feeds or archive, and compares 100 accounts across the restart.
+
+| | |
+|---|---|
+| Opening the accounts | 283 s, or 3.5 million a second |
+| Transfers among evenly drawn accounts, for 10 s or more | 2.6 million in the median second, and 2.4 in the slowest |
+| Peak memory | 83,799 MiB, or 88 bytes an account |
+| Disk | About 50 GB, judged from the file system's use. Snapshots were 1.2 GB of it, since almost no account had a balance |
+| A restart, with an empty page cache and 4.8 million entries to replay | 19.8 s, of which loading took 17.7 |
+
+A ledger whose accounts had all been used would have far larger snapshots, and would load them more slowly.
 
 ### The storm is mostly the audit's own wait for a core
 
