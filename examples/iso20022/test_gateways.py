@@ -355,7 +355,7 @@ class Gateways(unittest.TestCase):
     def undo_restore(self) -> int:
         mistaken = self.planned("parent_incarnation")
         gone = ",".join(f"{replica}@{mistaken}" for replica in range(6))
-        self.command.restore_with(f"--from-incarnation=0 --gone={gone}")
+        self.command.restore_with(f"--from-incarnation=0 --bring-back --gone={gone}")
         return mistaken
 
     def assert_only_the_second_comes_again(self, uetrs: list[str]) -> None:

@@ -875,3 +875,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S350](S350.md) | A backlog holds the primary to a million transfers a second, or half that | fixed |
 | [S351](S351.md) | A busy bank's Rust client cannot catch up while answers are slow | fixed |
 | [S352](S352.md) | A Rust client whose own thread is behind moves from replica to replica | fixed |
+| [S430](S430.md) | Undoing a restore brings back a payment that was finally refused | fixed |
+| [S520](S520.md) | Undoing a restore brings back the post of a hold that has since expired | fixed |
+| [S521](S521.md) | Undoing an undo brings back a transfer that was finally refused | fixed |

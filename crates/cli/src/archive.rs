@@ -277,7 +277,7 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Revives(..) => failure
             .help("nothing was changed; the safe choice is to go on with the later incarnation, to which the banks can send all that it lacks")
-            .help("to go back anyway, add --bring-back-resent, and have every bank check its refusals first: see \"After a restore\" in docs/clients.md"),
+            .help("to go back anyway, add --bring-back, and have every bank check its failed payments first: see \"After a restore\" in docs/clients.md"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
         RestoreError::Overtaken(incarnation) => failure.help(format!(
             "do not start these directories; restore to empty ones, with --confirm {incarnation} or with a new plan"

@@ -65,9 +65,8 @@ pub use log_search::{LogSearch, TransferFilter};
 pub use manifest::Manifest;
 pub use moved::Moved;
 pub use payload::{
-    MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, controls, is_cut_from, operations, packed,
-    raised_level, seal, seal_control, seal_prefix, seal_with, transfer_ids, unproposed_controls,
-    weight,
+    MAX_BATCH_WEIGHT, MAX_EXPIRIES, Sealing, controls, has_only_controls, is_cut_from, operations,
+    packed, raised_level, seal, seal_control, seal_prefix, seal_with, unproposed_controls, weight,
 };
 pub use query::{
     Answer, BankLimits, ForgottenIds, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf,

@@ -16,7 +16,7 @@ mod tests;
 use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp};
 use mendlog_ledger::compact::{self, Surroundings};
-use mendlog_ledger::{Author, CertificateSerial, Control, Operation, Step, TransferId};
+use mendlog_ledger::{Author, CertificateSerial, Control, Operation, Step};
 use mendlog_store::{Batch, BatchWriter, LogBlock, Piece};
 
 pub(crate) use self::label::Label;
@@ -58,9 +58,9 @@ pub fn operations(block: &LogBlock) -> impl Iterator<Item = Operation> {
     payloads(block).filter_map(|payload| payload.decode())
 }
 
-/// The IDs of the transfers among those operations, each with its position.
-pub fn transfer_ids(block: &LogBlock) -> impl Iterator<Item = (Position, TransferId)> {
-    payloads(block).filter_map(|it| Some((it.position, it.decode()?.as_transfer()?.id)))
+/// Whether every entry in a log block is a control. A transfer, an account or an expiry is not.
+pub fn has_only_controls(block: &LogBlock) -> bool {
+    payloads(block).all(|it| matches!(it.decode(), Some(Operation::Control(_))))
 }
 
 /// The controls among those operations. It passes over most transfers without decoding them.

@@ -144,6 +144,6 @@ print(c.log(0)[-700:])
 s.delay = 0
 e.kill(*range(5))
 time.sleep(1)
-f = restore("undo", "--salvage", *c.data[:3], "--from-incarnation", 0)
+f = restore("undo", "--salvage", *c.data[:3], "--from-incarnation", 0, "--bring-back")
 check("P103", "undoing a restore loses nothing", not (l := missing(f, acked)), l)
 finish()

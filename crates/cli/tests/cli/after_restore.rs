@@ -131,34 +131,60 @@ async fn a_refusal_that_a_restore_cuts_off_stays_final_unless_the_operator_says_
 
 /// Bug S430.
 #[tokio::test]
-async fn undoing_a_restore_brings_back_no_payment_that_was_sent_again_unless_the_operator_says_so()
-{
-    for is_resent in [true, false] {
-        let mut cluster = archiving().await;
-        let before = pay(1, 2, 1);
-        let kept = cluster.client().pay(before.clone()).await.unwrap();
-        cluster.client().pay(pay(1, 2, 10)).await.unwrap();
-        let invoice = pay(2, 3, 5);
-        let paid_at = cluster.client().pay(invoice.clone()).await.unwrap();
-        restore(&mut cluster, &format!("--to-position {kept}")).await;
-
-        // Neither a new payment nor the repeat of one that was kept stands in the way.
-        let client = resending(&cluster.client()).await;
-        client.pay(before).await.unwrap();
-        client.pay(pay(1, 2, 1)).await.unwrap();
-        let mut undo = "--from-incarnation 0".to_owned();
-        if is_resent {
-            client.pay(invoice.clone()).await.unwrap_err();
-            wait_until_archived(&cluster).await;
-            let plan = format!("restore {} {undo}", archive_flag(&cluster));
-            let reason = format!("bring back the transfer at position {paid_at},");
-            cluster.run(&plan).assert_fails(1, &reason);
-            json_of(&cluster, &format!("{plan} --to-position {}", paid_at - 1));
-            undo += " --bring-back-resent";
-        }
-        restore(&mut cluster, &undo).await;
-        assert_eq!(balance(&cluster, 3), 5);
+async fn undoing_a_restore_brings_back_no_payment_once_the_banks_were_served_unless_the_operator_says_so()
+ {
+    let mut cluster = archiving().await;
+    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    cluster.client().pay(pay(1, 2, 10)).await.unwrap();
+    let invoice = pay(2, 3, 5);
+    cluster.client().pay(invoice.clone()).await.unwrap();
+    // The mistaken incarnation's log will be shorter than this one.
+    for _ in 0..20 {
+        cluster.client().pay(pay(1, 2, 1)).await.unwrap();
     }
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    let undo = format!("restore {} --from-incarnation 0", archive_flag(&cluster));
+    wait_until_archived(&cluster).await;
+    json_of(&cluster, &undo);
+
+    let client = resending(&cluster.client()).await;
+    let mistaken = client.incarnation().await.unwrap();
+    client.pay(invoice).await.unwrap_err();
+    let only_mistaken = pay(1, 3, 2);
+    client.pay(only_mistaken.clone()).await.unwrap();
+    wait_until_archived(&cluster).await;
+    let reason = format!("bring back entries after position {kept},");
+    cluster.run(&undo).assert_fails(1, &reason);
+    json_of(&cluster, &format!("{undo} --to-position {kept}"));
+    restore(&mut cluster, "--from-incarnation 0 --bring-back").await;
+    assert_eq!(balance(&cluster, 3), 5);
+
+    // Bug S521. The mistaken log ends before this incarnation's first entry.
+    let client = resending(&cluster.client()).await;
+    client.pay(only_mistaken).await.unwrap();
+    wait_until_archived(&cluster).await;
+    let redo = undo.replace("incarnation 0", &format!("incarnation {mistaken}"));
+    cluster.run(&redo).assert_fails(1, &reason);
+}
+
+/// Bug S520.
+#[tokio::test]
+async fn undoing_a_restore_brings_back_no_post_of_a_hold_that_has_since_expired() {
+    let mut cluster = archiving().await;
+    let client = cluster.client();
+    let hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::from_secs(3));
+    let held = client.pay(hold.clone()).await.unwrap();
+    // On a very busy machine the post is too late, which is as much an entry to give up.
+    let _ = client.pay(hold.post(5)).await;
+    restore(&mut cluster, &format!("--to-position {held}")).await;
+    eventually(async || match json_of(&cluster, "account show 1") {
+        account if account["held"] == 0 => Ok(()),
+        account => Err(account.to_string()),
+    })
+    .await;
+    wait_until_archived(&cluster).await;
+    let undo = format!("restore {} --from-incarnation 0", archive_flag(&cluster));
+    cluster.run(&undo).assert_fails(1, "bring back entries");
 }
 
 #[tokio::test]

@@ -253,10 +253,10 @@ pub enum RestoreError {
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),
-    /// The plan would bring back the transfer at this position, which a later incarnation was sent too.
+    /// The plan would bring back entries after this position, which an incarnation that has served gave up.
     #[error(
-        "this plan would bring back the transfer at position {0}, which a later restore gave up and which has since been sent again; \
-         if it was refused then, its sender may have paid under a new ID"
+        "this plan would bring back entries after position {0}, which another restore gave up before its cluster served the banks; \
+         a bank that was told that one of those payments failed may have paid it under a new ID"
     )]
     Revives(Position),
     /// A block that is needed has no intact copy in any source.

@@ -39,8 +39,8 @@ pub struct Settings {
     pub named_stores: Vec<String>,
     /// Whether to leave the entries after the target unread, and so free the IDs of their refusals.
     pub forgets_refusals: bool,
-    /// Whether the plan may bring back transfers that a later incarnation gave up and was sent again.
-    pub brings_back_resent: bool,
+    /// Whether the plan may bring back entries that a later incarnation gave up, although that one has served.
+    pub brings_back: bool,
     /// How to make sure of the base checkpoint.
     pub scrutiny: Scrutiny,
 }

@@ -1,77 +1,55 @@
-//! Stops a plan from bringing back transfers that the banks have since sent to a later incarnation.
+//! Stops a plan from bringing back entries that a later incarnation gave up, once that has served the banks.
 //!
-//! A transfer that was accepted and then given up may have been refused when it was sent again, and its
-//! sender may have paid under a new ID. No log can honour both answers. Outcomes would take a replay of
-//! both logs, so any ID that is in both counts.
+//! The banks may then have been told that those payments failed, and have paid under new IDs. A transfer
+//! that was sent again may have been refused, and a hold whose post was given up may have expired. No log
+//! can honour both answers. The rule does not look at which entries conflict, since there are many ways.
 
-use std::collections::BTreeSet;
-
-use mendlog_base::{Position, View};
-use mendlog_checker::{Loss, LossKind};
+use mendlog_checker::LossKind;
 use mendlog_datadir::Founding;
-use mendlog_state::transfer_ids;
+use mendlog_state::has_only_controls;
 use mendlog_store::LogBlock;
 
 use super::choice::Chosen;
-use super::plan::{is_planned, restored_entry};
+use super::plan::is_planned;
 use super::walk::Walk;
 use super::{Plan, RestoreError};
 
-/// The most IDs of later incarnations that are held in memory. Beyond that, every transfer counts.
-const MAX_IDS: usize = 8_000_000;
-
-/// Fails if `plan` keeps a transfer that a later incarnation among its `losses` gave up and was sent again.
-pub(super) fn refuse(
-    walk: Walk,
-    plan: &Plan,
-    chosen: &Chosen,
-    losses: &[Loss],
-) -> Result<(), RestoreError> {
-    let generation_at = |blocks, hash| {
-        let last = walk.source.last_block(blocks, hash)?;
-        Ok::<_, RestoreError>(last.map(|it| generation(&it)))
-    };
-    let own = generation_at(chosen.tip.blocks, chosen.tip.hash)?.unwrap_or(0);
-    let mut later = Vec::new();
-    for loss in losses {
-        let is_rival = matches!(loss.kind, LossKind::Branch | LossKind::Uncompared)
-            && loss.blocks.start < plan.kept.blocks;
-        if is_rival && generation_at(loss.blocks.end, loss.id)? >= Some(own.max(1)) {
-            later.push(loss);
+/// Fails if `plan` keeps entries from after the point where an incarnation parted from the chosen log,
+/// and that incarnation is no older, and has logged anything but controls.
+pub(super) fn refuse(walk: Walk, plan: &Plan, chosen: &Chosen) -> Result<(), RestoreError> {
+    let generation = |block: &LogBlock| Founding::generation_of(block.stamp().view);
+    let tip = walk.source.last_block(chosen.tip.blocks, chosen.tip.hash)?;
+    let own = tip.as_ref().map_or(0, generation);
+    let kept = walk.block_within(chosen.tip, plan.kept.blocks)?;
+    let kept = kept.map_or(plan.kept, |it| it.head());
+    let others = (chosen.list.losses.iter())
+        .filter(|it| matches!(it.kind, LossKind::Branch | LossKind::Uncompared));
+    let mut rivals = Vec::new();
+    for loss in others.clone() {
+        if let Some(last) = walk.source.last_block(loss.blocks.end, loss.id)?
+            && generation(&last) >= own.max(1)
+            && walk.compare(last.head(), [kept])?.includes(kept) != Some(true)
+        {
+            rivals.push(loss);
         }
     }
-    let Some(fork) = later.iter().map(|it| it.blocks.start).min() else {
+    if rivals.is_empty() {
         return Ok(());
-    };
+    }
+    // A store lists each incarnation's blocks apart, so a rival's log may begin in its parent's.
+    let fork = others.map(|it| it.blocks.start).fold(kept.blocks, u64::min);
     let shared = walk.block_within(chosen.tip, fork)?;
-    let shared = shared.map_or(View(0), |it| it.stamp().view);
-
-    let mut sent = BTreeSet::new();
-    let mut given_up_from = None;
-    walk.through_losses(later, |block| {
-        if restored_entry(block).is_some() {
-            given_up_from = given_up_from.into_iter().chain([block.stamp().first]).min();
-        }
-        let is_later = generation(block) > Founding::generation_of(shared);
-        if is_later && !is_planned(block) && sent.len() < MAX_IDS {
-            sent.extend(transfer_ids(block).map(|it| it.1));
-        }
+    let shared_generation = shared.as_ref().map_or(0, generation);
+    let mut has_served = false;
+    walk.through_losses(rivals, |block| {
+        has_served |= generation(block) > shared_generation
+            && !is_planned(block)
+            && !has_only_controls(block);
     })?;
-    if sent.is_empty() {
-        return Ok(());
+    match has_served {
+        true => Err(RestoreError::Revives(
+            shared.map(|it| it.last()).unwrap_or_default(),
+        )),
+        false => Ok(()),
     }
-
-    let revived = given_up_from.unwrap_or(Position(0))..=plan.kept.position;
-    let mut first = None;
-    let visit = |block: &LogBlock| {
-        let is_resent = |id| sent.len() >= MAX_IDS || sent.contains(&id);
-        let mut resent = transfer_ids(block).filter(|it| revived.contains(&it.0));
-        first = resent.find(|it| is_resent(it.1)).or(first);
-    };
-    walk.back_from(chosen.chain.end(), fork, |_| Ok(false), visit)?;
-    first.map_or(Ok(()), |it| Err(RestoreError::Revives(it.0)))
-}
-
-fn generation(block: &LogBlock) -> u64 {
-    Founding::generation_of(block.stamp().view)
 }

@@ -65,10 +65,10 @@ pub struct Planning {
     /// back too far
     #[arg(long, value_name = "N")]
     from_incarnation: Option<u64>,
-    /// Bring back transfers that a later incarnation gave up, although the banks have sent them again.
-    /// Each bank must then check what that incarnation refused, or it may pay twice
+    /// Bring back entries that a later incarnation gave up, although it has served the banks since.
+    /// Each bank must then check the payments that failed in that incarnation, or it may pay twice
     #[arg(long)]
-    bring_back_resent: bool,
+    bring_back: bool,
     /// Carry out the plan without a prompt, if this is its token. Once it has been begun, its new
     /// incarnation will do too
     #[arg(long, value_name = "TOKEN")]
@@ -105,7 +105,7 @@ impl Planning {
         Settings {
             from: self.from_incarnation,
             branch: self.branch,
-            brings_back_resent: self.bring_back_resent,
+            brings_back: self.bring_back,
             ..Settings::default()
         }
     }

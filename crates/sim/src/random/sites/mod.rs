@@ -242,7 +242,7 @@ impl Sites {
             plan = Plan::new(&sources, &settings, &Sequential);
         }
         if let Err(RestoreError::Revives(_)) = &plan {
-            settings.brings_back_resent = true;
+            settings.brings_back = true;
             plan = Plan::new(&sources, &settings, &Sequential);
         }
         // The same sources give the same plan, which is then resumed.
