@@ -391,6 +391,8 @@ fn a_later_primary_takes_no_write_before_it_has_applied_the_restored_entry() {
     let request = Call::Write(cluster.request(transfer(1, 2, 1)));
     cluster.nominate(B).stop([A]);
     cluster.run_until_event(B, "leads", |it| matches!(it, Event::Leading { .. }));
+    // The primary's own frontend would hold the write until it knew the denials.
+    cluster.call(C, request.clone());
     cluster.call(B, request);
     cluster
         .run_for(millis(300))
@@ -484,6 +486,9 @@ fn a_restore_stops_the_old_cluster_and_a_rehearsal_does_not() {
     cluster
         .carry_out_restore(&real, &sources, [], History::Recent)
         .unwrap();
+    // The anchors' fence stops them too, but a store that is no anchor has only this.
+    let keys = cluster.bucket(0).keys("incarnations/");
+    assert!(keys.iter().any(|it| it.ends_with("-superseded")));
     cluster.run_until("all have stopped", |cluster| {
         ALL.into_iter().all(|it| {
             matches!(
@@ -666,6 +671,10 @@ fn of_two_restores_that_were_planned_together_only_one_is_carried_out() {
     let result = cluster.carry_out_restore(&second, &sources, [B], History::Recent);
     assert!(matches!(result, Err(RestoreError::Overtaken(by)) if by == first.founding.incarnation));
     assert!(!cluster.files(B).contains(&FileName::Superblock));
+
+    // The anchors refused that one. The stores must too, since two plans may share no anchor.
+    let result = second.publish(&sources, &Sequential);
+    assert!(matches!(result, Err(RestoreError::Overtaken(by)) if by == first.founding.incarnation));
 }
 
 #[test]

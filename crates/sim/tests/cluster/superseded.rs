@@ -226,7 +226,12 @@ fn a_restored_cluster_stops_if_another_was_restored_from_a_store_that_it_could_n
     let theirs = other.bucket(0).objects.with_objects(|it| it.clone());
     cluster.bucket(0).service().is_harmed = true;
     cluster.may_be_superseded_by_any_restore();
-    cluster.bucket(0).objects.with_objects(|it| *it = theirs);
+    cluster.bucket(0).objects.with_objects(|it| {
+        // Their anchor's records would stop it too, but a store need not be an anchor.
+        let is_anchors = |key: &str| key.starts_with("mendlog-anchor/");
+        it.retain(|key, _| is_anchors(key));
+        it.extend(theirs.into_iter().filter(|it| !is_anchors(&it.0)));
+    });
     cluster.run_for(seconds(7));
     assert!(is_superseded(&cluster, A), "two restored clusters run on");
 }
