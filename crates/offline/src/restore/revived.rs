@@ -18,8 +18,13 @@ use super::{Plan, RestoreError};
 /// and that incarnation is no older, and has logged anything but controls.
 pub(super) fn refuse(walk: Walk, plan: &Plan, chosen: &Chosen) -> Result<(), RestoreError> {
     let generation = |block: &LogBlock| Founding::generation_of(block.stamp().view);
-    let tip = walk.source.last_block(chosen.tip.blocks, chosen.tip.hash)?;
-    let own = tip.as_ref().map_or(0, generation);
+    let mut own = 0;
+    for end in [chosen.tip, chosen.wanted] {
+        let last = walk.source.last_block(end.blocks, end.hash)?;
+        own = own.max(last.as_ref().map_or(0, generation));
+    }
+    // What follows a hole in the chosen log is on the list too, and is no rival.
+    let oldest_rival = (own + u64::from(chosen.tip != chosen.wanted)).max(1);
     let kept = walk.block_within(chosen.tip, plan.kept.blocks)?;
     let kept = kept.map_or(plan.kept, |it| it.head());
     let others = (chosen.list.losses.iter())
@@ -27,7 +32,7 @@ pub(super) fn refuse(walk: Walk, plan: &Plan, chosen: &Chosen) -> Result<(), Res
     let mut rivals = Vec::new();
     for loss in others.clone() {
         if let Some(last) = walk.source.last_block(loss.blocks.end, loss.id)?
-            && generation(&last) >= own.max(1)
+            && generation(&last) >= oldest_rival
             && walk.compare(last.head(), [kept])?.includes(kept) != Some(true)
         {
             rivals.push(loss);

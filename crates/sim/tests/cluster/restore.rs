@@ -340,6 +340,7 @@ fn a_restore_to_an_earlier_epoch_takes_nothing_from_the_abandoned_history() {
         &cluster,
         &Settings {
             from: Some(0),
+            brings_back: true,
             ..Settings::default()
         },
     )
@@ -650,6 +651,7 @@ fn an_incarnation_that_has_lost_its_origin_is_not_passed_over_for_its_parent() {
 
         let from_first = Settings {
             from: Some(0),
+            brings_back: true,
             ..Settings::default()
         };
         assert_eq!(plan(&cluster, &from_first).unwrap().parent, 0);

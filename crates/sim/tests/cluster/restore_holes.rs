@@ -83,6 +83,7 @@ fn a_hole_beyond_the_target_does_not_lead_into_a_restore_that_was_undone() {
         }
         let undo = Settings {
             from: Some(0),
+            brings_back: true,
             ..Settings::default()
         };
         cluster.assert_archived().destroy_all_disks();

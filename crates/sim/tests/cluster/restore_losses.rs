@@ -759,6 +759,7 @@ fn a_restore_that_was_cut_short_as_it_published_hides_no_other_log_from_the_next
     let sources = real.restore_sources([]);
     let settings = Settings {
         from: Some(0),
+        brings_back: true,
         ..Settings::default()
     };
     let first = Plan::new(&sources, &settings, &Sequential).unwrap();
@@ -1549,6 +1550,7 @@ fn a_lost_origin_does_not_hide_the_real_payments_behind_a_recovered_copy() {
         // The way out that the warning gives.
         let settings = Settings {
             from: Some(incarnation),
+            brings_back: true,
             ..Settings::default()
         };
         let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
@@ -1768,6 +1770,7 @@ fn a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_
         // The way out that the warning gives.
         let settings = Settings {
             from: Some(0),
+            brings_back: true,
             ..Settings::default()
         };
         assert_real_log_is_offered(sources, &settings, last);
