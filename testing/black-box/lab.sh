@@ -39,8 +39,8 @@ each() {
     return $failed
 }
 
-# The recorder, and the programs that stand for disks and links, come before the replicas. Otherwise a busy machine stalls
-# them, and that looks like a pause of the cluster.
+# The recorder, and the programs that stand for disks, links and the operator, come before the replicas. Otherwise a busy
+# machine stalls them, and that looks like a pause of the cluster.
 promptly=(nice -n -10)
 
 all_but() { tr -d "$1 " <<<"$all" | sed 's/./& /g'; }
@@ -175,9 +175,9 @@ harm_stores() {
 }
 
 # Prints the command that each waiting replica's status names.
-awaited() { "$MENDLOG" status --addresses "$addresses" --deadline 500ms --json 2>/dev/null | sed -n 's/.*"command":"mendlog \([^"]*\)".*/\1/p' | tr -d "'"; }
+awaited() { "${promptly[@]}" "$MENDLOG" status --addresses "$addresses" --deadline 500ms --json 2>/dev/null | sed -n 's/.*"command":"mendlog \([^"]*\)".*/\1/p' | tr -d "'"; }
 
-decide() { echo "$(date -u +%T.%3N) operator: $*" && "$MENDLOG" "$@" --addresses "$addresses" --deadline 2s >/dev/null; }
+decide() { echo "$(date -u +%T.%3N) operator: $*" && "${promptly[@]}" "$MENDLOG" "$@" --addresses "$addresses" --deadline 2s >/dev/null; }
 
 # The operator, who drops the anchor that has lost data if a start waits for it. No other wait is ended, or excused.
 attend() {
