@@ -155,6 +155,7 @@ type Model struct {
 	lost            map[uint64]bool         // the duplicates that lost to the other sender, and so are their own sender's first use
 	toldToPayer     map[uint64]api.Outcome  // what the debited bank would have been told, if standing stopped the operator's transfer
 	carried         [2]uint64               // the horizon at the raise to level 5, and the position of that raise
+	unkeptSince     map[uint32]uint64       // when level 5 first had no room to keep each sender's ID, of a transfer that was too old
 	unsharedThrough uint64                  // the position of the raise to level 6
 
 	spent       map[SentID]bool // the IDs that a duplicate has kept for good, although their owners are forgotten
@@ -172,7 +173,7 @@ func NewModel(entries uint64, level uint32) *Model {
 		repeats: map[ID][]uint32{}, repeatedAt: map[SentID]uint64{}, earlyDebits: map[EarlyDebit][]uint64{},
 		lost: map[uint64]bool{}, toldToPayer: map[uint64]api.Outcome{},
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
-		spent: map[SentID]bool{}, swept: map[uint64]uint64{}, keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
+		unkeptSince: map[uint32]uint64{}, spent: map[SentID]bool{}, swept: map[uint64]uint64{}, keptAt: map[uint64]bool{}, ownsNothing: map[uint64]bool{},
 	}
 }
 
@@ -293,6 +294,8 @@ func (m *Model) claim(item Item, refusesUndated bool, chainRefusal api.Outcome) 
 	if isUndated && !refusesUndated {
 		m.keptAt[item.Position] = true
 		m.limits.countUndated(item.SenderBank, looksImported(item))
+	} else if isUndated && m.level == keptIDsLevel && m.unkeptSince[item.SenderBank] == 0 {
+		m.unkeptSince[item.SenderBank] = item.Time
 	}
 	return outcome
 }
@@ -339,7 +342,7 @@ func (m *Model) chainRefusal(items []Item, refusesUndated bool) api.Outcome {
 		if item.TransferOrNote() == nil || m.level < keptIDsLevel {
 			break
 		}
-		if m.mayBeOperators(item) {
+		if m.mayBeOperators(item) || m.mayBeForgotten(item) {
 			return unverifiable
 		}
 		if refusesUndated && m.isKeptForGood(item) && !m.window.IsBefore(item.Entry) {
@@ -371,6 +374,16 @@ func (m *Model) mayBeOperators(item Item) bool {
 		}
 	}
 	return true
+}
+
+// mayBeForgotten reports whether, from level 6, an undated ID's sender or the operator has had such an ID forgotten.
+func (m *Model) mayBeForgotten(item Item) bool {
+	hasForgotten := func(sender uint32) bool {
+		since := m.unkeptSince[sender]
+		return since != 0 && since <= m.window.horizon.Time
+	}
+	return m.level >= machinesLevel && m.isKeptForGood(item) && !m.window.IsBefore(item.Entry) &&
+		(hasForgotten(m.decidingID(item).sender) || hasForgotten(operator))
 }
 
 // noteRepeat records that the operator has sent an ID for a bank that has used it, or without taking it.
