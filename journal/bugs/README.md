@@ -878,3 +878,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S430](S430.md) | Undoing a restore brings back a payment that was finally refused | fixed |
 | [S520](S520.md) | Undoing a restore brings back the post of a hold that has since expired | fixed |
 | [S521](S521.md) | Undoing an undo brings back a transfer that was finally refused | fixed |
+| [S433](S433.md) | A client calls a payment invalid, although the same call has paid it | fixed |
+| [S480](S480.md) | `init` keeps certificates that its CA has not signed | fixed |
+| [S481](S481.md) | A refused `found` leaves its permission, and a later restart founds a second ledger | fixed |
+| [S410](S410.md) | A search with a range of time outlasts the limit of five seconds | fixed |

@@ -6,6 +6,7 @@ summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-10 | [Two tests of `import` under load](2027-01-10-import-tests-under-load.md) | Why they may have failed once |
 | 2027-01-10 | [A new user](2027-01-10-a-new-user.md) | The packages, set-up, a migration, a bank's day, faults and restores, by the manual alone |
 | 2027-01-10 | [Beside TigerBeetle, on a real disk](2027-01-10-tigerbeetle.md) | Full and small batches with both kinds of ID, on an idle machine |
 | 2027-01-10 | [The manual's figures before it was shortened](2027-01-10-figures-of-the-manual.md) | Every figure and calculation of the old pages on performance and sizing |

@@ -233,6 +233,7 @@ def run(pods: list[Pod]) -> None:
     pods[3].lose("data", "state")
     restart(pods[3:4])
     pods[3].await_log("replace")
+    assert "for a new cluster" not in (pods[3].home / "log").read_text()
     succeed("pay --from 1 --to 2 --amount 1")
     print("ok: a pod with no volume left asks to be replaced, and the others serve")
 

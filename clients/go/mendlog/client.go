@@ -170,7 +170,7 @@ func (c *Client) Approve(ctx context.Context, proposal *api.Proposal) ([]Receipt
 // A refusal is a receipt and not an error, so check each receipt.
 func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) ([]Receipt, error) {
 	receipts, err := c.write(ctx, unknown.method, unknown.request)
-	if _, isUnknown := errors.AsType[*UnknownError](err); err == nil || isUnknown || errors.Is(err, ErrInvalid) {
+	if _, isUnknown := errors.AsType[*UnknownError](err); err == nil || isUnknown || isInvalidEverywhere(err) {
 		return receipts, err
 	}
 	// This attempt did not run, but the first still may have.

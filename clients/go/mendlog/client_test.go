@@ -163,3 +163,19 @@ func TestAFeedResumesWithItsPositionItsNewIncarnationAndWhatIsLeftOfItsLimit(t *
 		t.Fatalf("got %v", positions)
 	}
 }
+
+// Bug S433.
+func TestAnOlderReplicasRefusalSaysNothingOfAnEarlierAttempt(t *testing.T) {
+	older := &fakeReplica{write: func(context.Context) (*api.WriteResponse, error) {
+		return nil, status.Error(codes.InvalidArgument, "Transfer has a field that this replica's release does not know")
+	}}
+	client := clientOf(t, failing(codes.Unavailable), older, older, answering(api.Outcome_OUTCOME_ACCEPTED))
+	_, err := client.Pay(t.Context(), NewTransfer(1, 2, 3))
+	_, err = client.Resolve(t.Context(), requireUnknown(t, err))
+	if _, err = client.Resolve(t.Context(), requireUnknown(t, err)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err = clientOf(t, older).Pay(t.Context(), NewTransfer(1, 2, 3)); !errors.Is(err, ErrInvalid) {
+		t.Fatalf("want a first attempt to be invalid, got %v", err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,14 @@ var finalCodes = map[codes.Code]error{
 	codes.NotFound:           ErrNotFound,
 	codes.FailedPrecondition: ErrPrecondition,
 	codes.PermissionDenied:   ErrDenied,
+}
+
+// unknownField ends a replica's refusal of a request that one of a later release may take. These words never change.
+const unknownField = "has a field that this replica's release does not know"
+
+// isInvalidEverywhere reports whether every attempt must have got this error. Any other is about the last attempt only.
+func isInvalidEverywhere(err error) bool {
+	return errors.Is(err, ErrInvalid) && !strings.HasSuffix(err.Error(), unknownField)
 }
 
 // route chooses the replica for all of a client's calls. Any replica takes any call, so it stays with one until an
@@ -82,8 +91,7 @@ func (r *route) Invoke(ctx context.Context, method string, request, answer any, 
 			mayHaveRun = mayHaveRun || isWrite && finalCodes[code] == nil && code != codes.Unauthenticated
 		}
 		err = retries.failed(ctx, link, err)
-		// An invalid request is refused on every attempt. Any other error is about the last attempt only.
-		if err != nil && mayHaveRun && !errors.Is(err, ErrInvalid) {
+		if err != nil && mayHaveRun && !isInvalidEverywhere(err) {
 			return &UnknownError{method, proto.Clone(request.(proto.Message)), err}
 		} else if err != nil {
 			return err
@@ -143,6 +151,9 @@ func (r *retries) attempt(ctx context.Context, link *link, call func(context.Con
 func (r *retries) failed(ctx context.Context, link *link, err error) error {
 	code, message := status.Code(err), status.Convert(err).Message()
 	if kind := finalCodes[code]; kind != nil {
+		if strings.HasSuffix(message, unknownField) {
+			r.leave()
+		}
 		return failure(kind, "%s", message)
 	}
 	if r.route.closed.Load() {

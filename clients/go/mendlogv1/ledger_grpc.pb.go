@@ -55,7 +55,8 @@ const (
 // A call that fails ends with one of these codes:
 //
 //	INVALID_ARGUMENT    The request is malformed or too large, or has a field that the replica does not
-//	                    know; the message says which. Nothing ran.
+//	                    know; the message says which. Nothing ran. But if it ends with "has a field that this replica's
+//	                    release does not know", an earlier attempt at another replica may have: send it to the next.
 //	ALREADY_EXISTS      This client ID and request number were used for other contents, or the number
 //	                    was skipped and has lapsed. Nothing ran.
 //	NOT_FOUND           There is no such account, closed cycle or payment, or the caller may not see it.
@@ -405,7 +406,8 @@ func (c *ledgerServiceClient) GetConsistency(ctx context.Context, in *GetConsist
 // A call that fails ends with one of these codes:
 //
 //	INVALID_ARGUMENT    The request is malformed or too large, or has a field that the replica does not
-//	                    know; the message says which. Nothing ran.
+//	                    know; the message says which. Nothing ran. But if it ends with "has a field that this replica's
+//	                    release does not know", an earlier attempt at another replica may have: send it to the next.
 //	ALREADY_EXISTS      This client ID and request number were used for other contents, or the number
 //	                    was skipped and has lapsed. Nothing ran.
 //	NOT_FOUND           There is no such account, closed cycle or payment, or the caller may not see it.

@@ -72,6 +72,28 @@ class UnknownOutcomesTest(unittest.TestCase):
             ):
                 client.pay(mendlog.transfer(1, 2, 5))
 
+    def test_an_older_replicas_refusal_says_nothing_of_an_earlier_attempt(self) -> None:
+        """Bug S433."""
+        attempts = []
+
+        def lose_the_first_answer(request: bytes, context: grpc.ServicerContext) -> bytes:
+            attempts.append(request)
+            if len(attempts) == 1:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "scripted")
+            return api.WriteResponse(first_position=9, outcomes=[api.OUTCOME_ACCEPTED]).SerializeToString()
+
+        def refuse(_: bytes, context: grpc.ServicerContext) -> bytes:
+            why = "Transfer has a field that this replica's release does not know"
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, why)
+
+        newer, older = self.replica(CreateTransfers=lose_the_first_answer), self.replica(CreateTransfers=refuse)
+        with Client([newer, older], in_order=True, deadline=60, attempt_timeout=30) as client:
+            with self.assertRaises(mendlog.OutcomeUnknown) as unknown:
+                client.pay(mendlog.transfer(1, 2, 5))
+            self.assertEqual([it.position for it in client.resolve(unknown.exception)], [9])
+        with Client([older], deadline=60, attempt_timeout=30) as client, self.assertRaises(mendlog.Invalid):
+            client.pay(mendlog.transfer(1, 2, 5))
+
     def test_a_repeat_is_unknown_until_some_replica_can_explain_it(self) -> None:
         for outcome in api.OUTCOME_DUPLICATE_ID, api.OUTCOME_TOO_OLD:
 

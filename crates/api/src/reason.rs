@@ -42,3 +42,7 @@ impl Reason {
         LABELS.iter().find(|it| value == it.1).map(|it| it.0)
     }
 }
+
+/// How the message of an `INVALID_ARGUMENT` ends if a replica of a later release may take the same request.
+/// Release 0.5 has no trailer, so every client knows these words, and they must never change.
+pub const UNKNOWN_FIELD: &str = "has a field that this replica's release does not know";

@@ -204,7 +204,9 @@ impl InflightRequest {
                     receipts: receipts.slice(items.clone()),
                     items,
                 }),
-                Err(error @ Error::Precondition(_)) if never_ran => Err(error.clone()),
+                Err(error @ (Error::Precondition(_) | Error::Invalid(_))) if never_ran => {
+                    Err(error.clone())
+                }
                 Err(error) => Err(self.request.in_doubt(items, error.clone())),
             });
         }

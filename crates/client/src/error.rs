@@ -69,6 +69,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether every replica gives this error for the same request, so that no attempt can have run it.
+    pub(crate) fn is_invalid_everywhere(&self) -> bool {
+        matches!(self, Self::Invalid(_)) && !self.is_from_older_release()
+    }
+
+    /// Whether a replica has called a request invalid that one of a later release may take.
+    pub(crate) fn is_from_older_release(&self) -> bool {
+        matches!(self, Self::Invalid(why) if why.ends_with(mendlog_api::reason::UNKNOWN_FIELD))
+    }
+
     /// Why the call got no answer, or was turned away. `None` for an error of any other kind.
     pub fn why(&self) -> Option<&Why> {
         match self {
@@ -115,13 +125,11 @@ pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
 
 impl Request {
     /// Returns the error to give the caller whose items are `items`, when the request failed with
-    /// `error` after an attempt that may have run. The result is [`Error::Unknown`] unless `error`
-    /// is [`Error::Invalid`].
+    /// `error` after an attempt that may have run. The result is [`Error::Unknown`] unless the request
+    /// is invalid at every replica.
     pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
         let cause = match error {
-            // An invalid request is rejected on every attempt, so no earlier attempt can have run
-            // either.
-            Error::Invalid(_) => return error,
+            _ if error.is_invalid_everywhere() => return error,
             Error::Unavailable(cause) => cause,
             // Any other error leaves the outcome unknown. For example, after `Denied`, an earlier
             // attempt may have run before the caller's permission was withdrawn.

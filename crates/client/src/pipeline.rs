@@ -300,9 +300,9 @@ fn spawn_unary(route: Arc<Route>, numbering: Arc<Numbering>, mut inflight: Infli
         };
         inflight.may_have_run |= answer.as_ref().is_err_and(|it| it.may_have_run);
         let answer = answer.map_err(|gave_up| gave_up.error);
-        let never_runs = match answer {
-            Err(Error::Invalid(_)) => true,
-            Err(Error::Precondition(_)) => !inflight.may_have_run,
+        let never_runs = match &answer {
+            Err(error) if error.is_invalid_everywhere() => true,
+            Err(Error::Precondition(_) | Error::Invalid(_)) => !inflight.may_have_run,
             _ => false,
         };
         if never_runs {

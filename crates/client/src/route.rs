@@ -671,7 +671,7 @@ impl Retries {
         };
         let pauses = match failure {
             Failure::Final(error) => {
-                if !link.is_open() {
+                if !link.is_open() || error.is_from_older_release() {
                     route.leave(link);
                 }
                 return Err(error);

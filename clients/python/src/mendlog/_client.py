@@ -27,7 +27,7 @@ from mendlog._feed import read_log
 from mendlog._first_id import accepted_positions, why_not_open
 from mendlog._look_up import get_holds, get_transfers
 from mendlog._receipts import Note
-from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
+from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route, is_from_older_release
 from mendlog._tls import Tls
 from mendlog._transfers import EARLIEST_DATE, Id, Time, nanoseconds
 from mendlog.v1 import ledger_pb2 as api
@@ -517,10 +517,10 @@ class Client:
         is_transfers = isinstance(request, api.CreateTransfersRequest)
         try:
             answer = attempts.call(method, request, api.WriteResponse, explains_every_repeat if is_transfers else None)
-        except Invalid:
-            # An invalid request is rejected on every attempt, so no earlier one can have run either.
-            raise
         except Error as error:
+            # A request that every replica calls invalid cannot have run at an earlier attempt either.
+            if isinstance(error, Invalid) and not is_from_older_release(str(error)):
+                raise
             # Any other error is about the last attempt only. An earlier one may have run.
             if sent_before or attempts.may_have_run:
                 raise OutcomeUnknown(request, error) from error

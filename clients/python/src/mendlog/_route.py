@@ -267,6 +267,11 @@ class Hedge:
                 won.set_result(answer)
 
 
+def is_from_older_release(message: str) -> bool:
+    """Whether a request that was called invalid may be taken by a replica of a later release. These words never change."""
+    return message.endswith("has a field that this replica's release does not know")
+
+
 class Attempts:
     """The retry state of one call, from now until its deadline."""
 
@@ -333,6 +338,8 @@ class Attempts:
         if code == StatusCode.INVALID_ARGUMENT and link.takes_binary_ids:
             # gRPC reconnects unseen, so the address may now have an older release. Ask before the next call.
             link.has_answered = False
+        if code == StatusCode.INVALID_ARGUMENT and is_from_older_release(details or ""):
+            self.route.leave(link, keep=False)
         if code in FINAL:
             raise FINAL[code](details)
         replicas = len(self.route.addresses)

@@ -196,10 +196,11 @@ pub fn complete(
     args.check_cluster()?;
     let is_new = !dir.join("ca.pem").exists();
     let path = |it: &Wanted| dir.join(format!("{}.pem", it.holder));
+    let cas = certificates(&dir.join("ca.pem"));
     let is_due = |it: &&Wanted| {
         let old = first_certificate(&path(it));
         let covers = |old| it.hosts.iter().all(|host| is_valid_for(&old, host));
-        is_new || it.renews || !old.is_some_and(covers)
+        is_new || it.renews || !old.is_some_and(covers) || !is_issued_by(&path(it), &cas)
     };
     let due: Vec<_> = wanted.iter().filter(is_due).collect();
     if due.is_empty() {
@@ -216,9 +217,28 @@ pub fn complete(
     Ok(due.len())
 }
 
+/// The certificates in a file. There are none if it cannot be read.
+fn certificates(path: &Path) -> Vec<CertificateDer<'static>> {
+    let chain = fs::read(path)
+        .ok()
+        .and_then(|it| pem::certificates(&it).ok());
+    chain.unwrap_or_default()
+}
+
 fn first_certificate(path: &Path) -> Option<CertificateDer<'static>> {
-    let chain = pem::certificates(&fs::read(path).ok()?).ok()?;
-    chain.into_iter().next()
+    certificates(path).into_iter().next()
+}
+
+/// Whether a certificate of the chain in this file names one of `cas` as its issuer. Each CA that
+/// mendlog makes has a name of its own.
+fn is_issued_by(path: &Path, cas: &[CertificateDer]) -> bool {
+    let names = |der: &CertificateDer| {
+        let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
+        Some([parsed.subject(), parsed.issuer()].map(|it| it.as_raw().to_vec()))
+    };
+    let chain = certificates(path);
+    let mut issuers = chain.iter().filter_map(names).map(|[_, issuer]| issuer);
+    issuers.any(|issuer| cas.iter().filter_map(names).any(|[ca, _]| ca == issuer))
 }
 
 impl Args {

@@ -267,6 +267,60 @@ async fn repeating_every_step_after_the_loss_of_every_machine_and_store_founds_n
     site.assert_has_the_payment();
 }
 
+/// Bug S481.
+#[tokio::test]
+async fn a_permission_that_was_refused_or_was_for_other_stores_founds_nothing() {
+    let mut site = Site::local(3);
+    site.start(0..3).open_and_pay().await;
+    site.kill(0..3).empty(0..3, "data").empty(0..3, "state");
+    site.start(0..3).assert_founds_nothing().await;
+    let refused = site.forget_founders().run("found");
+    refused.assert_fails(3, "holds a ledger");
+    site.logs(0..3, NOT_FORMATTED).await;
+    site.kill(0..3);
+    for store in ["c/store-0", "c/store-1"] {
+        fs::remove_dir_all(site.path(store)).unwrap();
+    }
+    site.start(0..3).assert_founds_nothing().await;
+    assert!(!site.read("0.log").contains("waiting to found"));
+
+    let ran = site.kill([1, 2]).run("found --wait 1s");
+    ran.assert_fails(5, "not founded yet");
+    site.logs([0], "waiting to found").await;
+    site.describe(&format!(
+        "archive = 'file://{}'\n",
+        site.path("other").display()
+    ));
+    site.kill([0]).init().assert_ok();
+    site.start(0..3).assert_founds_nothing().await;
+    assert!(!site.path("other/mendlog-founders").exists());
+
+    site.run("found").assert_ok();
+}
+
+/// Bug S480.
+#[test]
+fn certificates_that_the_ca_has_not_signed_are_issued_again() {
+    let site = Site::new(THREE_MACHINES);
+    site.init().assert_ok();
+    site.run("init c.toml --dir next").assert_ok();
+    let take = |name| {
+        fs::copy(
+            site.path("next/certs").join(name),
+            site.path("c/certs").join(name),
+        )
+    };
+    let both = site.read("c/certs/ca.pem") + &site.read("next/certs/ca.pem");
+    fs::write(site.path("c/certs/ca.pem"), both).unwrap();
+    assert!(site.init().assert_ok().contains("issued 0 "));
+
+    take("ca.pem").unwrap();
+    site.init()
+        .assert_fails(1, "no certificate in ca.pem is for ca.key");
+    take("ca.key").unwrap();
+    assert!(site.init().assert_ok().contains("issued 6 "));
+}
+
 /// Bug S340, where no script stands between `init`'s files and the replica.
 #[tokio::test]
 async fn a_replica_refuses_files_with_a_new_ca_and_takes_each_step_of_a_change() {

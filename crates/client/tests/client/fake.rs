@@ -43,6 +43,8 @@ pub enum Step {
     AnswerAfter(Duration),
     Fail(ErrorCode),
     RunThenFail(ErrorCode),
+    /// Refuses the request as release 0.5 does one with a newer field.
+    FailAsOlder,
     /// Runs a write, and then answers nothing at all, including that write.
     RunThenFreeze,
     /// Runs a write, fails its call, and then answers nothing at all.
@@ -218,6 +220,9 @@ impl Replica {
                 run()
             }
             Step::Fail(code) => Err(ConnectError::new(code, "scripted")),
+            Step::FailAsOlder => Err(ConnectError::invalid_argument(
+                "Transfer has a field that this replica's release does not know",
+            )),
             Step::RunThenFail(code) => run().and(Err(ConnectError::new(code, "scripted"))),
             Step::RunThenFailAndFreeze => {
                 *self.0.frozen.lock() = true;

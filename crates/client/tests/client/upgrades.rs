@@ -41,3 +41,21 @@ async fn a_refusal_for_the_level_is_final_unless_an_earlier_attempt_is_unanswere
     let doubtful = fake.client(long_timeouts()).pay(with_attachment()).await;
     assert!(matches!(doubtful, Err(Error::Unknown(_))), "{doubtful:?}");
 }
+
+/// Bug S433.
+#[tokio::test]
+async fn an_older_replicas_refusal_says_nothing_of_an_earlier_attempt() {
+    let older = [Step::FailAsOlder; 4];
+    let fake = Fake::start(&[&[Step::RunThenFail(Unavailable)], &older]).await;
+    let client = fake.client(long_timeouts());
+    let paid = match client.pay(of(7)).await {
+        Err(Error::Unknown(write)) => client.resolve(&write).await.unwrap().all_accepted(),
+        other => other,
+    };
+    assert!(paid.is_ok(), "{paid:?}");
+    assert_eq!(fake.amounts(), [7]);
+
+    let fake = Fake::start(&[&older]).await;
+    let refused = fake.client(long_timeouts()).pay(of(7)).await;
+    assert!(matches!(refused, Err(Error::Invalid(_))), "{refused:?}");
+}

@@ -34,7 +34,8 @@ pub fn check_known(request: &impl api::UnknownFields) -> Result<()> {
     match request.with_unknown_field() {
         None => Ok(()),
         Some(message) => Err(ConnectError::invalid_argument(format!(
-            "{message} has a field that this replica's release does not know"
+            "{message} {}",
+            api::reason::UNKNOWN_FIELD
         ))),
     }
 }

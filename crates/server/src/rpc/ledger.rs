@@ -19,6 +19,7 @@ use mendlog_ledger::{Caller, ClientId, Control, GaveUp, Operation, Request, Requ
 use mendlog_replica::{Call, Rejection, Reply, Unavailability, opening};
 use mendlog_state::{Answer, Entry, Found, Query};
 
+use super::call_limit::in_time;
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
 use super::offload_thread::OffloadThread;
@@ -671,7 +672,7 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::ReadLogRequest>,
     ) -> ServiceResult<PreEncoded<api::ReadLogResponse>> {
         let feed = self.open_feed(&context, request.view())?;
-        Response::ok(feed.into_page().await?)
+        Response::ok(in_time(&self.shared.config.tuning, feed.into_page()).await?)
     }
 
     async fn search_log(
@@ -681,7 +682,8 @@ impl api::LedgerService for Ledger {
     ) -> ServiceResult<api::SearchLogResponse> {
         decode::check_known(request.view())?;
         let read = |query| self.read(&context, query);
-        Response::ok(super::log_search::page(request.view(), read).await?)
+        let page = super::log_search::page(request.view(), read);
+        Response::ok(in_time(&self.shared.config.tuning, page).await?)
     }
 
     async fn get_incarnation(

@@ -10,6 +10,7 @@
 
 mod answer_queue;
 mod approvals;
+mod call_limit;
 mod catch_up;
 mod coalesce;
 mod connections;

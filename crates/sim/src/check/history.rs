@@ -37,6 +37,8 @@ pub struct History {
     feeds: Vec<(Caller, Page)>,
     /// The highest log position that any client has been told of so far.
     seen: Position,
+    /// The IDs that have been acknowledged as loaded, since the last restore.
+    loaded_ids: std::collections::BTreeSet<mendlog_ledger::TransferId>,
     /// The incarnations whose `Restored` entries a plan has logged, which no client's request accounts for.
     recoveries: BTreeSet<u64>,
     /// The limit of unsettled cycles that the first primary logs among the first two entries.
@@ -230,6 +232,12 @@ impl History {
                     Mark::WriteAcknowledged
                 });
                 write.acknowledge(request, receipt);
+                if request.is_loaded() {
+                    let results = request.operations().zip(receipt.outcomes.iter());
+                    let accepted = results.filter(|it| *it.1 == mendlog_ledger::Outcome::Accepted);
+                    (self.loaded_ids)
+                        .extend(accepted.filter_map(|it| Some(it.0.as_transfer()?.id)));
+                }
                 self.seen = self.seen.max(receipt.first + (request.count() as u64 - 1));
             }
             (
@@ -284,6 +292,21 @@ impl History {
                 );
                 coverage.reach(Mark::of_refusal(refusal));
             }
+            (
+                Call::Write(request) | Call::WriteInIncarnation(request, _),
+                Err(Rejection::HoldTooLong),
+            ) => {
+                let transfers = request
+                    .operations()
+                    .filter_map(|it| it.as_transfer().copied());
+                let mut long_holds = transfers.filter(|it| it.is_long_hold());
+                ensure!(
+                    long_holds.any(|it| !self.loaded_ids.contains(&it.id)),
+                    Guarantee::Once,
+                    "{} repeats a loaded hold, but was called invalid",
+                    Brief(call)
+                );
+            }
             (_, &Err(refusal)) if refusal != Rejection::NumberUsed => {
                 coverage.reach(Mark::of_refusal(refusal))
             }
@@ -299,6 +322,7 @@ impl History {
     /// recovery or a restore has discarded those entries.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         let last = Position(lost.0 - 1);
+        self.loaded_ids.clear();
         self.seen = self.seen.min(last);
         self.reads.retain(|(_, answer)| answer.position <= last);
         self.repeats.retain(|_, (first, ..)| *first <= last);

@@ -111,7 +111,7 @@ impl Loader {
                 self.stop(request.id().client);
                 false
             }
-            // A restore has given up the loaded hold that it repeats.
+            // A restore has given up the loaded hold that it repeats, as the history checks.
             (_, Err(Rejection::HoldTooLong)) => false,
             (Call::Write(request), Err(_)) => !self.stopped.contains(&request.id().client),
             (_, Ok(Reply::Read(answer))) => {

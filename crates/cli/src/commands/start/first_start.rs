@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use crate::commands::format::FoundingFlags;
 use crate::data::Member;
 use crate::error::Result;
-use crate::output::replace_file;
+use crate::output::{flush_name, replace_file};
 use crate::state_directory::StateDirectory;
 
 /// The pause between attempts to enrol, while a store or another machine is awaited.
@@ -134,8 +134,7 @@ impl Candidate {
 
     /// Completes once the machine may format its disk, which it can only do at a start.
     pub async fn enrolled(self: &Arc<Self>) {
-        let is_allowed = |it: &Applicant| it.permit.exists();
-        if !self.applicant.as_ref().is_some_and(is_allowed) {
+        if !self.applicant.as_ref().is_some_and(Applicant::is_allowed) {
             self.allowed.notified().await;
         }
         while matches!(self.enrolment(), Enrolment::Waiting(_)) {
@@ -180,8 +179,9 @@ impl Founder for Candidate {
         if machine != own.to_string() {
             return Enrolment::Refused(format!("it is machine {own}, and not {machine}"));
         }
-        if !applicant.permit.exists()
-            && let Err(error) = replace_file(&applicant.permit, "", 0o644)
+        if matches!(self.enrolment(), Enrolment::Waiting(_))
+            && !applicant.is_allowed()
+            && let Err(error) = replace_file(&applicant.permit, &applicant.stores(), 0o644)
         {
             return Enrolment::Refused(error.message().into());
         }
@@ -194,7 +194,26 @@ impl Applicant {
     /// Claims the seat in the stores, if the operator has allowed that.
     fn enrol(&self) -> Option<Result<(), NotEnrolled>> {
         let buckets = Vec::from_iter(self.buckets.iter().map(|it| &**it));
-        self.permit.exists().then(|| self.founder.enrol(&buckets))
+        let enrolled = self.is_allowed().then(|| self.founder.enrol(&buckets))?;
+        if enrolled.as_ref().is_err_and(NotEnrolled::is_final) {
+            // Otherwise a later start would found a ledger, if these stores had been emptied.
+            let removed =
+                std::fs::remove_file(&self.permit).and_then(|()| flush_name(&self.permit));
+            if let Err(error) = removed {
+                tracing::warn!("cannot remove {}: {error}", self.permit.display());
+            }
+        }
+        Some(enrolled)
+    }
+
+    /// Whether the operator has allowed a founding with these very stores. The permission that `init`
+    /// gives a trial names none.
+    fn is_allowed(&self) -> bool {
+        mendlog_text::read(&self.permit).is_ok_and(|it| it.is_empty() || it == self.stores())
+    }
+
+    fn stores(&self) -> String {
+        String::from_iter(self.buckets.iter().map(|it| format!("{}\n", it.name())))
     }
 }
 

@@ -369,11 +369,12 @@ final class Batcher {
   }
 
   private void rejected(Batch batch, MendlogException error, boolean mayHaveRun) {
-    // Validation is deterministic, so no earlier attempt of an invalid request can have run either.
     boolean isInvalid = error instanceof MendlogException.Invalid;
+    // A request that every replica calls invalid cannot have run at an earlier attempt either.
+    boolean isInvalidEverywhere = isInvalid && !Failure.isFromOlderRelease(error.getMessage());
     boolean mayBeOnesFault = isInvalid || error instanceof MendlogException.Precondition;
     for (Write write : List.copyOf(batch.waiting)) {
-      if (!isInvalid && (write.isResolving() || mayHaveRun)) {
+      if (!isInvalidEverywhere && (write.isResolving() || mayHaveRun)) {
         // Permission, for example, may have been withdrawn after an attempt that ran.
         write.failUnknown(error.getMessage());
       } else if (mayBeOnesFault && !write.isResolving() && write.count < batch.request.items()) {

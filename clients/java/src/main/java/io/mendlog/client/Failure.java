@@ -58,6 +58,14 @@ record Failure(Kind kind, Status status) {
     return kind == Kind.FINAL || status.getCode() == Status.Code.UNAUTHENTICATED;
   }
 
+  /**
+   * Whether a request that was called invalid may be taken by a replica of a later release. These
+   * words never change.
+   */
+  static boolean isFromOlderRelease(String message) {
+    return message.endsWith("has a field that this replica's release does not know");
+  }
+
   /** The error for the caller, if the kind is {@code FINAL}. */
   MendlogException toException() {
     return switch (status.getCode()) {

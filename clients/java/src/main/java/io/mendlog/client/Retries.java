@@ -63,6 +63,9 @@ final class Retries {
    */
   long after(Failure failure, Link link) {
     if (failure.kind() == Failure.Kind.FINAL) {
+      if (Failure.isFromOlderRelease(failure.describe())) {
+        route.leave(link);
+      }
       throw failure.toException();
     }
     if (route.isClosed()) {

@@ -149,6 +149,24 @@ class BatchingTest {
     }
   }
 
+  /** Bug S433. */
+  @Test
+  void anOlderReplicasRefusalSaysNothingOfAnEarlierAttempt() throws Exception {
+    var refusal =
+        Status.INVALID_ARGUMENT.withDescription(
+            "Transfer has a field that this replica's release does not know");
+    Client client = patient().build();
+    var doubtful = pay(client, 1);
+    first.next().fail(Status.UNAVAILABLE);
+    second.next().fail(refusal);
+    assertTrue(failure(MendlogException.class, doubtful).mayHaveRun());
+
+    var unsent = pay(client, 2);
+    first.next().fail(refusal);
+    failure(MendlogException.Invalid.class, unsent);
+    client.close();
+  }
+
   @Test
   void aPaymentThatExpiresInTheQueueIsNeverSent() throws Exception {
     Client client = patient().maxInFlight(1).build();
