@@ -211,6 +211,54 @@ async fn the_commands_send_nothing_that_may_be_older_than_a_restore_unless_told_
     }
 }
 
+/// Pays until the log is this long, and returns the last position.
+async fn pay_until(cluster: &Cluster, length: u64) -> u64 {
+    let client = resending(&cluster.client()).await;
+    loop {
+        let position = client.pay(pay(1, 2, 1)).await.unwrap();
+        if position >= length {
+            return position;
+        }
+    }
+}
+
+/// Bug S522.
+#[tokio::test]
+async fn a_sender_keeps_no_answer_from_an_incarnation_on_another_branch() {
+    let mut cluster = archiving().await;
+    let fork = pay_until(&cluster, 0).await;
+    pay_until(&cluster, fork + 2).await;
+    restore(&mut cluster, &format!("--to-position {fork}")).await;
+    let known = cluster.client().incarnation().await.unwrap();
+    pay_until(&cluster, fork + 30).await;
+
+    restore(&mut cluster, "--from-incarnation 0").await;
+    let missed = cluster.client().incarnation().await.unwrap();
+    pay_until(&cluster, 0).await;
+    restore(&mut cluster, &format!("--from-incarnation {known}")).await;
+    for incarnation in [known, missed] {
+        let kept = cluster.client().last_kept_position(incarnation).await;
+        assert_eq!(kept.unwrap(), Some(fork));
+    }
+}
+
+/// Bug S522.
+#[tokio::test]
+async fn a_sender_keeps_no_answer_from_any_of_three_restores_that_were_undone() {
+    for order in [[0, 1, 2], [2, 0, 1]] {
+        let mut cluster = archiving().await;
+        let first = pay_until(&cluster, 0).await;
+        pay_until(&cluster, first + 3).await;
+        for fork in order.map(|it| first + it) {
+            let target = format!("--from-incarnation 0 --to-position {fork}");
+            restore(&mut cluster, &target).await;
+        }
+        restore(&mut cluster, "--from-incarnation 0").await;
+        let kept = cluster.client().last_kept_position(0).await;
+        assert_eq!(kept.unwrap(), Some(first), "{order:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_restore_keeps_no_marker_of_an_import_that_it_undoes() {
     let mut cluster = archiving().await;

@@ -10,8 +10,8 @@ use mendlog_base::{Head, Position};
 use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
 use mendlog_ledger::{
-    Control, GaveUp, IncarnationFlags, Operation, RecordStore, Request, RequestId, Restored,
-    Restores, StoreName, StoreRecord, StoreSet, StoreState,
+    Control, CursorLimits, GaveUp, IncarnationFlags, Operation, RecordStore, Request, RequestId,
+    Restored, Restores, StoreName, StoreRecord, StoreSet, StoreState,
 };
 use mendlog_state::operations;
 use mendlog_store::{Batch, FileName};
@@ -19,7 +19,7 @@ use mendlog_store::{Batch, FileName};
 use super::choice::Chosen;
 use super::plan::{is_planned, restored_entry};
 use super::pool::Pool;
-use super::walk::Walk;
+use super::walk::{Prefixes, Walk};
 use super::{RestoreError, Sequential};
 
 /// Whether the ledger is known to be open at the end of `kept`. A closed ledger logs only controls,
@@ -182,6 +182,9 @@ fn logged(chosen: &Chosen) -> impl Iterator<Item = (Position, Restored)> {
 
 /// For each earlier plan that the log which ends at `end` does not descend from, its incarnation and
 /// the last position that the two logs share. `kept` also covers a batch that was cut short.
+///
+/// The newest comes first. If there are more than the entry has slots for, the last slot gets the least
+/// position of the rest, so that a sender who missed them all keeps no answer from any of them.
 pub(super) fn abandoned(
     pool: &Pool,
     walk: Walk,
@@ -208,9 +211,32 @@ pub(super) fn abandoned(
         } else {
             Some(theirs.position)
         };
-        found.extend(shared.map(|it| (plan.founding.incarnation, it)));
+        let shared = shared.map_or_else(|| last_shared_fork(pool, walk, &ours, theirs), Ok)?;
+        found.push((plan.founding.incarnation, shared));
+    }
+    let slots = CursorLimits::NONE.abandoned.len();
+    if found.len() > slots {
+        // The entry names its parent anyway, and the ledger ignores a slot that names it again.
+        found.retain(|it| it.0 != parent);
+        for (_, shared) in found.split_off(slots) {
+            found[slots - 1].1 = found[slots - 1].1.min(shared);
+        }
     }
     Ok(found)
+}
+
+/// The last position at which a plan began that is both in `ours` and in the log that ends at `theirs`, or 0.
+fn last_shared_fork(
+    pool: &Pool,
+    walk: Walk,
+    ours: &Prefixes,
+    theirs: Head,
+) -> Result<Position, RestoreError> {
+    let forks = pool.plans.iter().map(|it| it.chain.end());
+    let forks = forks.filter(|&it| ours.includes(it) == Some(true));
+    let theirs = walk.compare(theirs, forks.clone())?;
+    let shared = forks.filter(|&it| theirs.includes(it) == Some(true));
+    Ok(shared.map(|it| it.position).max().unwrap_or_default())
 }
 
 /// Builds the batch with a plan's request of this `number`. It gets the time of the entry before it, so that the
