@@ -882,3 +882,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S480](S480.md) | `init` keeps certificates that its CA has not signed | fixed |
 | [S481](S481.md) | A refused `found` leaves its permission, and a later restart founds a second ledger | fixed |
 | [S410](S410.md) | A search with a range of time outlasts the limit of five seconds | fixed |
+| [S522](S522.md) | `last_kept_position` covers answers of an incarnation on another branch | fixed |
+| [S411](S411.md) | The operator's receipt of its own ID can be that of a bank's other payment | fixed |
+| [S500](S500.md) | `mendlog open` gives up after two seconds of silence, whatever its deadline | fixed |

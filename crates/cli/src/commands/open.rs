@@ -1,6 +1,7 @@
 //! `mendlog open`: opens a restored or loaded ledger to writes.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use mendlog_client::Cause;
 use mendlog_client::api::reason::Reason;
@@ -41,7 +42,13 @@ pub async fn run(args: Args) -> Result {
     // Make a linearizable read, so that at least one replica's status reflects the `Restored`
     // entry.
     client.limits(None).await?;
-    let reports = status::ask(&args.cluster.replicas()?).await;
+    let replicas = args.cluster.replicas()?;
+    let began = Instant::now();
+    let mut reports = status::ask(&replicas).await;
+    while reports.iter().all(|it| it.status.is_none()) && began.elapsed() < args.cluster.deadline {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        reports = status::ask(&replicas).await;
+    }
     let statuses = reports.iter().flat_map(|report| &report.status);
     let foundings: BTreeSet<_> = statuses
         .map(|it| &it.founding)

@@ -253,6 +253,12 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
             let may_be_retry = |it: &&Entry| {
                 model.window.horizon.epochs > 0 && matches!(it.result, Some((_, Outcome::TooOld)))
             };
+            // A bank's entry never stands in for an older payment of the operator's own.
+            let has_own = |found: &[Entry]| found.iter().any(|it| it.sender() == Some(sender));
+            let with_kept = || look_up(model, log, caller, (Some(sender), None), true, &[id]);
+            if sender == Caller::Operator && !has_own(&found) && has_own(&with_kept()) {
+                return None;
+            }
             found.first().filter(|it| !may_be_retry(it))?.position
         }
     };

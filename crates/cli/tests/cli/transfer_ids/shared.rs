@@ -396,3 +396,31 @@ async fn a_late_repeat_is_no_conflict_after_another_transfer_was_too_old() {
 
     assert_eq!(payer.pay(payment).await.unwrap(), paid_at);
 }
+
+/// Bug S411.
+#[tokio::test]
+async fn the_operators_receipt_of_its_own_old_id_is_not_that_of_a_banks_other_payment() {
+    let cluster = at_level(5).await;
+    choose_id_with_date(&cluster, None).await;
+    let own = dated_now(&pay(1, 2, 5).with_id(Uuid::new_v4()));
+    cluster.client().pay(own.clone()).await.unwrap();
+    forget(&cluster).await;
+
+    let other = dated_now(&pay(2, 3, 5).with_id(own.id));
+    let only_repeated = dated_now(&pay(2, 3, 5).with_id(Uuid::new_v4()));
+    for payment in [&other, &only_repeated] {
+        banks(&cluster)[1].pay(payment.clone()).await.unwrap();
+        outcome(&cluster.client(), payment.clone()).await;
+    }
+    let keys = operate(&cluster, "receipt keys --cluster-of-one");
+    std::fs::write(cluster.root().join("keys"), keys).unwrap();
+    let receipt = |id| {
+        run_as(
+            &cluster,
+            "operator",
+            &format!("receipt get {id} --keys keys"),
+        )
+    };
+    receipt(own.id).assert_fails(4, "--position");
+    receipt(only_repeated.id).assert_ok();
+}
