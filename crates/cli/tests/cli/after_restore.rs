@@ -232,10 +232,14 @@ async fn a_sender_keeps_no_answer_from_an_incarnation_on_another_branch() {
     let known = cluster.client().incarnation().await.unwrap();
     pay_until(&cluster, fork + 30).await;
 
-    restore(&mut cluster, "--from-incarnation 0").await;
+    restore(&mut cluster, "--from-incarnation 0 --bring-back").await;
     let missed = cluster.client().incarnation().await.unwrap();
     pay_until(&cluster, 0).await;
-    restore(&mut cluster, &format!("--from-incarnation {known}")).await;
+    restore(
+        &mut cluster,
+        &format!("--from-incarnation {known} --bring-back"),
+    )
+    .await;
     for incarnation in [known, missed] {
         let kept = cluster.client().last_kept_position(incarnation).await;
         assert_eq!(kept.unwrap(), Some(fork));
