@@ -212,7 +212,6 @@ fn a_malformed_operation_is_refused_by_field_name_and_is_never_decoded() {
         ("amount", pay(1, 2, 0)),
         ("amount", post(held, MAX_AMOUNT + 1)),
         ("timeout_seconds", hold(1, 2, 5, 0)),
-        ("timeout_seconds", hold(1, 2, 5, 2_592_001)),
         ("hold_id", void(Transfer { id: nil, ..held })),
         ("kind", linked(expire(held))),
         (
@@ -234,6 +233,16 @@ fn a_malformed_operation_is_refused_by_field_name_and_is_never_decoded() {
             "{message}"
         );
         assert_eq!(Operation::decode(&encode(operations[1])), None, "{message}");
+    }
+}
+
+/// It may repeat a loaded hold, so the frontend refuses it only once it knows that its ID is new.
+#[test]
+fn a_hold_of_over_30_days_is_marked_for_the_frontend_to_check() {
+    for (seconds, is_long) in [(2_592_000, false), (2_592_001, true)] {
+        let request = Request::new(ID, &[Operation::Transfer(hold(1, 2, 5, seconds))]).unwrap();
+        assert_eq!(request.has_long_holds(), is_long);
+        assert_eq!(request.needs_history(), is_long);
     }
 }
 
