@@ -13,7 +13,7 @@ use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_offline::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, StopReason, Unavailability};
 use mendlog_sim::{
-    BucketLie, Cluster, CrashKind, Paid, Setup, hold, millis, replicas, seconds, transfer,
+    BucketLie, Cluster, CrashKind, Paid, Setup, account, hold, millis, replicas, seconds, transfer,
 };
 use mendlog_state::{Found, Query};
 use mendlog_store::{Address, BLOCK_SIZE, FileName};
@@ -389,7 +389,8 @@ fn a_later_primary_takes_no_write_before_it_has_applied_the_restored_entry() {
     cluster.nominate(A).start(ALL).stall([B], Lane::Resolve);
     cluster.run_until_leading(A).run_for(seconds(1)).heal();
 
-    let request = Call::Write(cluster.request(transfer(1, 2, 1)));
+    // Not a transfer, which the frontend's fence would refuse before the primary saw it.
+    let request = Call::Write(cluster.request_all([Operation::Account(account(9))]));
     cluster.nominate(B).stop([A]);
     cluster.run_until_event(B, "leads", |it| matches!(it, Event::Leading { .. }));
     // The primary's own frontend would hold the write until it knew the denials.
