@@ -885,3 +885,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S522](S522.md) | `last_kept_position` covers answers of an incarnation on another branch | fixed |
 | [S411](S411.md) | The operator's receipt of its own ID can be that of a bank's other payment | fixed |
 | [S500](S500.md) | `mendlog open` gives up after two seconds of silence, whatever its deadline | fixed |
+| [S523](S523.md) | The rule against undoing a restore misses a damaged log, and stops an ordinary recovery | fixed |

@@ -153,7 +153,7 @@ async fn undoing_a_restore_brings_back_no_payment_once_the_banks_were_served_unl
     let only_mistaken = pay(1, 3, 2);
     client.pay(only_mistaken.clone()).await.unwrap();
     wait_until_archived(&cluster).await;
-    let reason = format!("bring back entries after position {kept},");
+    let reason = format!("bring back entries that incarnation {mistaken} gave up");
     cluster.run(&undo).assert_fails(1, &reason);
     json_of(&cluster, &format!("{undo} --to-position {kept}"));
     restore(&mut cluster, "--from-incarnation 0 --bring-back").await;
@@ -164,7 +164,7 @@ async fn undoing_a_restore_brings_back_no_payment_once_the_banks_were_served_unl
     client.pay(only_mistaken).await.unwrap();
     wait_until_archived(&cluster).await;
     let redo = undo.replace("incarnation 0", &format!("incarnation {mistaken}"));
-    cluster.run(&redo).assert_fails(1, &reason);
+    cluster.run(&redo).assert_fails(1, "bring back entries");
 }
 
 /// Bug S520.

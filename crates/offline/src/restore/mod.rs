@@ -253,12 +253,12 @@ pub enum RestoreError {
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),
-    /// The plan would bring back entries after this position, which an incarnation that has served gave up.
+    /// The plan would bring back entries that this incarnation gave up, which may have served since.
     #[error(
-        "this plan would bring back entries after position {0}, which another restore gave up before its cluster served the banks; \
+        "this plan would bring back entries that incarnation {0} gave up, and that cluster may have served the banks since; \
          a bank that was told that one of those payments failed may have paid it under a new ID"
     )]
-    Revives(Position),
+    Revives(u64),
     /// A block that is needed has no intact copy in any source.
     #[error("no store or disk that was given has an intact copy of {0}")]
     Missing(Address),

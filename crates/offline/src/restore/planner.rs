@@ -108,9 +108,7 @@ impl Plan {
             follows: register::last_start(&pool.register),
         };
         let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
-        if !settings.is_rehearsal && !settings.brings_back {
-            revived::refuse(walk, &plan, &chosen)?;
-        }
+        revived::refuse(pool, walk, settings, &plan, &chosen)?;
         migration::disclose(&mut report, kept_level);
         let refused = match settings.forgets_refusals {
             true => Vec::new(),

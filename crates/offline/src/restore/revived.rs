@@ -4,57 +4,69 @@
 //! that was sent again may have been refused, and a hold whose post was given up may have expired. No log
 //! can honour both answers. The rule does not look at which entries conflict, since there are many ways.
 
-use mendlog_checker::LossKind;
+use mendlog_archive::generation;
+use mendlog_checker::{Loss, LossKind};
 use mendlog_datadir::Founding;
 use mendlog_state::has_only_controls;
-use mendlog_store::LogBlock;
 
 use super::choice::Chosen;
 use super::plan::is_planned;
+use super::pool::Pool;
 use super::walk::Walk;
-use super::{Plan, RestoreError};
+use super::{Plan, RestoreError, Settings};
 
-/// Fails if `plan` keeps entries from after the point where an incarnation parted from the chosen log,
-/// and that incarnation is no older, and has logged anything but controls.
-pub(super) fn refuse(walk: Walk, plan: &Plan, chosen: &Chosen) -> Result<(), RestoreError> {
-    let generation = |block: &LogBlock| Founding::generation_of(block.stamp().view);
-    let mut own = 0;
-    for end in [chosen.tip, chosen.wanted] {
-        let last = walk.source.last_block(end.blocks, end.hash)?;
-        own = own.max(last.as_ref().map_or(0, generation));
-    }
-    // What follows a hole in the chosen log is on the list too, and is no rival.
-    let oldest_rival = (own + u64::from(chosen.tip != chosen.wanted)).max(1);
-    let kept = walk.block_within(chosen.tip, plan.kept.blocks)?;
-    let kept = kept.map_or(plan.kept, |it| it.head());
-    let others = (chosen.list.losses.iter())
-        .filter(|it| matches!(it.kind, LossKind::Branch | LossKind::Uncompared));
-    let mut rivals = Vec::new();
-    for loss in others.clone() {
-        if let Some(last) = walk.source.last_block(loss.blocks.end, loss.id)?
-            && generation(&last) >= oldest_rival
-            && walk.compare(last.head(), [kept])?.includes(kept) != Some(true)
-        {
-            rivals.push(loss);
-        }
-    }
-    if rivals.is_empty() {
+/// Fails if the operator has named a log, and `plan` keeps entries of it that another incarnation gave up,
+/// which is no older and may have served. Unless a log is named, the newest incarnation's is kept.
+pub(super) fn refuse(
+    pool: &Pool,
+    walk: Walk,
+    settings: &Settings,
+    plan: &Plan,
+    chosen: &Chosen,
+) -> Result<(), RestoreError> {
+    let is_named = settings.from.is_some() || settings.branch.is_some();
+    if !is_named || settings.is_rehearsal || settings.brings_back {
         return Ok(());
     }
-    // A store lists each incarnation's blocks apart, so a rival's log may begin in its parent's.
-    let fork = others.map(|it| it.blocks.start).fold(kept.blocks, u64::min);
-    let shared = walk.block_within(chosen.tip, fork)?;
-    let shared_generation = shared.as_ref().map_or(0, generation);
-    let mut has_served = false;
-    walk.through_losses(rivals, |block| {
-        has_served |= generation(block) > shared_generation
-            && !is_planned(block)
-            && !has_only_controls(block);
-    })?;
-    match has_served {
-        true => Err(RestoreError::Revives(
-            shared.map(|it| it.last()).unwrap_or_default(),
-        )),
-        false => Ok(()),
+    let own = settings.from.unwrap_or(chosen.incarnation);
+    let is_rival = |&it: &u64| it != own && generation(it) >= generation(own).max(1);
+    let kept = walk.block_within(chosen.tip, plan.kept.blocks)?;
+    let kept = kept.map_or(plan.kept, |it| it.head());
+    for loss in &chosen.list.losses {
+        let Some(rival) = owner(pool, loss).filter(is_rival) else {
+            continue;
+        };
+        let Some(last) = walk.source.last_block(loss.blocks.end, loss.id)? else {
+            return Err(RestoreError::Revives(rival));
+        };
+        if walk.compare(last.head(), [kept])?.includes(kept) == Some(true) {
+            continue;
+        }
+        let mut has_served = false;
+        let is_base = |_| Ok(false);
+        let walked = walk.back_from(last.head(), loss.blocks.start, is_base, |block| {
+            let logged_in = Founding::generation_of(block.stamp().view);
+            has_served |= (logged_in > generation(own) || logged_in == generation(rival))
+                && !is_planned(block)
+                && !has_only_controls(block);
+        })?;
+        let has_hole = walked.chain.start().blocks > loss.blocks.start;
+        if has_served || has_hole {
+            return Err(RestoreError::Revives(rival));
+        }
     }
+    Ok(())
+}
+
+/// The real incarnation whose store or disk has the blocks of `loss`, if it lists any.
+fn owner(pool: &Pool, loss: &Loss) -> Option<u64> {
+    if matches!(loss.kind, LossKind::Hole | LossKind::Gone) {
+        return None;
+    }
+    let of_disk = || {
+        let disk = pool.disks.iter().find(|it| it.name == loss.source)?;
+        disk.survey.evidence.metadata.founding()
+    };
+    let founding = (loss.incarnation.map(|it| pool.founding(it))).or_else(of_disk)?;
+    (!founding.is_rehearsal()).then_some(founding.incarnation)
 }

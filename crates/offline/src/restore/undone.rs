@@ -3,9 +3,9 @@
 //! A restore that undoes a theft also undoes the denial of the stolen key. Nothing is carried over,
 //! since the thief may have denied the operators. The plan names each, and `mendlog open` asks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use mendlog_base::Position;
+use mendlog_base::{Hash, Head, Position};
 use mendlog_checker::{Loss, LossKind};
 use mendlog_ledger::{BankStatus, Control, GaveUp, Limit, SetLimit};
 use mendlog_state::unproposed_controls;
@@ -35,16 +35,38 @@ pub(super) fn find(
             && chosen.list.losses.contains(loss)
             && disks.any(|it| it.survey.evidence.metadata.commit().blocks <= loss.blocks.start)
     };
-    let unread = (losses.iter())
-        .filter(|it| matches!(it.kind, LossKind::Branch | LossKind::Uncompared))
-        .filter(|it| !is_settled(it) && !was_abandoned(it));
+    // The first block of each stretch, by its length and its last hash.
+    let mut unread: BTreeMap<(u64, Hash), u64> = BTreeMap::new();
+    for loss in losses {
+        let is_readable = matches!(loss.kind, LossKind::Branch | LossKind::Uncompared);
+        if is_readable && !is_settled(loss) && !was_abandoned(loss) {
+            let first = unread.entry((loss.blocks.end, loss.id)).or_insert(u64::MAX);
+            *first = loss.blocks.start.min(*first);
+        }
+    }
+
     let walk = Walk {
         source: &pool.source,
         host,
         checkpoints: &[],
     };
     let mut found = BTreeSet::new();
-    walk.through_losses(unread, |block| found.extend(restrictions(block)))?;
+    while let Some(((blocks, hash), first)) = unread.pop_last() {
+        let end = Head {
+            blocks,
+            hash,
+            ..Head::GENESIS
+        };
+        let visit = |block: &LogBlock| {
+            found.extend(restrictions(block));
+            // Most sources hold a part of the same stretch, which need not be read again.
+            let here = (block.index() + 1, block.block().hash());
+            if unread.get(&here).is_some_and(|&it| it >= first) {
+                unread.remove(&here);
+            }
+        };
+        walk.back_from(end, first, |_| Ok(false), visit)?;
+    }
     for kept in plan.new_blocks().flat_map(restrictions) {
         found.remove(&kept);
     }

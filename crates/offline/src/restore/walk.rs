@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Position};
-use mendlog_checker::Loss;
 use mendlog_state::{Checkpoint, SegmentIndex};
 use mendlog_store::{Block, Damage, LogBlock};
 
@@ -74,37 +73,6 @@ impl Walk<'_> {
         let mut chain = Chain::at(start);
         waypoints.into_iter().rev().for_each(|it| chain.push(it));
         Ok(Walked { chain, base })
-    }
-
-    /// Shows `visit` the blocks of each of `losses`, as far as they can be read.
-    pub fn through_losses<'a>(
-        &self,
-        losses: impl IntoIterator<Item = &'a Loss>,
-        mut visit: impl FnMut(&LogBlock),
-    ) -> Result<(), RestoreError> {
-        // The first block of each stretch, by its length and its last hash.
-        let mut unread: BTreeMap<(u64, Hash), u64> = BTreeMap::new();
-        for loss in losses {
-            let first = unread.entry((loss.blocks.end, loss.id)).or_insert(u64::MAX);
-            *first = loss.blocks.start.min(*first);
-        }
-        while let Some(((blocks, hash), first)) = unread.pop_last() {
-            let end = Head {
-                blocks,
-                hash,
-                ..Head::GENESIS
-            };
-            let visit = |block: &LogBlock| {
-                visit(block);
-                // Most sources hold a part of the same stretch, which need not be read again.
-                let here = (block.index() + 1, block.block().hash());
-                if unread.get(&here).is_some_and(|&it| it >= first) {
-                    unread.remove(&here);
-                }
-            };
-            self.back_from(end, first, |_| Ok(false), visit)?;
-        }
-        Ok(())
     }
 
     /// Reads several parts before block `next` at once, going no further than a checkpoint.

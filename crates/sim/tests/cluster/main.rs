@@ -86,5 +86,6 @@ mod superseded;
 mod torn_notes;
 mod unchecked_stores;
 mod undated_ids;
+mod undoing;
 mod view_change;
 mod watermarks;

@@ -971,7 +971,7 @@ fn a_restore_to_an_entry_that_may_never_have_been_committed_still_refuses_cursor
 }
 
 /// Destroys some of the committed log's blocks in the store.
-fn destroy_archived(cluster: &mut Cluster, is_lost: impl Fn(&&LogBlock) -> bool) {
+pub fn destroy_archived(cluster: &mut Cluster, is_lost: impl Fn(&&LogBlock) -> bool) {
     let log = cluster.world.truth.committed();
     let lost: Vec<_> = log.iter().filter(is_lost).cloned().collect();
     cluster.bucket(0).service().is_harmed = true;
