@@ -28,7 +28,7 @@
 
 ## The second pass
 
-Another model took up what the table above leaves. Its changes have not been checked independently.
+Another model took up what the table above leaves. Its changes were [checked independently](results/2027-01-10-third-review-of-changed-tests.md#a-check-by-a-second-model), by reading.
 
 | ID | Put back | Not put back |
 |---|---|---|

@@ -1,7 +1,7 @@
 # A third review of the changed tests
 
 A model that wrote none of the changes read them. It ran none of the old forms. **No check for a lost payment or a wrong answer was removed.** Three tests were somewhat looser, and are listed first.
-The same model then [put older demands back](../weakened-tests.md#the-second-pass), and nobody has checked those changes.
+The same model then [put older demands back](../weakened-tests.md#the-second-pass). [Another model checked those changes](#a-check-by-a-second-model), and found two bugs in the product.
 
 ## Looser
 
@@ -44,3 +44,61 @@ No test became ignored, and no planted bug was deleted. These are as strict:
 | `an_empty_backup_skips_nothing`, and `with_long_logs` | Only their logs' lengths changed, so that they reach their planted bugs again |
 | Tests that undo a restore (S520) | They give `--bring-back`, since the product now refuses more undos, and a test demands that refusal |
 | The golden files of level 6 | A migration is demanded for exactly the older levels |
+
+## A check by a second model
+
+A second model, which wrote none of the project, read what follows. It ran no test and no old form. It ran only the two cases below.
+
+### Two bugs in the refusal to undo a restore
+
+Both were found by reading `restore/revived.rs`. Each was then seen once on six real replicas with TLS and one store, with a debug build from just before 225ff1bc, and each control passed.
+That commit differs there only for a log with a hole, and neither case has one.
+
+| Steps | What happens | Cause | Control |
+|---|---|---|---|
+| Restore to an earlier position, open, and pay. Move the new directories aside, as the runbook says. Flip one bit in the last block of the new incarnation's newest log object. Run `restore --from-incarnation 0` | **The plan brings the payments back with default settings,** although the earlier objects are intact and show that the banks were served | One loss stands for the whole branch, and a loss whose last block cannot be read is passed over | With no flipped bit, it is refused |
+| Restore to an earlier position, open, and pay. Depose a primary that has an uncommitted tail, and pay on without it. Run `recover` on all six disks | **An ordinary recovery is refused,** since it "would bring back entries", which is false. Only `--bring-back` gets past that | The tail counts as a rival, as it has the log's own generation. The fork is taken from every loss, including the one that the earlier restore recorded | If the earlier restore gave nothing up, there is a plan |
+
+The simulator's sites set `brings_back` whenever a plan is refused, and never ask whether a refusal was due. So they can find neither kind.
+
+### The ported outside scripts
+
+Of 39 copies, 35 are as strict as their originals, or stricter. No copy was run on a build that has its bug, apart from the second port of A30. When they were read, only six had had their controls run.
+
+| Script | How it was looser | State |
+|---|---|---|
+| A30 | The copy of the cluster could no longer pay, so no disk had a foreign payment to bring in | Ported again, without TLS or a store. **It then fails:** the copy's payment enters the real ledger. The guarantees list that as a limit of clusters without TLS |
+| K5 | It opened the ledger only once the store was back, and any failure of `open` passed | It now tries before that too, and the refusal must name the store. It passes. K7, M6 and M13 show that a serving cluster halts |
+| K28 and K40 | Their bugs need a level below 5, or a release before 24aac7d3, so the copies could not fail for them | Retired |
+
+K11, K36, A4, A7 and B4 now need a cluster without TLS, or a copy from before any store was recorded, since no other copy runs. Their verdicts are unchanged. Y1 accepts a refusal of the file system, which the design asks for.
+The first port of N15's refusal failed, and was rewritten. It sent this release's `pay --id` to 24aac7d3, and got exit code 5 five times. The changelog says to upgrade the replicas first, so the new form is fair.
+So is retiring the five scripts of N2, but no outside script now sends a field of level 6 to a replica of 24aac7d3. [S433](../bugs/S433.md) was a bug of that kind.
+
+### From bfa5ff56 to 013c6cac, and after a9bc0357
+
+| Looser | What passes now |
+|---|---|
+| `Cover::Replaced` in the simulator's sites (6a6b32cb) | It excuses any payment of a cluster that the plan calls replaced, if no given source has it. It does not ask that the payment came after the replacement, and the older run shares it. A planner that wrongly called a cluster replaced would have failed that run before. Replicas that are marked as superseded are also no longer started |
+| `explains_branches` (7a0859e5) | A mix of branches that were given up and branches before a hole. Each needs its own cause, and a deleted object no longer excuses everything, so it is stricter on the whole |
+| The lab's `lostTo` (1af72388), and its clause for [S411](../bugs/S411.md) (4af5d283) | Both are needed, since the check demanded an answer that it also refused. But neither asks whether the operator has another use of the ID that is still in the window, so a wrong `NOT_FOUND` for that one would pass |
+
+The lab's `mayName` and the simulator's `contested::is_receipt` both still allow a bank's entry once the operator's own has left the window, which is S411's wrong answer. Only its scripted test is sure to catch that.
+
+| As strict, or stricter | Why |
+|---|---|
+| Contested look-ups, doubts, the spare superblock, `can_spare_anchor`, the receipt of a repeated ID (W273) and the forged return | Each keeps its old conditions and adds some |
+| `room.py` | A million dated entries must still pass. Its new first phase is weak, since it passes if the very first request is refused |
+| The test of a shed backlog, and those of `init` and `status --wait` | The same assertions with the default window, and two more assertions |
+| The fuzzer, `old_disks.rs` and the test of S460 | They only add. The old target draws the same inputs. The new assertions of `overlap.rs` were not read |
+| Six planted bugs that name other tests | The patches are unchanged, and the old tests stay. That the new tests catch them was not run |
+| The lab's `mayBeForgotten` and its operator's priority | The reference documents that refusal, and outcomes are compared exactly. No limit changed |
+| The simulator's check of `HoldTooLong`, and the pods | They only add |
+| The test of S522 gives `--bring-back` | Its assertions are unchanged |
+| A hold of over 30 days is no longer malformed (5bbc2a28) | The frontend refuses it now, and the new test pins both sides of the boundary |
+
+### The production benchmark (0d5bd1df)
+
+It is no more lenient. The rate, the banks' shares, the sizes, the deadlines and the checks are unchanged. It deals the same clients to other threads, and runs the load and the links at the priority of the replicas' busiest threads.
+Those have the same priority in 24aac7d3, and `--binary` changes only the replicas, so it favours neither build.
+It does raise the figures of any build that the load was holding back. So a figure from before it must not be compared with one from after it, and both builds need the same `run.py`, load and `--ids`.
