@@ -51,8 +51,8 @@ A second model, which wrote none of the project, read what follows. It ran no te
 
 ### Two bugs in the refusal to undo a restore
 
-Both were found by reading `restore/revived.rs`. Each was then seen once on six real replicas with TLS and one store, with a debug build from just before 225ff1bc, and each control passed.
-That commit differs there only for a log with a hole, and neither case has one.
+Both were found by reading `restore/revived.rs`. Each was then seen once on six real replicas with TLS and one store, with a debug build that had the fix of S520, and each control passed.
+In a9bc0357 that file differs from that build's only for a log with a hole, and neither case has one.
 
 | Steps | What happens | Cause | Control |
 |---|---|---|---|
