@@ -886,3 +886,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S411](S411.md) | The operator's receipt of its own ID can be that of a bank's other payment | fixed |
 | [S500](S500.md) | `mendlog open` gives up after two seconds of silence, whatever its deadline | fixed |
 | [S523](S523.md) | The rule against undoing a restore misses a damaged log, and stops an ordinary recovery | fixed |
+| [S540](S540.md) | The banks' recipe pays an invoice twice if a restore loses a void and the payee posts first | fixed |
+| [S541](S541.md) | After an undo is itself undone, the recipe misses a payment that the bank had left out | fixed |
