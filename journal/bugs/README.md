@@ -888,3 +888,5 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S523](S523.md) | The rule against undoing a restore misses a damaged log, and stops an ordinary recovery | fixed |
 | [S540](S540.md) | The banks' recipe pays an invoice twice if a restore loses a void and the payee posts first | fixed |
 | [S541](S541.md) | After an undo is itself undone, the recipe misses a payment that the bank had left out | fixed |
+| [S524](S524.md) | A bank is told of a conflict with the operator, although its own forgotten transfer was paid | fixed |
+| [S525](S525.md) | The simulator takes a retry with another certificate for other contents | fixed |

@@ -464,8 +464,16 @@ impl Write {
         let (ran, original) = self
             .acknowledged
             .get_or_insert_with(|| (request.clone(), receipt.clone()));
+        // The certificate comes from the connection, so a retry may have another or none.
+        let step = |it: &Request| {
+            it.author()
+                .map_or(mendlog_ledger::Step::Alone, |it| it.step)
+        };
+        let is_same = |it: &Request| {
+            it.annexed_items().eq(request.annexed_items()) && step(it) == step(request)
+        };
         ensure!(
-            ran == request,
+            is_same(ran),
             Guarantee::Once,
             "{} was acknowledged for two different contents",
             Brief(&id)
@@ -479,7 +487,7 @@ impl Write {
         let &(_, seen) = self
             .contents
             .iter()
-            .find(|(sent, _)| sent == request)
+            .find(|it| is_same(&it.0))
             .expect("it was sent");
         ensure!(
             first > seen,

@@ -116,7 +116,8 @@ impl Archived {
             let FileName::Table(name) = file else {
                 continue;
             };
-            if name.kind == TableKind::Run && !self.rig.state_machine.needs(name) {
+            let is_index = matches!(name.kind, TableKind::Run | TableKind::Keys);
+            if is_index && !self.rig.state_machine.needs(name) {
                 let address = |index| mendlog_store::Address::Table(name, index);
                 let read = |index| self.rig.store.survey(address(index), 1).remove(0).ok();
                 self.archive

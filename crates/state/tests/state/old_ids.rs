@@ -526,6 +526,27 @@ fn the_operators_unshared_use_of_an_id_does_not_hide_the_banks_forgotten_payment
     assert_eq!([before, told(archived, request, logged)], [first; 2]);
 }
 
+/// Bug S524. The operator's ID is kept for good, and the bank's is not.
+#[test]
+fn the_operators_unshared_use_of_an_id_does_not_hide_a_banks_forgotten_payment_from_that_bank() {
+    let archived = &mut Archived::at_level(GEOMETRY, Level::V6);
+    let paid = named(dated_now(archived, transfer(1, 1, 2)));
+    let first = FirstUse::Same(archived.rig.head().position + 1, Accepted);
+    let other = Transfer {
+        amount: 7,
+        named_by_date: false,
+        ..paid
+    };
+    for (caller, transfer) in [(PAYER, paid), (Caller::Operator, other)] {
+        let request = next_request(archived, caller, &[Operation::Transfer(transfer)]);
+        assert_eq!(archived.send(&request), Some(vec![Accepted]));
+    }
+    archived.forget();
+
+    let request = next_request(archived, PAYER, &[Operation::Transfer(paid)]);
+    assert_eq!(told(archived, request, UNSENT), first);
+}
+
 /// Bug W210.
 #[test]
 fn no_bank_is_told_that_it_has_used_an_id_of_the_operators_from_below_level_5() {

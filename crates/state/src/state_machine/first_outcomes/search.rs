@@ -78,7 +78,7 @@ struct Forgotten {
     random: Option<RangeInclusive<Timestamp>>,
     /// The end of the history from below level 4, if there is any.
     unchecked_until: Option<Timestamp>,
-    /// If the operator searches a bank's IDs, the last position at which it may have used one without
+    /// If these are a bank's IDs, the last position at which the operator may have used one without
     /// taking it for that bank. Otherwise it is 0.
     unshared_through: Position,
 }
@@ -219,7 +219,7 @@ impl Search<'_> {
         };
         self.add(position, sender, wanted, entries, |_, _| true)?;
         let unchecked_until = forgotten.kept_since.unwrap_or(horizon.time);
-        let unshared_through = match self.caller == Caller::Operator && sender != self.caller {
+        let unshared_through = match sender != Caller::Operator {
             true => self.state_machine.unshared_through(),
             false => Position(0),
         };
