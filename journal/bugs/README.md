@@ -890,3 +890,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S541](S541.md) | After an undo is itself undone, the recipe misses a payment that the bank had left out | fixed |
 | [S524](S524.md) | A bank is told of a conflict with the operator, although its own forgotten transfer was paid | fixed |
 | [S525](S525.md) | The simulator takes a retry with another certificate for other contents | fixed |
+| [S412](S412.md) | At level 5, the operator's receipt of an ID can be that of a bank's later transfer | open |

@@ -12,4 +12,4 @@ and the recipe still had it send the replacement again.
 **Fix.** The recipe now has the bank wait until the hold is no longer open, and leave out the replacement if it was posted. That also covers a lost expiry, which has not been run.
 A bank that still follows the recipe of 0.5.0 can pay twice in this way.
 
-**Test.** None. The fix is in the recipe alone, and the new wording has not been run.
+**Test.** None. The fix is in the recipe alone. A tester ran the new wording once with a lost void, and it paid once.

@@ -424,3 +424,27 @@ async fn the_operators_receipt_of_its_own_old_id_is_not_that_of_a_banks_other_pa
     receipt(own.id).assert_fails(4, "--position");
     receipt(only_repeated.id).assert_ok();
 }
+
+#[tokio::test]
+#[should_panic(expected = "it got the receipt of a transfer that it never repeated")]
+async fn known_bug_s412_the_operator_gets_no_receipt_of_a_banks_later_transfer() {
+    let cluster = at_level(5).await;
+    let id = Uuid::new_v4();
+    let paid = pay(2, 3, 7).with_id(id);
+    banks(&cluster)[1].pay(paid.clone()).await.unwrap();
+    for duplicate in [paid, pay(1, 2, 8).with_id(id)] {
+        outcome(&cluster.client(), duplicate).await;
+    }
+    forget(&cluster).await;
+    outcome(&banks(&cluster)[0], pay(1, 999, 11).with_id(id)).await;
+
+    let keys = operate(&cluster, "receipt keys --cluster-of-one");
+    std::fs::write(cluster.root().join("keys"), keys).unwrap();
+    let line = format!("receipt get {id} --keys keys");
+    let receipt = run_as(&cluster, "operator", &line);
+    assert_ne!(
+        receipt.code,
+        Some(0),
+        "it got the receipt of a transfer that it never repeated"
+    );
+}
