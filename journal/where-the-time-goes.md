@@ -205,3 +205,65 @@ These are the stages of the runs in memory, counted as in the last section.
 On volumes an append took 2.4 to 3.1 ms at the primary and 1.7 to 2.1 at the backups, and under 10 ms at p99. Not every stage was recorded there, and nor was the time that threads waited for the disk.
 
 **The primary's driver stands in the way next.** It was 82 to 86% busy, against 45 to 53% on the backups, and no other thread was over 42%.
+
+## At a9bc0357
+
+The job ran for its full 140 s in memory. [The results](results/2027-01-10-final-timings.md) have every run. **All three missed the p99,** with 240 ms, over 60 s and 268 ms, while the host took 0.0, 8.9 and 6.5 cores.
+The second left 1.4 million transfers unanswered. **The first had a quiet host, and its miss was not traced.** It was the first run on its machine, and spent half as much again in the kernel as the others.
+
+| | Limit | Measured | Times the limit |
+|---|---|---|---|
+| A hold's wait | 41 ms | 59; 210; 87 ms, the p50 of the whole load | 1.4; 5.1; 2.1 |
+| Processor time for an entry | 4.6 µs | 15.8; 14.4; 14.0 µs | 3.0 to 3.4 |
+| Disk traffic for an entry | About 62 bytes | 96 bytes, in 20 s on volumes at 5bbc2a28 | 1.5 |
+| The archive's lag | 0.3 s | 0.6; 1.4; 0.6 s | 2; 4.7; 2 |
+
+| ms, as p50 / p99 | Half, run 1 | Run 2 | Run 3 | The last, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|---|
+| Flushed | 1.1 / 5.6 | 2.3 / 31 | 1.2 / 12 | 2.0 / 8.1 | 8.7 / 86 | 3.4 / 26 |
+| Acknowledged | 1.5 / 6.2 | 4.0 / 42 | 2.4 / 15 | 2.5 / 9.4 | 14 / 105 | 5.4 / 33 |
+| Commit recorded | 2.8 / 11 | 19 / 106 | 6.9 / 35 | 28 / 47 | 61 / 184 | 39 / 88 |
+| Known to be committed | 27 / 34 | 50 / 155 | 32 / 70 | 28 / 47 | 68 / 216 | 41 / 97 |
+| Applied | 27 / 47 | 83 / 323 | 39 / 96 | 30 / 48 | 105 / 407 | 47 / 111 |
+| The whole call | 73 / 100 | 179 / 687 | 80 / 195 | 75 / 100 | 187 / 947 | 81 / 197 |
+
+The primary was last at every stage of a batch. It has the most to compute, and waits for the other site's acks.
+
+| ns an entry, in runs 1; 2; 3 | Primary | The three backups |
+|---|---|---|
+| Computing | 3,374; 3,452; 3,199 | 2,731 to 2,765; 2,759 to 2,796; 2,676 to 2,705 |
+| In the kernel | 1,116; 653; 730 | 1,009 to 1,044; 614 to 665; 658 to 681 |
+| Waiting for a core | 1,066; 4,597; 2,071 | 1,107 to 1,247; 4,239 to 4,834; 1,954 to 2,151 |
+| Background work | 1,018; 941; 883 | 1,017 to 1,020; 943 to 949; 888 to 893 |
+| The driver | 825; 529; 624 | 464 to 499; 295 to 310; 340 to 367 |
+| Banks' sockets | 744; 684; 693 | 609 to 664; 655 to 695; 586 to 626 |
+| Resolving | 521; 614; 579 | 521 to 526; 618 to 621; 581 to 584 |
+| Applying | 390; 389; 370 | 390 to 393; 387 to 392; 369 to 373 |
+
+The busiest thread was the primary's driver, at 83, 52 and 62%. No other passed 50%. **On a quiet host the replicas mostly computed, and in the second run they mostly waited for a core.**
+So processor time stands in the way: the job has too little room for a host that takes a quarter of the cores.
+
+### Every goal
+
+Rows marked * were not timed again, and are taken from the page that they link to.
+
+| Goal | Measured | Result | Cause |
+|---|---|---|---|
+| `target` on 500 MB/s of disk: 100 ms * | 85 to 102 ms on a fast disk, and seconds on a slow one. It passed three times in memory | **Not shown** | [The replicas need up to 505 MB/s](the-shared-disk.md) |
+| Production for 140 s: 100 ms, with a bounded lag of checkpoints | 240 ms; over 60 s; 268 ms. The lag was at most 6.5 million entries | **Missed** | Above |
+| Disk traffic: 110 bytes | 96, on a new ledger for 20 s | Met | [Compact entries](compact-entries.md) |
+| Processor time: 5.8 µs | 14.0 to 15.8. 24aac7d3 took 18.7 and 19.9 in 20 s | **Missed** | [A flat profile](the-flat-profile.md) |
+| Highest rate: 3 million * | About 1.5 million in production, and not within 100 ms | **Missed** | [The machine is full](the-primarys-driver.md) |
+| Bytes between sites: 32. In feeds: 130 | 30 to 32 from the primary's site, and 24 to 26 back. 115 to 119 to the banks | Met, in each direction | [Compact entries](compact-entries.md) |
+| `bulk`: 1.5 times the baseline | 1.27, and 1.14 times 24aac7d3, by medians of 8 s | **Missed** | [Background work and resolving](the-primarys-driver.md#other-work-on-processor-time) |
+| `peak`: 3 and 2 times the reference's p50 and processor time * | 5.8 and 3.6 | **Missed** | [Durable writes and the kernel](single-transfers.md) |
+| `mixed`: 1.75 times its p50 * | 2.5 | **Missed** | [A hold's two round trips](single-transfers.md) |
+| Offered twice the highest rate: 90% kept * | 90% in full batches. Production kept 0.8 to 1.4 million of the 3 offered | Just met in full batches | [One run each](failing-at-the-peak.md#the-first-measurement) |
+| A site returns: at most half above the usual p99 * | 123 ms against 67 in `site-returns`, and 106 against 68 in production | **Missed** | [Six replicas fill the machine](failing-at-the-peak.md#what-is-measured-now) |
+| `storm`: 100 ms * | 2.4 and 9.7 s | **Missed** | [Mostly the generator's wait for a core](failing-at-the-peak.md#the-storm-is-mostly-the-audits-own-wait-for-a-core) |
+| The primary's site fails: a pause of 300 ms, and 500 in any second * | Pauses of 74 to 89 ms. 565; 541; 426 ms | The pause is met. **The p99 is missed twice in three** | [The largest banks get the backlog](failing-at-the-peak.md#what-is-measured-now) |
+| The archive's lag: 2 s | 0.6 to 1.4 s | Met | [Uploads](archive-upload.md) |
+| Blank disks: voting in 9 s and whole in 72, within 100 ms * | 19 s, not whole after 37, and 187 ms, at half the size | **Missed** | [The checkpoint's size](failing-at-the-peak.md#the-final-form) |
+| A restore: 72 s, and 1.2 times the bytes * | 148 to 152 s. The linked page has the bytes | **Missed** in time | [Its stages](restore-downloads.md) |
+| Downloads for each byte: 2. Idle requests a second: 3 * | 3.1. A large archive also misses the second goal | **Missed** | [The uploader also verifies](store-costs.md) |
+| A million a second on separate machines, through a site's loss and return * | 97.3% answered, and a p99 over 4 s | **Missed** | [The runs](results/2027-01-10-separate-machines.md) |
