@@ -104,10 +104,12 @@ check(
     e.cli("log", "--after", cut + 3)[0] == 1 and e.cli("log", "--after", cut - 1)[0] == 0,
 )
 e.cli("open")
+check("P97", "a lost request is fenced", (x := e.write(acked[25][0])).get("code") == "failed_precondition", str(x)[:200])
+lost = dict(acked[25][0], incarnation=e.status(0)["incarnation"])
 check(
     "P97",
     "kept retry unchanged, lost one runs once",
-    e.write(acked[0][0]) == acked[0][1] and (x := e.write(acked[25][0])) == e.write(acked[25][0]) and "code" not in x,
+    e.write(acked[0][0]) == acked[0][1] and (x := e.write(lost)) == e.write(lost) and "code" not in x,
     str(x)[:200],
 )
 # the old cluster is started again, with clients still calling it
