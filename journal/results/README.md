@@ -9,6 +9,7 @@ summarizes the latest. The reviewers on these pages were models.
 | 2027-01-10 | [The outside scripts and the audit](2027-01-10-outside-scripts.md) | All 284 cases on two builds, the ports, and a stall of full disks |
 | 2027-01-10 | [Final timings](2027-01-10-final-timings.md) | Production for 140 s, and the audit beside the baseline and 0.5.0 |
 | 2027-01-10 | [The last tests of level 6](2027-01-10-last-tests-of-level-6.md) | Three independent tests on real processes. None was clean |
+| 2027-01-10 | [The final black-box runs](2027-01-10-final-black-box.md) | Three runs of ten minutes, which all failed; failing disks; 100 million UETRs |
 | 2027-01-10 | [Two tests of `import` under load](2027-01-10-import-tests-under-load.md) | Why they may have failed once |
 | 2027-01-10 | [A new user](2027-01-10-a-new-user.md) | The packages, set-up, a migration, a bank's day, faults and restores, by the manual alone |
 | 2027-01-10 | [Beside TigerBeetle, on a real disk](2027-01-10-tigerbeetle.md) | Full and small batches with both kinds of ID, on an idle machine |

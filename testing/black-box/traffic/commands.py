@@ -107,8 +107,11 @@ def import_files():
             arguments += random.choice([[], ["--new"]])
             for _ in range(3):
                 run(*arguments, seconds=random.uniform(0.005, 0.08))
-            while (code := send(f"{name}-0", *arguments)[0]) == 5 and time.monotonic() < END:
+            while (ended := send(f"{name}-0", *arguments))[0] == 5 and time.monotonic() < END:
                 pass
+        code, text = ended
+        if code not in (0, 5, 6):
+            print(f"{now()} {name} ended with {code}: {text}", file=sys.stderr)
         said = {0: "accepted", 5: "unknown", 6: "unknown"}.get(code, f"exit code {code}")
         for reference, amount in amounts.items():
             report("import", reference, amount, said)
