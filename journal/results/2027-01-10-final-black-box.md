@@ -19,7 +19,7 @@ So did *members*, *roles*, *exports*, *removed*, *keys* and *repaired* in the fi
 
 | Failure | Cause |
 |---|---|
-| *receipts* | **S412, open.** At level 5, the operator's only uses of an ID are duplicates, one of them for a bank that later pays under that ID itself. Once the older entries have left the window, the operator's receipt of the ID is that bank's transfer. It is what the fix of [S411](../bugs/S411.md) left. A script showed it again on three replicas, with a control. It has no expected failure yet |
+| *receipts* | **S412, open.** At level 5, the operator's only uses of an ID are duplicates, one of them for a bank that later pays under that ID itself. Once the older entries have left the window, the operator's receipt of the ID is that bank's transfer. It is what the fix of [S411](../bugs/S411.md) left. A script showed it again on three replicas, with a control. [Its page](../bugs/S412.md) names an expected failure |
 | *clients* | In each run one import of 300 lines exited with 2, and paid nothing. **Undiagnosed,** because its message was not kept. Its date may have left the window of ten seconds during a stall |
 | *history*, *reading*, and *answered* in the last two runs | Replicas refused late retries as overloaded or fell behind, reads stopped at single replicas for up to 18 unexcused seconds, and calls took over 5 s. Starvation is the likely cause, and most refusals came while CI ran. It is not shown |
 | *answered* in the first run | The checker's fault: an operator's look-up lacked `several_legs`, and got the documented refusal. It now sets that |
