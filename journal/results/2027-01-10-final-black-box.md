@@ -1,6 +1,6 @@
 # The final black-box runs
 
-**All three runs of ten minutes on 5bbc2a28 failed their first check.** None lost an acknowledged entry or paid twice. They found one wrong answer that is still open, S412.
+**All three runs of ten minutes on 5bbc2a28 failed their first check.** None lost an acknowledged entry or paid twice. They found one wrong answer that is still open, S412. Shorter runs afterwards failed too, and found S413 and S414.
 A model that had written none of the product's code made them. It did read some of that code, to diagnose failures.
 
 ## The three runs
@@ -34,7 +34,7 @@ These do not replace the three. The first three below ran side by side, at a loa
 | All faults, 270 s | 25136 | **Failed:** *history* 24 times, and *receipts* once. The rest held |
 | An upgrade with `CUTS=1`, and then a restore, 270 s | 13485 | **Failed:** *history* 6 times. The rest held |
 | `upgrade.sh` with TLS and an archive, 4,000 a second, 200 s | | **Failed:** `bench` got no answer from 0.5.0 as it began, while the two labs were starting |
-| The same for 110 s, once the labs had ended | | **Failed:** ordered, 4 times, with a longest pause of 103 ms. The rest held |
+| The same for 110 s, once the labs had ended | | **Failed:** *ordered* 4 times, for one ID. The rest held, and the longest pause was 103 ms. So this script has still not passed whole |
 | `checks/room.py` | | All 15 held |
 | `checks/restore.py` | | **Failed** 1 of 28: its check of a lost request was older than the fence. It now demands the fence too, and all 29 held. Nobody else has checked that change |
 | The scripts for S410 and S411 | | Both pass |
@@ -44,6 +44,10 @@ Four replicas also refused late retries in one second, because the look-up had w
 
 The broken receipt is **S413, open.** The signed leaf of a close that got `TOO_MANY_UNSETTLED_CYCLES` says `COUNTERPARTY_UNAVAILABLE`. The API's list of the outcomes that are hidden in this way lacks that one.
 By the code, such a receipt always comes with its true reason, so the fix may be only to the API's comment and then to the checker. Neither has been changed.
+
+The broken look-ups are **S414, open.** At level 6 the operator looked up an ID without naming a sender, and got its own entry and also bank 1's refused transfer under that ID. The API says that a caller which has an entry gets only that.
+The extra entry is a true one, and the operator may see it. The operator had just sent its own transfer again. By the code, a repeat whose date is before the window leaves a repeat key, and the look-up then adds the other senders.
+That is likely, and no script has shown it. The checker is unchanged.
 
 ## Earlier runs, while the checker was being extended
 
