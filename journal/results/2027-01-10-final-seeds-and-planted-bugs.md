@@ -1,10 +1,10 @@
 # The last seeds and planted bugs of level 6
 
-**About 14,100 fresh seeds ran, of the 30,000 that were wanted, and only 300 of them on the final code.** Eighteen failed, and two of those still do. A seed of six replicas takes about 7 s of a core, and the machine was full with other tests.
+**14,500 fresh seeds ran, of the 30,000 that were wanted, and only 700 of them on the final code.** Eighteen failed, and two of those still do. A seed of six replicas takes about 7 s of a core, and the machine was full with other tests.
 
 ## Seeds
 
-There were 4,200 seeds with one replica, 4,200 with three, 1,300 with five, 3,000 with six, and 1,400 disasters.
+There were 4,200 seeds with one replica, 4,500 with three, 1,400 with five, 3,000 with six, and 1,400 disasters.
 
 | Build | Seeds | Failed | Causes |
 |---|--:|--:|---|
@@ -13,7 +13,7 @@ There were 4,200 seeds with one replica, 4,200 with three, 1,300 with five, 3,00
 | c63d04b8 | 1,700 | 0 | |
 | 5bbc2a28 | 1,000 | 0 | |
 | d69035f7 | 2,000 | 4 | Two were [S525](../bugs/S525.md), a fault of the checker. The other two are below |
-| b3493912 | 300 | 0 | |
+| b3493912 | 700 | 0 | |
 
 | Seed on d69035f7 | Replicas | Failure |
 |---|--:|---|
@@ -27,4 +27,5 @@ There were 4,200 seeds with one replica, 4,200 with three, 1,300 with five, 3,00
 A whole run on 9603d4fe caught 655 of 670. Most of the 15 misses were rules that level 6 guards a second time, such as by the anchors, so their tests passed with one guard removed.
 Each now has a test that isolates the rule, or a patch that removes both guards, and was then seen to be caught. The whole run was not repeated.
 
+`make attacks` was stopped after 330 s on an idle machine, with 0fb169bc. Its flood of holds had passed, and its other three tests have no result.
 `make evaluation` and `make soak` were not run. `make flow-control` fails: see [S401](../bugs/S401.md).

@@ -6,7 +6,7 @@ summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
 |---|---|---|
-| 2027-01-10 | [The last seeds and planted bugs](2027-01-10-final-seeds-and-planted-bugs.md) | 14,100 seeds, of which two still fail, and a whole run of the planted bugs |
+| 2027-01-10 | [The last seeds and planted bugs](2027-01-10-final-seeds-and-planted-bugs.md) | 14,500 seeds, of which two still fail, and a whole run of the planted bugs |
 | 2027-01-10 | [The outside scripts and the audit](2027-01-10-outside-scripts.md) | All 284 cases on two builds, the ports, and a stall of full disks |
 | 2027-01-10 | [Final timings](2027-01-10-final-timings.md) | Production for 140 s, and the audit beside the baseline and 0.5.0 |
 | 2027-01-10 | [The last tests of level 6](2027-01-10-last-tests-of-level-6.md) | Three independent tests on real processes. None was clean |
