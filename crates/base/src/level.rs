@@ -31,6 +31,9 @@ impl Level {
     /// The level at which a member is one machine, anchors record who may serve, and a sender can
     /// name a payment by its ID and date. `CHANGELOG.md` lists its rules.
     pub const V6: Self = Self(6);
+    /// The level at which a restored ledger waits for the banks to restate their failures, and a
+    /// loaded payment behaves as a live one does. `CHANGELOG.md` lists its rules.
+    pub const V7: Self = Self(7);
     /// The lowest level at which this build serves. It replays, recovers and restores every level.
     pub const OLDEST_SERVED: Self = Self::V5;
     /// The highest level that this build implements.
