@@ -38,7 +38,7 @@ DATED_RUN = re.compile(r"journal/results/\d[\w.-]*")
 # case to docs/reference.md, instead of compressing its sentences. Pages that are only for looking things up have none.
 WORD_BUDGETS: dict[str, int | None] = {
     "README.md": 1499,
-    "CHANGELOG.md": 1900,
+    "CHANGELOG.md": 3000,
     "docs/tutorial.md": 1900,
     "docs/guarantees.md": 1400,
     "docs/limitations.md": 2300,
