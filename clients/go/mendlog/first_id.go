@@ -137,7 +137,7 @@ func (s *paymentSearch) search(ctx context.Context, scope *api.GetTransfersReque
 	scope.Ids, scope.SenderBank = []string{s.id}, &s.sender
 	found, err := s.ledger.GetTransfers(ctx, scope)
 	for _, entry := range found.GetEntries() {
-		// The operator is also shown the banks' transfers that it repeated, which may be other legs.
+		// A replica of 0.6.0 adds the banks' transfers that the operator has repeated.
 		isOtherLeg := s.sender == Operator && entry.SenderBank != Operator
 		if entry.Outcome == api.Outcome_OUTCOME_ACCEPTED && !isOtherLeg {
 			s.dates[entry.Position] = entry.GetTransfer().GetCreatedAt()

@@ -124,16 +124,26 @@ impl SenderFilter {
         }
     }
 
+    /// The sender whose own transfer is meant. One that the operator has only repeated is its bank's.
+    pub async fn exact(&self, client: &Client) -> Result<Option<Sender>> {
+        Ok(match self.sender {
+            Some(sender) => Some(client.exact_sender(sender).await?),
+            None => None,
+        })
+    }
+
     /// Finds every entry that `id` may mean. A plain look-up gives only the caller's own entry if it
     /// has one, but an intermediary has both an incoming and an outgoing transfer under one UETR.
     pub async fn candidates(&self, client: &Client, id: Uuid) -> Result<Candidates> {
-        let mut found = client.search_transfers(self.search(), &[id]).await?;
-        client
-            .drop_other_legs(self.sender, &mut found.entries)
-            .await?;
+        let search = Search {
+            sender: self.exact(client).await?,
+            ..Search::default()
+        };
+        let mut found = client.search_transfers(search, &[id]).await?;
         let mut own = None;
         if self.sender.is_none() {
-            own = client.transfers_from(Sender::Own, &[id]).await?.pop();
+            let caller = client.exact_sender(Sender::Own).await?;
+            own = client.transfers_from(caller, &[id]).await?.pop();
         }
         if let Some(own) = &own {
             // A search by time gives every sender's entry.
@@ -175,11 +185,9 @@ impl SenderFilter {
         let search = Search {
             since: time(times.start()),
             until: time(times.end()),
-            ..self.search()
+            sender: self.exact(client).await?,
         };
-        let mut found = client.search_transfers(search, &[id]).await?.entries;
-        client.drop_other_legs(self.sender, &mut found).await?;
-        Ok(found)
+        Ok(client.search_transfers(search, &[id]).await?.entries)
     }
 }
 
@@ -327,7 +335,13 @@ impl Sending {
         let Some(id) = self.id.filter(|_| is_not_found) else {
             return Err(error);
         };
-        let mut earlier = client.find_transfers(Some(Sender::Own), &[id]).await?;
+        let mut earlier = match client.find_transfers(Some(Sender::Own), &[id]).await {
+            // The operator has only repeated it for a bank, which the error does not name.
+            Err(mendlog_client::Error::Precondition(_)) => {
+                client.find_transfers(None, &[id]).await?
+            }
+            own => own?,
+        };
         if earlier.entries.is_empty() {
             return Err(error);
         }
@@ -475,10 +489,8 @@ pub async fn has_later_hold(client: &Client, id: Uuid, entry: &Entry) -> Result<
 
 /// Fails with the true reason if a hold that was not found is older than the ID window.
 async fn check_no_old_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result {
-    let mut found = client.find_transfers(sender.sender, &[id]).await?;
-    client
-        .drop_other_legs(sender.sender, &mut found.entries)
-        .await?;
+    let sender = sender.exact(client).await?;
+    let found = client.find_transfers(sender, &[id]).await?;
     for entry in found
         .entries
         .iter()

@@ -42,9 +42,7 @@ def why_not_open(route: Route, closing: api.Transfer, position: int, due: float)
     return None
 
 
-def _names_operator(route: Route, request: api.GetTransfersRequest) -> bool:
-    if not request.own_only:
-        return request.sender_bank == 0
+def _is_operator(route: Route) -> bool:
     # Only the operator is given the defaults.
     limits = Attempts(route, 1).call("GetLimits", api.GetLimitsRequest(), api.GetLimitsResponse)
     return any(not it.HasField("bank") for it in limits.banks)
@@ -53,13 +51,16 @@ def _names_operator(route: Route, request: api.GetTransfersRequest) -> bool:
 def accepted_positions(route: Route, request: api.GetTransfersRequest, date: int | None) -> list[int]:
     """The positions of the accepted entries that the one ID in `request` may mean, given the payment's `date`."""
     created_at: dict[int, int] = {}
+    # The operator's look-up of its "own" IDs fails for one that it has only repeated for a bank.
+    if request.own_only and _is_operator(route):
+        request = api.GetTransfersRequest(ids=request.ids, sender_bank=0)
 
     def search(scope: api.GetTransfersRequest) -> api.GetTransfersResponse:
         scope.MergeFrom(request)
         found = Attempts(route, ITEMS_PER_ENTRY).call("GetTransfers", scope, api.GetTransfersResponse)
         accepted = [entry for entry in found.entries if entry.outcome == api.OUTCOME_ACCEPTED]
-        # The operator is also shown the banks' transfers that it repeated, which may be other legs.
-        if any(entry.sender_bank for entry in accepted) and _names_operator(route, request):
+        # A replica of 0.6.0 adds the banks' transfers that the operator has repeated.
+        if not request.own_only and request.sender_bank == 0:
             accepted = [entry for entry in accepted if not entry.sender_bank]
         created_at.update((entry.position, entry.transfer.created_at) for entry in accepted)
         return found

@@ -180,8 +180,9 @@ async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
     }
     let earlier = client.earlier_receipts(&transfers).await?;
     let ids = Vec::from_iter(transfers.iter().map(|it| it.id));
-    let in_use = client.transfers_in_use(Some(Sender::Own), &ids).await?;
-    // The answer can have forgotten uses too, beside a remembered leg.
+    let in_use = client
+        .transfers_in_use(Some(Sender::Operator), &ids)
+        .await?;
     let recent = in_use
         .entries
         .iter()

@@ -108,10 +108,8 @@ async fn find(
     let meant = match sender {
         Some(_) => entries.clone(),
         None => {
-            client
-                .transfers_in_use(Some(Sender::Own), ids)
-                .await?
-                .entries
+            let own = client.exact_sender(Sender::Own).await?;
+            client.transfers_in_use(Some(own), ids).await?.entries
         }
     };
     // A transfer that was too old may be the repeat of one that was paid.

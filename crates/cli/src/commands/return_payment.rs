@@ -150,7 +150,7 @@ async fn was_restored(client: &Client, position: u64) -> Result<bool> {
 /// Returns the position of the accepted payment or posted hold with this ID.
 async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
     let mut found = args.sender.candidates(client, id).await?.found;
-    let sender = args.sender.search().sender;
+    let sender = args.sender.exact(client).await?;
     if sender.is_some()
         && found
             .entries
@@ -158,7 +158,6 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
             .all(|it| it.outcome != Some(Outcome::Accepted))
     {
         found = client.find_transfers(sender, &[id]).await?;
-        client.drop_other_legs(sender, &mut found.entries).await?;
     }
     let is_payment = |entry: &&Entry| {
         let kind = entry.transfer().map(|transfer| transfer.kind);

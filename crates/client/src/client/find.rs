@@ -134,7 +134,7 @@ impl Client {
     /// [`find_transfers`](Self::find_transfers), this goes on to the archive after finding one, if
     /// the ID is random and an earlier use may have been forgotten.
     pub async fn accepted_uses(&self, sender: Sender, id: Uuid) -> Result<Vec<Entry>> {
-        let sender = Some(sender);
+        let sender = Some(self.exact_sender(sender).await?);
         let mut uses = self.find(sender, Period::default(), &[(id, None)]).await?;
         let in_use = &uses.in_use;
         if !accepted_ids(&in_use.found.entries).is_empty()
@@ -146,24 +146,18 @@ impl Client {
         }
         let mut entries = uses.whole().entries;
         entries.retain(|it| it.outcome == Some(Outcome::Accepted));
-        self.drop_other_legs(sender, &mut entries).await?;
         Ok(entries)
     }
 
-    /// Removes the banks' entries from what a look-up of the operator's IDs found. They are there
-    /// because the operator repeated them, and may be other legs of the payment that it means.
-    pub async fn drop_other_legs(
-        &self,
-        sender: Option<Sender>,
-        found: &mut Vec<Entry>,
-    ) -> Result<()> {
-        let has_banks = found.iter().any(|it| it.sender_bank.is_some());
-        if sender == Some(Sender::Operator)
-            || sender == Some(Sender::Own) && has_banks && !self.is_bank().await?
-        {
-            found.retain(|it| it.sender_bank.is_none());
-        }
-        Ok(())
+    /// Turns the operator's [`Sender::Own`] into [`Sender::Operator`]. A look-up with the first fails for
+    /// an ID that the operator has only repeated for a bank. The second finds just what it sent itself.
+    pub async fn exact_sender(&self, sender: Sender) -> Result<Sender> {
+        let is_operator = sender == Sender::Own && !self.is_bank().await?;
+        Ok(if is_operator {
+            Sender::Operator
+        } else {
+            sender
+        })
     }
 
     /// Looks the IDs up in the replicas' index, and then in the archive unless they were accepted.
@@ -254,7 +248,14 @@ impl Client {
         }
         let mut ids = Vec::from_iter(paid);
         ids.sort_unstable();
-        let own = self.get_transfers(Some(Sender::Own), scope, &ids).await?;
+        let own = match self.get_transfers(Some(Sender::Own), scope, &ids).await {
+            // The operator has only repeated one of them.
+            Err(Error::Precondition(_)) => {
+                let operator = Some(Sender::Operator);
+                self.get_transfers(operator, scope, &ids).await?
+            }
+            own => own?,
+        };
         Ok(accepted_ids(&own.found.entries))
     }
 
@@ -405,10 +406,15 @@ impl Client {
             })
         };
         // A replica of 0.5.0 refuses the field, so it is set only once a replica has asked for it.
-        match ask(false).await {
-            Err(Error::Precondition(_)) if sender == Some(Sender::Own) => ask(true).await,
-            answer => answer,
+        let mut answer = match ask(false).await {
+            Err(Error::Precondition(_)) if sender == Some(Sender::Own) => ask(true).await?,
+            answer => answer?,
+        };
+        // A replica of 0.6.0 adds the banks' transfers that the operator has repeated.
+        if sender == Some(Sender::Operator) {
+            answer.found.entries.retain(|it| it.sender_bank.is_none());
         }
+        Ok(answer)
     }
 }
 

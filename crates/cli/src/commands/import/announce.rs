@@ -66,7 +66,7 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
     }
 
     if let Some(name) = file.name {
-        let trial = try_clock(client, file).await?;
+        let trial = try_clock(client, file, senders.own()).await?;
         if file.derived.iter().any(Option::is_none) {
             entries.push(markers::of_run(name, trial.client_id));
         }
@@ -82,7 +82,7 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
             continue;
         };
         let own = client
-            .transfers_in_use(Some(Sender::Own), &id)
+            .transfers_in_use(Some(senders.own()), &id)
             .await?
             .entries;
         if own.first().is_none_or(|it| it.position > theirs.position) {
@@ -114,13 +114,13 @@ async fn log_markers(client: &Client, entries: &[Transfer]) -> Result {
 
 /// Fails if the ledger refuses the date that this run would give its lines, since a refusal would
 /// use up their IDs. Returns the entry that tried it.
-async fn try_clock(client: &Client, file: &Comparison<'_>) -> Result<Entry> {
+async fn try_clock(client: &Client, file: &Comparison<'_>, own: Sender) -> Result<Entry> {
     let mut trial = [markers::trial_of_date(file.started)];
     client.vouch_for(&mut trial).await?;
     let refusals = client.submit(trial.to_vec()).await;
     let refusals = refusals.context("nothing was imported, for want of the import's marker")?;
     let is_refused = refusals.outcomes.contains(&Outcome::TooOld);
-    let mut logged = remembered(client, Sender::Own, &trial).await?;
+    let mut logged = remembered(client, own, &trial).await?;
     logged.remove(&trial[0].id).filter(|_| !is_refused).ok_or_else(|| {
         Error::new(format!(
             "nothing was imported, because this machine's clock says {}, which is too far from the cluster's",
@@ -153,7 +153,7 @@ async fn claim_lines(client: &Client, file: &Comparison<'_>, uses: &Uses, part: 
         let logged = log_once(client, &claims).await;
         logged.context("nothing was imported, for want of the claims on its lines")?;
         let others = remembered(client, senders.other(part.bank), &claims).await?;
-        let own = remembered(client, Sender::Own, &claims).await?;
+        let own = remembered(client, senders.own(), &claims).await?;
         for (&index, claim) in indexes.iter().zip(&claims) {
             let number = file.lines.numbers[index];
             let own = own.get(&claim.id).ok_or_else(|| {
@@ -210,7 +210,8 @@ async fn remembered(
 
 /// Logs those of `entries` that the ledger does not remember.
 pub async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
-    let logged = remembered(client, Sender::Own, entries).await?;
+    let own = client.exact_sender(Sender::Own).await?;
+    let logged = remembered(client, own, entries).await?;
     let mut missing = entries.to_vec();
     missing.retain(|it| !logged.contains_key(&it.id));
     if missing.is_empty() {

@@ -8,7 +8,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{Client, Period, Sender, Transfer};
+use mendlog_client::{Client, Period, Transfer};
 
 use super::derived_id::DerivedId;
 use super::records::Fault;
@@ -183,11 +183,12 @@ impl Comparison<'_> {
     /// Searches the history before the ID window. Returns when the name first ran, if it has.
     async fn find_older_runs(&self, uses: &mut Uses) -> mendlog_client::Result<Option<u64>> {
         let (derived, given) = self.split(0..self.lines.items.len());
-        uses.find_given(Sender::Own, &given).await?;
+        let own = uses.senders().own();
+        uses.find_given(own, &given).await?;
         let mut beginnings = Vec::new();
         if let Some(name) = self.name {
             let marker = markers::of_name(name);
-            beginnings.extend(uses.find_marked(Sender::Own, marker.id, &derived).await?);
+            beginnings.extend(uses.find_marked(own, marker.id, &derived).await?);
         }
         for (bank, indexes) in uses.senders().by_bank(&self.lines.items) {
             let other = uses.senders().other(bank);

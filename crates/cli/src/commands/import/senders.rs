@@ -48,6 +48,15 @@ impl Senders {
         self.is_bank
     }
 
+    /// The caller, as a look-up names it. The operator's look-up of its "own" IDs would fail for one
+    /// that it has only repeated, and so hide every other line.
+    pub fn own(&self) -> Sender {
+        match self.is_bank {
+            true => Sender::Own,
+            false => Sender::Operator,
+        }
+    }
+
     /// Who, besides the caller, can debit the accounts of `bank`.
     pub fn other(&self, bank: u32) -> Sender {
         match self.is_bank {

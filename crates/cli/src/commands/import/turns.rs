@@ -64,6 +64,7 @@ struct Queue<'a> {
     file: &'a Comparison<'a>,
     /// What the IDs of this queue's entries are made from.
     subject: String,
+    /// The caller, and then whoever else can debit those accounts.
     senders: Vec<Sender>,
     /// The lines that debit those accounts.
     lines: Vec<&'a Transfer>,
@@ -120,7 +121,7 @@ impl<'a> Turns<'a> {
                 client,
                 file,
                 subject: format!("{number},{}", file.name.unwrap_or_default()),
-                senders: [Sender::Own].into_iter().chain(other).collect(),
+                senders: [senders.own()].into_iter().chain(other).collect(),
                 version: version_of(&lines),
                 shown_to: (bank.is_some() && !senders.is_bank()).then(|| lines[0].debit),
                 lines,
@@ -197,7 +198,7 @@ impl Queue<'_> {
                     self.open.push(Turn { position, version });
                 }
             }
-            if sender == Sender::Own {
+            if sender == self.senders[0] {
                 self.free_slot = (0..SLOTS).find(|&it| !used.contains(&ids[it as usize]));
             }
         }

@@ -194,7 +194,7 @@ impl Uses {
     /// Finds the uses of the IDs of `lines` that the ledger remembers, and those that the archive
     /// has in `period`, by every sender who could have sent them.
     pub async fn find(&mut self, lines: &[Transfer], period: Option<Period>) -> Result {
-        self.find_from(Sender::Own, &Vec::from_iter(lines), period)
+        self.find_from(self.senders.own(), &Vec::from_iter(lines), period)
             .await?;
         for (bank, indexes) in self.senders.by_bank(lines) {
             let lines: Vec<_> = indexes.iter().map(|&it| &lines[it]).collect();
@@ -220,7 +220,7 @@ impl Uses {
                 let Some(&Transfer { id, debit, .. }) = entry.transfer() else {
                     continue;
                 };
-                if sender != Sender::Own {
+                if sender != self.senders.own() {
                     // A payment that is passed on keeps its UETR, but debits another account.
                     if !debits.contains(&(id, debit)) {
                         continue;
@@ -352,7 +352,7 @@ impl Uses {
         }
         let mut markers = HashMap::new();
         for (bank, ids) in by_bank {
-            let sender = bank.map_or(Sender::Own, |it| self.senders.other(it));
+            let sender = bank.map_or(self.senders.own(), |it| self.senders.other(it));
             for ids in Vec::from_iter(ids).chunks(LINES_PER_REQUEST) {
                 let found = self.search(sender, ids, period).await?.entries;
                 let found = found.iter().filter_map(Entry::transfer);

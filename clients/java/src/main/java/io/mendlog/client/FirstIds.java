@@ -76,39 +76,54 @@ final class FirstIds {
     };
   }
 
-  /** The position of a sender's accepted entry, if its ID is in use or it is near a date. */
+  /** The position of a sender's accepted entry, if its ID is in use or it is not before a date. */
   static CompletableFuture<Long> positionOf(Client client, Sender sender, UUID id, Instant date) {
-    return isOperator(client, sender)
-        .thenCompose(operator -> find(client, sender, operator, id, date));
+    return exact(client, sender)
+        .thenCompose(exact -> find(client, exact, id, date))
+        .thenApply(entries -> sole(entries, id));
   }
 
-  private static CompletableFuture<Boolean> isOperator(Client client, Sender sender) {
+  /** The operator's look-up of its "own" IDs fails for one that it has only repeated for a bank. */
+  private static CompletableFuture<Sender> exact(Client client, Sender sender) {
     if (!(sender instanceof Sender.Own)) {
-      return completedFuture(sender instanceof Sender.Operator);
+      return completedFuture(sender);
     }
     // Only the operator is given the defaults.
-    return client.limits().thenApply(all -> all.stream().anyMatch(it -> it.bank().isEmpty()));
+    return client
+        .limits()
+        .thenApply(
+            all -> all.stream().anyMatch(it -> it.bank().isEmpty()) ? Sender.OPERATOR : sender);
   }
 
-  private static CompletableFuture<Long> find(
-      Client client, Sender sender, boolean operator, UUID id, Instant date) {
+  private static CompletableFuture<List<Entry>> find(
+      Client client, Sender sender, UUID id, Instant date) {
     Search search = Search.of(id).sentBy(sender);
     return client
         .transfers(search.includingKept())
         .thenCompose(
             found -> {
-              List<Entry> recent = accepted(found, operator);
+              List<Entry> recent = accepted(found, sender);
               // A random ID that is in use may have had an earlier use, which has been forgotten.
               boolean mayBeReused =
                   id.version() != 7 && found.windowStart().filter(date::isAfter).isEmpty();
               if (found.windowStart().isEmpty() || (!recent.isEmpty() && !mayBeReused)) {
                 return completedFuture(recent);
               }
+              Instant windowStart = found.windowStart().get();
               return client
                   .transfers(search.since(date.minus(DAY)).until(date.plus(DAY)))
-                  .thenApply(near -> meant(recent, accepted(near, operator), date));
-            })
-        .thenApply(entries -> sole(entries, id));
+                  .thenApply(near -> meant(recent, accepted(near, sender), date))
+                  .thenCompose(
+                      near -> {
+                        if (!near.isEmpty() || date.plus(DAY).isAfter(windowStart)) {
+                          return completedFuture(near);
+                        }
+                        // A payment can be logged as long after its date as the window lasts.
+                        return client
+                            .transfers(search.since(date.plus(DAY)).until(windowStart))
+                            .thenApply(late -> meant(near, accepted(late, sender), date));
+                      });
+            });
   }
 
   /** The entries of both lists that were created at exactly this date, or else all of them. */
@@ -123,8 +138,9 @@ final class FirstIds {
     return exact.isEmpty() ? List.copyOf(all.values()) : exact;
   }
 
-  /** The operator is also shown the banks' transfers that it repeated, which may be other legs. */
-  private static List<Entry> accepted(Search.Found found, boolean operator) {
+  /** A replica of 0.6.0 adds the banks' transfers that the operator has repeated. */
+  private static List<Entry> accepted(Search.Found found, Sender sender) {
+    boolean operator = sender instanceof Sender.Operator;
     return found.entries().stream()
         .filter(entry -> entry.accepted() && (!operator || entry.senderBank().isEmpty()))
         .toList();
