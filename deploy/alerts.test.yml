@@ -410,18 +410,18 @@ tests:
           - {labels: '{alertname="MendlogArchiveDamaged",store="1"}', value: 1}
           - {labels: '{alertname="MendlogLedgerClosed"}', value: 1}
 
-  - name: Ledgers at levels 5 and 6, the last with a replica that is being rebuilt
+  - name: Ledgers at levels 6 and 7, the last with a replica that is being rebuilt
     interval: 1m
     input_series:
       - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
-      - {series: 'mendlog_level{cluster="five",replica="0"}', values: 5x30}
       - {series: 'mendlog_level{cluster="six",replica="0"}', values: 6x30}
-      - {series: 'mendlog_level{cluster="six",replica="1"}', values: 5x30}
+      - {series: 'mendlog_level{cluster="seven",replica="0"}', values: 7x30}
+      - {series: 'mendlog_level{cluster="seven",replica="1"}', values: 5x30}
     promql_expr_test:
       - expr: group by (alertname, cluster) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
-          - {labels: '{alertname="MendlogUpgradeUnfinished",cluster="five"}', value: 1}
+          - {labels: '{alertname="MendlogUpgradeUnfinished",cluster="six"}', value: 1}
 
   - name: One replica with a new receipt key, one that cannot load its key, and one with another tree
     interval: 1m

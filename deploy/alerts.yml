@@ -307,11 +307,11 @@ groups:
           runbook: docs/troubleshooting.md#a-misbehaving-bank
 
       - alert: MendlogUpgradeUnfinished
-        expr: max by (cluster) (mendlog_level) < 6
+        expr: max by (cluster) (mendlog_level) < 7
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.cluster }} lacks the protections of level 6. Finish the upgrade with `mendlog level raise 6`."
+          summary: "{{ $labels.cluster }} lacks the protections of level 7. Finish the upgrade with `mendlog level raise 7`."
           runbook: docs/operations.md#upgrading
 
       - alert: MendlogPrimaryUnsteady

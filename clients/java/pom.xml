@@ -4,7 +4,7 @@
 
   <groupId>io.mendlog</groupId>
   <artifactId>mendlog-client</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <name>mendlog client</name>
   <description>The Java client of mendlog, a replicated ledger: futures, batching, safe retries and fail-over</description>
   <licenses>

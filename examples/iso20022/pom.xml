@@ -14,7 +14,7 @@
     <dependency>
       <groupId>io.mendlog</groupId>
       <artifactId>mendlog-client</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
     <dependency>
       <groupId>com.prowidesoftware</groupId>

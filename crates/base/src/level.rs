@@ -37,7 +37,7 @@ impl Level {
     /// The lowest level at which this build serves. It replays, recovers and restores every level.
     pub const OLDEST_SERVED: Self = Self::V5;
     /// The highest level that this build implements.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 }
 
 impl Default for Level {

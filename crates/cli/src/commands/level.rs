@@ -25,7 +25,7 @@ enum Action {
     /// does no harm.
     #[command(after_help = "\
 Examples:
-  mendlog level raise 6")]
+  mendlog level raise 7")]
     Raise {
         /// The new level
         #[arg(value_parser = clap::value_parser!(u8).range(1..))]
@@ -59,10 +59,12 @@ pub async fn run(args: Args) -> Result {
         ))
         .help("docs/operations.md says how to go back, under \"Upgrading\""));
     }
-    // The replicas' notices say who is affected by the new level's rules.
+    // The replicas' notices say who is affected by the rules of each level that the ledger passes.
     let statuses = reports.iter().flat_map(|report| &report.status);
     let notices = statuses.flat_map(|status| &status.notices);
-    let notices = notices.filter(|it| it.contains(&format!("from level {level},")));
+    let passed = current.unwrap_or(0) + 1..=level;
+    let openings = Vec::from_iter(passed.map(|it| format!("at level {it},")));
+    let notices = notices.filter(|it| openings.iter().any(|opening| it.starts_with(opening)));
     for notice in std::collections::BTreeSet::from_iter(notices) {
         eprintln!("note: {notice}");
     }

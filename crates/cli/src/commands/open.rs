@@ -82,7 +82,7 @@ pub async fn run(args: Args) -> Result {
         early = early_ids::find(&client).await.map_err(|cause| {
             cause
                 .during("nothing was changed, because the history from below level 4 could not be checked")
-                .help("run this again; if that history is lost for good, first run `mendlog level raise 6 --skip-early-ids`")
+                .help(format!("run this again; if that history is lost for good, first run `mendlog level raise {} --skip-early-ids`", latest.level))
         })?;
         // A closed ledger takes no transfers, so any that were found must wait for the opening.
         if early.is_empty() || !was_closed {

@@ -126,7 +126,7 @@ async fn the_commands_pay_no_old_id_again_for_either_sender() {
 async fn the_ids_that_were_forgotten_before_their_own_dates_are_in_use_again() {
     let (cluster, payments) = migrated().await;
     let end = cluster.replica(0).status().await.unwrap().commit_position;
-    operate(&cluster, "level raise 6").assert_ok();
+    operate(&cluster, "level raise 7").assert_ok();
     let incarnation = cluster.client().incarnation().await.unwrap();
     let mut feed = cluster.client().read_log(end).in_incarnation(incarnation);
     let since = feed.next().await.unwrap().unwrap();
@@ -161,7 +161,7 @@ async fn a_ledger_that_is_opened_through_the_api_takes_no_version_7_id_until_the
     let incarnation = operator.incarnation().await.unwrap();
     for control in [
         Control::Open { incarnation },
-        Control::RaiseLevel { level: 6 },
+        Control::RaiseLevel { level: 7 },
     ] {
         let client = operator.with_deadline(Duration::from_secs(600));
         let receipts = client.apply_controls(vec![control]).await.unwrap();
@@ -176,7 +176,7 @@ async fn a_ledger_that_is_opened_through_the_api_takes_no_version_7_id_until_the
         assert!(matches!(answer, Err(Error::Precondition(_))), "{answer:?}");
     }
     let notices = cluster.replica(0).status().await.unwrap().notices;
-    assert!(notices.concat().contains("run `mendlog level raise 6`"));
+    assert!(notices.concat().contains("run `mendlog level raise 7`"));
 
     operate(&cluster, "open").assert_ok();
     for transfer in [early, new] {
@@ -211,7 +211,9 @@ async fn only_the_command_raises_a_ledger_that_has_forgotten_history_from_below_
     let set = *set.iter().collect::<Vec<_>>().first().unwrap();
     assert_eq!(set.outcome, Outcome::Accepted);
 
-    cluster.run("level raise 6").assert_ok();
+    let raise = cluster.run("level raise 7");
+    assert!(raise.stderr.contains("note: at level 6,"), "{raise:?}");
+    raise.assert_ok();
 
     // The old IDs must be kept for good before the raise, since the command may be killed just after it.
     let incarnation = client.incarnation().await.unwrap();

@@ -10,26 +10,31 @@ use mendlog_store::Batch;
 
 use super::{Caution, Report, entry};
 
-/// Adds to a report what a raise from `kept_level` means, if the plan makes one.
+/// Returns the level at which a plan leaves a ledger that is at `kept_level`, and adds any raise to the report.
 ///
-/// The ledger then stays closed, because a later level's rules can stop a bank that has been paying.
-pub(super) fn disclose(report: &mut Report, kept_level: Level) {
-    if kept_level < Level::NEWEST {
-        report.cautions.push(Caution::Migration(kept_level));
-        report.leaves_closed = true;
+/// A plan that may lose entries raises it, since the newest level protects the banks best afterwards. The ledger
+/// then stays closed, because a later level's rules can stop a bank that has been paying. A recovery that
+/// `is_proven` to lose nothing must stop nobody, so it raises only a ledger from before the anchors.
+pub(super) fn choose_level(report: &mut Report, kept_level: Level, is_proven: bool) -> Level {
+    if kept_level == Level::NEWEST || is_proven && kept_level >= Level::V6 {
+        return kept_level;
     }
+    report.cautions.push(Caution::Migration(kept_level));
+    report.leaves_closed = true;
+    Level::NEWEST
 }
 
-/// The level at the end of the log that a report's plan keeps.
-pub(super) fn kept_level(report: &Report) -> Level {
+/// The level at the end of the log that a report's plan keeps, if that plan leaves the ledger at `level`.
+pub(super) fn kept_level(report: &Report, level: Level) -> Level {
     let migrated = report.cautions.iter().find_map(|it| match it {
         Caution::Migration(level) => Some(*level),
         _ => None,
     });
-    migrated.unwrap_or(Level::NEWEST)
+    migrated.unwrap_or(level)
 }
 
-/// Builds the batches of a plan's `controls`, which begin with `Restored`, after a log at `kept_level`.
+/// Builds the batches of a plan's `controls`, which begin with `Restored`, after a log at `kept_level`,
+/// with a raise if `level` is higher.
 ///
 /// `Restored` stays first, since its position is where the old incarnation's cursors end. A raise must
 /// be alone in its batch, and the controls that `kept_level` would refuse come after it.
@@ -37,12 +42,13 @@ pub(super) fn seal(
     founding: Founding,
     kept: Head,
     kept_level: Level,
+    level: Level,
     controls: Vec<Control>,
 ) -> Vec<Batch> {
     let (before, after) = controls
         .into_iter()
         .partition(|it| it.level() <= kept_level);
-    let raise = (kept_level < Level::NEWEST).then_some(Control::RaiseLevel(Level::NEWEST));
+    let raise = (kept_level < level).then_some(Control::RaiseLevel(level));
     let requests = [before, Vec::from_iter(raise), after];
     let mut batches: Vec<Batch> = Vec::new();
     for (controls, number) in requests.into_iter().filter(|it| !it.is_empty()).zip(1..) {

@@ -5,7 +5,7 @@
 //! trees under one origin. So a confirmed plan draws a nonce, and seals its entries again.
 
 use mendlog_archive::Archive;
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Level};
 use mendlog_checker::Token;
 use mendlog_datadir::Founding;
 use mendlog_ledger::{Control, IncarnationFlags, Restored};
@@ -15,8 +15,8 @@ use super::plan::Opening;
 use super::{Plan, RestoreError, Sources, entry, migration, refusals};
 
 impl Opening {
-    /// The batches that follow `kept` in the log of `founding`.
-    fn batches(&self, founding: Founding, kept: Head) -> Vec<Batch> {
+    /// The batches that follow `kept` in the log of `founding`, and leave it at `level`.
+    fn batches(&self, founding: Founding, kept: Head, level: Level) -> Vec<Batch> {
         let incarnation = founding.incarnation;
         let mut controls = vec![Control::Restored(Restored {
             incarnation,
@@ -24,7 +24,7 @@ impl Opening {
         })];
         controls.extend(&self.gave_up);
         controls.extend(self.opens.then_some(Control::Open { incarnation }));
-        let mut batches = migration::seal(founding, kept, self.kept_level, controls);
+        let mut batches = migration::seal(founding, kept, self.kept_level, level, controls);
         let end = |batches: &[Batch]| batches.last().map_or(kept, Batch::head);
         for &record in &self.records {
             batches.push(entry::seal_record(founding, end(&batches), record));
@@ -101,6 +101,6 @@ impl Plan {
         let kept = self.kept;
         self.new_batches.retain(|it| it.head() == kept);
         self.new_batches
-            .extend(opening.batches(self.founding, kept));
+            .extend(opening.batches(self.founding, kept, self.level));
     }
 }

@@ -84,7 +84,7 @@ impl Plan {
         };
         let needed = Quorums::of(pool.cluster.replicas).witnesses();
         let mut plan = Self {
-            level: Level::NEWEST,
+            level: kept_level,
             cluster: settings.cluster(&pool.cluster),
             founding: pool.founding(chosen.incarnation),
             parent,
@@ -109,7 +109,8 @@ impl Plan {
         };
         let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
         revived::refuse(pool, walk, settings, &plan, &chosen)?;
-        migration::disclose(&mut report, kept_level);
+        let is_proven = settings.is_in_place && is_like_a_cold_start(&report);
+        plan.level = migration::choose_level(&mut report, kept_level, is_proven);
         let refused = match settings.forgets_refusals {
             true => Vec::new(),
             false => refusals::cut_off(walk, &plan, &chosen)?,
@@ -221,7 +222,7 @@ impl Plan {
             is_unpublished: !self.has_archive && !self.is_rehearsal,
         };
         let mut cursors = CursorLimits::NONE;
-        let kept_level = migration::kept_level(&report);
+        let kept_level = migration::kept_level(&report, self.level);
         if kept_level >= Level::SAFEGUARDS {
             cursors.unproven = flags.unproven;
             let shared = entry::abandoned(pool, walk, self.parent, self.chain.end(), kept)?;

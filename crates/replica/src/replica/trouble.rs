@@ -10,7 +10,7 @@ use mendlog_vsr::TrustLevel;
 use super::Replica;
 use super::life_cycle::Stage;
 use super::stalemate;
-use crate::request::{EARLY_IDS_NOTICE, budget_notice, undated_ids_notice, unverifiable_notice};
+use crate::request::{budget_notice, early_ids_notice, undated_ids_notice, unverifiable_notice};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -167,7 +167,7 @@ impl Replica {
             });
         let early_ids = state_machine
             .filter(|it| is_level_6 && it.stats().has_unchecked_early_ids)
-            .map(|_| EARLY_IDS_NOTICE.to_owned());
+            .map(|it| early_ids_notice(it.stats().level));
         let loading = state_machine.map(|it| it.loading());
         let loading = loading.filter(|it| it.is_closed()).map(|it| {
             format!(

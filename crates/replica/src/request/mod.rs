@@ -62,7 +62,7 @@ pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
 pub(crate) use undated_ids::{
-    EARLY_IDS_NOTICE, budget_notice, undated_ids_notice, unverifiable_notice,
+    budget_notice, early_ids_notice, undated_ids_notice, unverifiable_notice,
 };
 pub(crate) use window_room::WindowRoom;
 

@@ -12,8 +12,12 @@ const NAMED_SENDERS: usize = 5;
 /// The operator is told once the budget would run out within this time.
 const FORECAST_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// What to tell the operator of a ledger at level 6 whose IDs from below level 4 have not been checked.
-pub(crate) const EARLY_IDS_NOTICE: &str = "transfers with version 7 IDs are refused until the history from below level 4 has been checked; run `mendlog level raise 6`";
+/// What to tell the operator of a ledger at `level`, 6 or above, whose IDs from below level 4 have not been checked.
+pub(crate) fn early_ids_notice(level: mendlog_base::Level) -> String {
+    format!(
+        "transfers with version 7 IDs are refused until the history from below level 4 has been checked; run `mendlog level raise {level}`"
+    )
+}
 
 const ADVICE: &str = "have payments sent with version 7 IDs, or named by their dates";
 

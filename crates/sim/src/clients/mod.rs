@@ -410,7 +410,7 @@ impl Clients {
                 request.operations().any(|it| it.as_transfer().is_none())
                     || request.has_annexes()
                     || request.message_bytes() > 0
-                    || request.level() == mendlog_base::Level::V6,
+                    || request.level() >= mendlog_base::Level::V6,
                 "a payment was refused for the ledger's level"
             ),
             (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {

@@ -53,9 +53,9 @@ fn run_disaster(seed: u64, replicas: u8, trace: Trace, rolls_all_back: bool) -> 
     let mut cluster = Cluster::formatted(setup);
     cluster.always_end_waits(mendlog_replica::WaitKind::Log);
     cluster.always_end_waits(mendlog_replica::WaitKind::Time);
-    // These ledgers are at the previous level, so that their first plan migrates them.
+    // These ledgers are at an earlier level, so that a plan may migrate them.
     if seed >= 1000 && seed % 7 < 2 {
-        cluster.install(cluster.all(), mendlog_base::Level::OLDEST_SERVED);
+        cluster.install(cluster.all(), super::upgrades::older_level(seed));
     }
     cluster.start(cluster.all()).assert_serves();
     let mut entries_under_faults = 0;

@@ -14,12 +14,17 @@ use crate::{CrashKind, Mark, Rng, World, millis};
 /// The operator's client ID, which no simulated client uses.
 const CLIENT: ClientId = ClientId(0x0075_7067_7261_6465);
 
-/// The level of the previous release.
-const PREVIOUS: Level = Level::OLDEST_SERVED;
+/// The level of the older release in the run with this seed. It may be any at which this build serves.
+pub(super) fn older_level(seed: u64) -> Level {
+    let older = Vec::from_iter(Level::OLDEST_SERVED.0..Level::NEWEST.0);
+    Level(Rng::new(seed.rotate_left(41)).of(&older))
+}
 
 /// The state of the simulated operator who upgrades and downgrades replicas.
 pub(super) struct Upgrades {
     rng: Rng,
+    /// The level that the older release offers.
+    older: Level,
     /// The mean time between the operator's steps.
     gap: Duration,
     next_at: Duration,
@@ -39,10 +44,11 @@ impl Upgrades {
             return None;
         }
         world.levels.rolls_forward = true;
+        let older = older_level(seed);
         let share_of_old = rng.of(&[0.0, 0.2, 0.2, 0.5, 1.0]);
         for machine in &mut world.machines {
             if rng.chance(share_of_old) {
-                machine.offered = PREVIOUS;
+                machine.offered = older;
             }
         }
         Some(Self {
@@ -50,6 +56,7 @@ impl Upgrades {
             next_at: Duration::ZERO,
             requests: 0,
             is_racing: false,
+            older,
             rng,
         })
     }
@@ -71,7 +78,7 @@ impl Upgrades {
             .pick(world.those(|it| it.offered != Level::NEWEST).iter());
         if std::mem::take(&mut self.is_racing) || self.rng.one_in(6) {
             world.coverage.reach(Mark::ReleaseRolledBack);
-            self.restart(world, anyone, PREVIOUS);
+            self.restart(world, anyone, self.older);
         } else if let Some(old) = old.filter(|_| !self.rng.one_in(4)) {
             self.restart(world, old, Level::NEWEST);
         } else {
@@ -94,7 +101,12 @@ impl Upgrades {
             client: CLIENT,
             number: self.requests,
         };
-        let raise = Operation::Control(Control::RaiseLevel(Level::NEWEST));
+        // Every other request is for the next level, so that some ledgers pass each level in turn.
+        let level = match self.requests % 2 {
+            0 => Level(self.older.0 + 1),
+            _ => Level::NEWEST,
+        };
+        let raise = Operation::Control(Control::RaiseLevel(level));
         world.call(
             via,
             Call::Write(Request::new(id, &[raise]).expect("a raise is well-formed")),
@@ -111,7 +123,7 @@ impl Upgrades {
     /// gets upgraded, only if it hears enough newer replicas. Otherwise it would stay up without
     /// serving.
     pub(super) fn prepare_core(&self, world: &mut World, core: ReplicaSet) {
-        if world.levels.highest_required > PREVIOUS {
+        if world.levels.highest_required > self.older {
             let old = world.those(|it| it.offered != Level::NEWEST);
             for replica in core.iter().filter(|&it| old.contains(it)) {
                 world.roll_forward(replica);

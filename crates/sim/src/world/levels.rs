@@ -62,23 +62,24 @@ impl World {
         seen.required_on_disk = required_level(&self.machines[me.index()].disk.drive().medium);
     }
 
-    /// Records that a plan leaves the ledger at `level`, for which the operator installs the newest release.
+    /// Records that a plan leaves the ledger at `level`, for which the operator installs a release that offers it.
     pub(crate) fn observe_migration(&mut self, level: Level) {
         self.levels.planned = level;
         self.levels.highest_required = level;
         for machine in &mut self.machines {
-            machine.offered = Level::NEWEST;
+            machine.offered = machine.offered.max(level);
         }
     }
 
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
     /// message that the receiver's wire version lacks. A process that offers an earlier level
-    /// speaks the oldest version that this release can run beside.
+    /// speaks the version of the release that added that level.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
         let spoken = match receiver.map_or(Level::NEWEST, |process| process.offered) {
-            Level::NEWEST => WireVersion::NEWEST,
-            _ => WireVersion::OLDEST,
+            Level::V5 => WireVersion::V13,
+            Level::V6 => WireVersion::V14,
+            _ => WireVersion::NEWEST,
         };
         // Such a process runs this release's cold start, which needs to know the machines.
         message.since() <= spoken || message.kind() == "machine"

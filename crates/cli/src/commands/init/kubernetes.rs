@@ -22,7 +22,7 @@ pub fn check(plan: &Plan) -> Result {
     let description = &plan.description;
     if !description.kubernetes.contains_key("image") {
         return Err(Error::new("it has no image").help(
-            "build deploy/Containerfile, push it, and add a line such as image = \"registry.example.com/mendlog:0.6.0\"",
+            "build deploy/Containerfile, push it, and add a line such as image = \"registry.example.com/mendlog:0.7.0\"",
         ));
     }
     if description.port != DEFAULT_PORT || description.settings.contains_key("http") {

@@ -75,7 +75,7 @@ async fn an_upgrade_is_not_ready_while_a_standby_is_old_or_a_voter_is_down() {
     );
 
     cluster.stop([4]).start([4]);
-    shows(&cluster, "status", "every replica offers 6").await;
+    shows(&cluster, "status", "every replica offers 7").await;
     shows(&cluster, "status", " standby ").await;
     let status = cluster.stop([3]).run("status").stdout;
     assert!(!status.contains("every replica offers"), "{status}");

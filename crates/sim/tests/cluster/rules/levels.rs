@@ -485,6 +485,41 @@ fn a_recovery_raises_the_ledger_and_leaves_it_closed() {
     cluster.assert_guarantees_hold();
 }
 
+/// Starts a cluster of the release that offers level 6, and makes a payment.
+fn paid_at_level_6() -> (Cluster, mendlog_sim::Paid) {
+    let mut cluster = Cluster::formatted(Setup::of(6));
+    cluster.install(0..6, Level::V6).start(0..6);
+    cluster.commit_all((1..=4).map(|id| Operation::Account(account(id))));
+    let paid = cluster.commit(transfer(1, 2, 5));
+    roll(&mut cluster, 0..6, NEW);
+    (cluster, paid)
+}
+
+#[test]
+fn a_proven_recovery_at_level_6_raises_nothing_stops_nobody_and_can_be_rolled_back() {
+    let (mut cluster, paid) = paid_at_level_6();
+
+    let plan = cluster.crash(0..6).recover(0..6);
+
+    assert!(!plan.report().leaves_closed);
+    assert_eq!(plan.report().cautions, []);
+    cluster.install(0..3, Level::V6).start(0..6);
+    cluster.assert_holds(paid).commit(transfer(1, 2, 6));
+    assert_eq!(levels(&mut cluster), [Level::V6; 6]);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_recovery_at_level_6_that_may_lose_entries_raises_the_ledger() {
+    let (mut cluster, _) = paid_at_level_6();
+
+    let plan = cluster.crash(0..6).wipe(0..4).recover(0..6);
+
+    assert!(plan.report().leaves_closed);
+    cluster.start(0..6).open(&plan).assert_converges();
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
+}
+
 #[test]
 fn the_raise_in_a_plan_does_not_give_the_ledger_a_key_that_anyone_could_compute() {
     let mut cluster = Cluster::formatted(Setup {
@@ -512,7 +547,7 @@ fn a_control_of_a_higher_level_is_refused_only_if_no_copy_of_it_has_run() {
     let request = cluster.request(named);
     let call = Call::Write(request.clone());
     let end = cluster.status(primary).commit;
-    let refusal = Err(Rejection::LevelTooLow(NEW));
+    let refusal = Err(Rejection::LevelTooLow(Level::V6));
     assert_eq!(cluster.ask(behind, call.clone()), refusal);
     assert_eq!(cluster.settle().status(primary).commit, end);
 
