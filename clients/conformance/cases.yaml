@@ -286,7 +286,7 @@ cases:
           proposals: [{position: $payments.0.position, count: 2, proposed_by: alice}, {count: 1}, {count: 1}]
       - {as: operator-alice, approve: 0, expect: {error: denied}}
       - {as: operator-bob, approve: 0, expect: [accepted, account_not_found]}
-      - {as: operator-bob, approve: 0, expect: [duplicate_id, duplicate_id]}
+      - {as: operator-bob, approve: 0, expect: [{outcome: accepted, earlier: true}, account_not_found]}
       - as: bank-2
         transfers: {ids: [$id-a]}
         expect: {entries: [{operator_name: bob, proposed_by: alice, proposal_position: $payments.0.position}]}
@@ -850,8 +850,8 @@ cases:
           - {void: *firm_b, reason: AC04}
         expect: [hold_mismatch, hold_mismatch, accepted, accepted]
       - {as: bank-2, pay: {void: *firm_a, reason: AC04}, expect: {error: refused, why_not_open: posted}}
-      - {as: bank-2, pay: {post: *firm_b, amount: 7}, expect: {error: refused, why_not_open: voided}}
-      - {as: bank-2, pay: {post: *late, amount: 7}, expect: {error: refused, why_not_open: never_placed}}
+      - {as: bank-2, pay: {post: *firm_b, amount: 7}, expect: {error: refused, why_not_open: voided, hold_may_be_open: false}}
+      - {as: bank-2, pay: {post: *late, amount: 7}, expect: {error: refused, why_not_open: never_placed, hold_may_be_open: true}}
       - {as: bank-1, pay: &brief_hold {id: $id-e, debit: 1, credit: 2, amount: 7, hold_seconds: 1}, save: brief}
       - {holds: [$brief.position], expect: [{state: expired}], eventually: true}
       - {as: bank-2, pay: {post: *brief_hold, amount: 7}, expect: {error: refused, why_not_open: expired}}

@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"time"
 
 	"mendlog.example/mendlog.git/clients/go/mendlog"
 	api "mendlog.example/mendlog.git/clients/go/mendlogv1"
@@ -44,20 +45,22 @@ func check(err error) {
 func pay(ctx context.Context, client *mendlog.Client) error {
 	// A bank would store the transfer here. After a crash it sends the same one again, and gets its first outcome.
 	transfer := mendlog.NewTransfer(1, 2, 2500)
-	for {
-		receipt, err := client.Pay(ctx, transfer)
-		if _, ok := errors.AsType[*mendlog.UnknownError](err); ok {
-			continue // It may have run. Under the same ID it runs at most once.
-		}
-		if refusal, ok := errors.AsType[*mendlog.RefusedError](err); ok {
-			fmt.Println("no money moved:", refusal.Outcome)
-			return nil
-		}
-		if err == nil {
-			fmt.Println("paid at", receipt.Position)
-		}
+	receipts, err := client.Submit(ctx, transfer)
+	// It may have run. Resolve keeps that doubt until it has an answer, but a new call could say "never sent".
+	for unknown := new(mendlog.UnknownError); errors.As(err, &unknown); {
+		log.Print(err)
+		time.Sleep(time.Second)
+		receipts, err = client.Resolve(ctx, unknown)
+	}
+	if err != nil {
 		return err
 	}
+	if !receipts[0].Accepted() {
+		fmt.Println("not paid:", receipts[0].Outcome)
+		return nil
+	}
+	fmt.Println("paid at", receipts[0].Position)
+	return nil
 }
 
 // read prints each payment after the cursor. With Follow in the cursor, it would wait for more.

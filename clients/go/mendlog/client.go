@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	api "mendlog.example/mendlog.git/clients/go/mendlogv1"
@@ -111,7 +112,7 @@ func (c *Client) Pay(ctx context.Context, transfer *api.Transfer) (Receipt, erro
 	case api.Outcome_OUTCOME_TOO_MANY_UNDATED_IDS:
 		return Receipt{}, failure(ErrPrecondition, "the limit of undated IDs is reached: ask the operator for room, and send the same ID again")
 	case api.Outcome_OUTCOME_ID_UNVERIFIABLE:
-		return Receipt{}, failure(ErrPrecondition, "the ID may have been used under older rules: name the payment by its date, or look the ID up")
+		return Receipt{}, failure(ErrPrecondition, "the ID may have been paid before: look it up, or send the payment in its first chain and named by its first date")
 	case api.Outcome_OUTCOME_HOLD_NOT_OPEN:
 		// The refusal is final, so it is reported even if its cause cannot be read in time.
 		refusal.WhyNotOpen, _ = c.WhyNotOpen(ctx, transfer, receipt.Position)
@@ -119,6 +120,8 @@ func (c *Client) Pay(ctx context.Context, transfer *api.Transfer) (Receipt, erro
 	if _, isKnown := api.Outcome_name[int32(receipt.Outcome)]; !isKnown {
 		return Receipt{}, failure(ErrPrecondition, "outcome %d is newer than this client, and may not be final: keep the ID", receipt.Outcome)
 	}
+	isClosed := refusal.WhyNotOpen != "" && refusal.WhyNotOpen != NeverPlaced
+	refusal.HoldMayBeOpen = transfer.Kind == api.TransferKind_TRANSFER_KIND_POST && !isClosed
 	return Receipt{}, refusal
 }
 
@@ -159,28 +162,29 @@ func (c *Client) Propose(ctx context.Context, items *api.ProposeRequest) ([]Rece
 	})
 }
 
-// Approve runs another operator's proposal, as ListProposals gave it, and returns its items' receipts.
+// Approve runs another operator's proposal, as ListProposals gave it, and returns its items' receipts. As with
+// [Client.Submit], a transfer that has run before gets its first receipt.
 func (c *Client) Approve(ctx context.Context, proposal *api.Proposal) ([]Receipt, error) {
 	return c.write(ctx, api.LedgerService_Approve_FullMethodName, &api.ApproveRequest{
 		ClientId: c.id, RequestNumber: c.requests.Add(1), Position: proposal.GetPosition(), Time: proposal.GetTime(),
-	})
+	}, itemCount{count: int(proposal.GetCount())})
 }
 
 // Resolve sends the identical request again. If it ran, this returns its original answer, and if not, it runs now.
 // A refusal is a receipt and not an error, so check each receipt.
 func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) ([]Receipt, error) {
-	receipts, err := c.write(ctx, unknown.method, unknown.request)
+	receipts, err := c.write(ctx, unknown.method, unknown.request, unknown.options...)
 	if _, isUnknown := errors.AsType[*UnknownError](err); err == nil || isUnknown || isInvalidEverywhere(err) {
 		return receipts, err
 	}
 	// This attempt did not run, but the first still may have.
-	return nil, &UnknownError{unknown.method, unknown.request, fmt.Errorf("while resolving it: %w", err)}
+	return nil, &UnknownError{unknown.method, unknown.request, unknown.options, fmt.Errorf("while resolving it: %w", err)}
 }
 
-func (c *Client) write(ctx context.Context, method string, request proto.Message) ([]Receipt, error) {
+func (c *Client) write(ctx context.Context, method string, request proto.Message, options ...grpc.CallOption) ([]Receipt, error) {
 	answer := &api.WriteResponse{}
-	if err := c.route.Invoke(ctx, method, request, answer); err != nil {
+	if err := c.route.Invoke(ctx, method, request, answer, options...); err != nil {
 		return nil, err
 	}
-	return receiptsOf(answer, method == api.LedgerService_CreateTransfers_FullMethodName), nil
+	return receiptsOf(answer), nil
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	api "mendlog.example/mendlog.git/clients/go/mendlogv1"
 )
@@ -19,16 +20,32 @@ import (
 type fakeReplica struct {
 	api.UnimplementedLedgerServiceServer
 	api.UnimplementedReplicaServiceServer
-	write func(context.Context) (*api.WriteResponse, error)
-	feed  func(*api.ReadLogRequest, grpc.ServerStreamingServer[api.ReadLogResponse]) error
+	version string
+	write   func(context.Context) (*api.WriteResponse, error)
+	feed    func(*api.ReadLogRequest, grpc.ServerStreamingServer[api.ReadLogResponse]) error
 }
 
 func (f *fakeReplica) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
-	return &api.GetStatusResponse{Role: api.Role_ROLE_PRIMARY}, nil
+	return &api.GetStatusResponse{Role: api.Role_ROLE_PRIMARY, Version: f.version}, nil
 }
 
-func (f *fakeReplica) CreateTransfers(ctx context.Context, _ *api.CreateTransfersRequest) (*api.WriteResponse, error) {
-	return f.write(ctx)
+func (f *fakeReplica) CreateTransfers(ctx context.Context, request *api.CreateTransfersRequest) (*api.WriteResponse, error) {
+	return f.answer(ctx, request)
+}
+
+func (f *fakeReplica) Approve(ctx context.Context, request *api.ApproveRequest) (*api.WriteResponse, error) {
+	return f.answer(ctx, request)
+}
+
+// answer names the request in what `write` gives, unless that names another.
+func (f *fakeReplica) answer(ctx context.Context, request writeRequest) (*api.WriteResponse, error) {
+	given, err := f.write(ctx)
+	if err != nil {
+		return nil, err
+	}
+	answer := &api.WriteResponse{ClientId: request.GetClientId(), RequestNumber: request.GetRequestNumber()}
+	proto.Merge(answer, given)
+	return answer, nil
 }
 
 func (f *fakeReplica) ReadLog(request *api.ReadLogRequest, stream grpc.ServerStreamingServer[api.ReadLogResponse]) error {
@@ -177,5 +194,56 @@ func TestAnOlderReplicasRefusalSaysNothingOfAnEarlierAttempt(t *testing.T) {
 	}
 	if _, err = clientOf(t, older).Pay(t.Context(), NewTransfer(1, 2, 3)); !errors.Is(err, ErrInvalid) {
 		t.Fatalf("want a first attempt to be invalid, got %v", err)
+	}
+}
+
+func TestAnAnswerToAnotherRequestIsNoAnswer(t *testing.T) {
+	accepted := []api.Outcome{api.Outcome_OUTCOME_ACCEPTED}
+	for _, wrong := range []*api.WriteResponse{
+		{Outcomes: accepted, ClientId: "0b9d6f3a-8e21-4d7c-b5a4-91c3e7f20d68"},
+		{Outcomes: accepted, RequestNumber: 99},
+		{},
+		{Outcomes: slices.Repeat(accepted, 2)},
+		{Outcomes: accepted, Repeats: []*api.Repeat{{Index: 1, Kind: api.RepeatKind_REPEAT_KIND_CONFLICT}}},
+	} {
+		replica := &fakeReplica{write: func(context.Context) (*api.WriteResponse, error) { return wrong, nil }}
+		_, err := clientOf(t, replica, failing(codes.PermissionDenied)).Pay(t.Context(), NewTransfer(1, 2, 3))
+		requireUnknown(t, err)
+		_, err = clientOf(t, replica, failing(codes.PermissionDenied)).Approve(t.Context(), &api.Proposal{Count: 1})
+		requireUnknown(t, err)
+	}
+}
+
+func TestAnApprovalThatNoReplicaExplainsIsUnknown(t *testing.T) {
+	for _, replica := range []*fakeReplica{
+		answering(api.Outcome_OUTCOME_TOO_OLD),
+		answering(api.Outcome_OUTCOME_DUPLICATE_ID, &api.Repeat{Kind: api.RepeatKind_REPEAT_KIND_UNKNOWN}),
+	} {
+		_, err := clientOf(t, replica, failing(codes.PermissionDenied)).Approve(t.Context(), &api.Proposal{Count: 1})
+		requireUnknown(t, err)
+	}
+}
+
+func TestARepeatThatIsInDoubtIsNotFinalAndIsNotSentAgain(t *testing.T) {
+	doubt := &api.Repeat{Kind: api.RepeatKind_REPEAT_KIND_UNKNOWN, FirstPosition: 3, FirstOutcome: api.Outcome_OUTCOME_ACCEPTED}
+	_, err := clientOf(t, answering(api.Outcome_OUTCOME_DUPLICATE_ID, doubt)).Pay(t.Context(), NewTransfer(1, 2, 3))
+	if !errors.Is(err, ErrPrecondition) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAReplicaThatWouldIgnoreAFieldIsNotSentIt(t *testing.T) {
+	replica := answering(api.Outcome_OUTCOME_ACCEPTED)
+	replica.version = "0.4.0 (abc)"
+	client, firm := clientOf(t, replica), NewTransfer(1, 2, 3)
+	firm.Firm = true
+	if _, err := client.Pay(t.Context(), firm); !errors.Is(err, ErrPrecondition) {
+		t.Errorf("a firm hold got %v", err)
+	}
+	if _, err := client.Ledger.ListOpenHolds(t.Context(), &api.ListOpenHoldsRequest{Incoming: true}); !errors.Is(err, ErrPrecondition) {
+		t.Errorf("a list of incoming holds got %v", err)
+	}
+	if _, err := client.Pay(t.Context(), NewTransfer(1, 2, 3)); err != nil {
+		t.Errorf("a plain payment got %v", err)
 	}
 }

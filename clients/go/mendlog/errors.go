@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	api "mendlog.example/mendlog.git/clients/go/mendlogv1"
@@ -11,6 +12,7 @@ import (
 
 // The kinds of failure, for [errors.Is]. A write that fails with one of these did not run in this call. An earlier
 // call with the same transfer ID may have, so give a payment a new ID only after a [RefusedError] or [ErrTooOld].
+// After any answer to a post, its hold must be closed first.
 var (
 	// ErrInvalid means that the request is malformed.
 	ErrInvalid = errors.New("invalid request")
@@ -39,12 +41,18 @@ type RefusedError struct {
 	Outcome  api.Outcome
 	// WhyNotOpen is the cause of OUTCOME_HOLD_NOT_OPEN, if it could be found.
 	WhyNotOpen NotOpen
+	// HoldMayBeOpen is set for a post, unless its hold is known to be closed. The other bank or the operator can still
+	// post that hold, so do not pay in another way until you have voided it, or it has expired.
+	HoldMayBeOpen bool
 }
 
 func (e *RefusedError) Error() string {
 	text := fmt.Sprintf("refused at position %d: %s", e.Position, e.Outcome)
 	if e.WhyNotOpen != "" {
 		text += fmt.Sprintf(" (%s)", e.WhyNotOpen)
+	}
+	if e.HoldMayBeOpen {
+		text += "; the hold may still be posted, so void it before you pay in another way"
 	}
 	return text
 }
@@ -56,6 +64,7 @@ func (e *RefusedError) Error() string {
 type UnknownError struct {
 	method  string
 	request proto.Message
+	options []grpc.CallOption
 	cause   error
 }
 

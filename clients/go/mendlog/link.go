@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	api "mendlog.example/mendlog.git/clients/go/mendlogv1"
 )
@@ -24,6 +26,11 @@ const maxAnswerBytes = 64 << 20
 
 var errSilent = status.Error(codes.DeadlineExceeded, "it did not answer")
 
+var beforeRelease5 = regexp.MustCompile(`^0\.[0-4]\.`)
+
+// The highest number of a field of a transfer that every release knows.
+const lastFieldOfLevel3 = 12
+
 // link is the connection to one replica. It connects when it is first used.
 type link struct {
 	address string
@@ -32,6 +39,8 @@ type link struct {
 	refusal atomic.Pointer[string]
 	// trouble is the problem that the replica reported in its last status.
 	trouble atomic.Value
+	// ignoresUnknownFields says that the last status came from a release before 0.5.0.
+	ignoresUnknownFields atomic.Bool
 	// signsOfLife counts answers, and statuses that said that the replica was serving.
 	signsOfLife atomic.Uint64
 	// asking is held by the one call that asks for the status on behalf of all that are waiting.
@@ -70,7 +79,7 @@ func (l *link) connect(ctx context.Context, patience time.Duration) error {
 	if ctx.Err() != nil {
 		return errSilent
 	}
-	if l.conn.GetState() == connectivity.Ready {
+	if l.conn.GetState() == connectivity.Ready && l.trouble.Load() != nil {
 		return nil
 	}
 	_, err := l.status(ctx, patience)
@@ -80,11 +89,35 @@ func (l *link) connect(ctx context.Context, patience time.Duration) error {
 	return err
 }
 
+// checkUnderstood fails if the replica would ignore a field of a request, and so run another one and report success.
+func (l *link) checkUnderstood(request any) error {
+	if !l.ignoresUnknownFields.Load() {
+		return nil
+	}
+	hasNewerField := false
+	switch request := request.(type) {
+	case *api.ListOpenHoldsRequest:
+		hasNewerField = request.Incoming
+	case interface{ GetTransfers() []*api.Transfer }:
+		for _, transfer := range request.GetTransfers() {
+			transfer.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+				hasNewerField = hasNewerField || field.Number() > lastFieldOfLevel3
+				return true
+			})
+		}
+	}
+	if !hasNewerField {
+		return nil
+	}
+	return status.Error(codes.FailedPrecondition, l.address+" runs a release from before 0.5.0, which would ignore part of this request; upgrade the replicas first")
+}
+
 func (l *link) status(ctx context.Context, patience time.Duration) (*api.GetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	answer, err := api.NewReplicaServiceClient(l.conn).GetStatus(ctx, &api.GetStatusRequest{})
 	if err == nil {
+		l.ignoresUnknownFields.Store(beforeRelease5.MatchString(answer.Version))
 		l.trouble.Store(answer.Trouble)
 	}
 	return answer, err

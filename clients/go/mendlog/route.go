@@ -78,11 +78,14 @@ func (r *route) Invoke(ctx context.Context, method string, request, answer any, 
 		link := retries.link()
 		err := link.connect(ctx, retries.patience())
 		if err == nil {
+			err = link.checkUnderstood(request)
+		}
+		if err == nil {
 			err = retries.attempt(ctx, link, func(ctx context.Context) error {
 				return link.conn.Invoke(ctx, method, request, answer, options...)
 			})
-			if err == nil && method == api.LedgerService_CreateTransfers_FullMethodName && !explainsEveryRepeat(written) {
-				err = errUnexplained
+			if err == nil && isWrite {
+				err = checkAnswer(request.(writeRequest), options, written)
 			}
 			if err == nil {
 				return nil
@@ -92,7 +95,7 @@ func (r *route) Invoke(ctx context.Context, method string, request, answer any, 
 		}
 		err = retries.failed(ctx, link, err)
 		if err != nil && mayHaveRun && !isInvalidEverywhere(err) {
-			return &UnknownError{method, proto.Clone(request.(proto.Message)), err}
+			return &UnknownError{method, proto.Clone(request.(proto.Message)), options, err}
 		} else if err != nil {
 			return err
 		}

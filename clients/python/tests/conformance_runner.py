@@ -68,6 +68,7 @@ def fields(message: Any) -> dict[str, Json]:
 def describe(error: mendlog.Error) -> Json:
     if isinstance(error, mendlog.Refused):
         refusal = {"outcome": outcome_name(error.outcome), "position": error.position}
+        refusal["hold_may_be_open"] = error.hold_may_be_open
         return {"error": "refused", "why_not_open": error.why_not_open, **refusal}
     return {"error": snake_case(type(error).__name__).removeprefix("outcome_"), "message": str(error)}
 

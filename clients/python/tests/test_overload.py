@@ -25,10 +25,13 @@ class OverloadTest(unittest.TestCase):
         def status(_: bytes, __: grpc.ServicerContext) -> bytes:
             return api.GetStatusResponse(role=api.ROLE_BACKUP).SerializeToString()
 
-        def write(_: bytes, context: grpc.ServicerContext) -> bytes:
+        def write(request: bytes, context: grpc.ServicerContext) -> bytes:
             self.heard.append(index)
             before_answer(context)
-            return api.WriteResponse(first_position=1, outcomes=[api.OUTCOME_ACCEPTED]).SerializeToString()
+            asked = api.CreateTransfersRequest.FromString(request)
+            answer = api.WriteResponse(first_position=1, outcomes=[api.OUTCOME_ACCEPTED])
+            answer.client_id, answer.request_number = asked.client_id, asked.request_number
+            return answer.SerializeToString()
 
         def read_log(_: bytes, context: grpc.ServicerContext) -> bytes:
             self.heard.append(index)

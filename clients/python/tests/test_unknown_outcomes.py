@@ -4,6 +4,7 @@ import threading
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 from unittest import mock
 
 import grpc
@@ -16,8 +17,15 @@ from mendlog.v1 import ledger_pb2 as api
 Serve = Callable[[bytes, grpc.ServicerContext], bytes]
 
 
+def answer_to(request: bytes, **fields: Any) -> bytes:
+    """An answer that names this request, unless `fields` name another."""
+    asked = api.CreateTransfersRequest.FromString(request)
+    name: dict[str, Any] = {"client_id": asked.client_id, "request_number": asked.request_number}
+    return api.WriteResponse(**name | fields).SerializeToString()
+
+
 class UnknownOutcomesTest(unittest.TestCase):
-    def replica(self, **calls: Serve) -> str:
+    def replica(self, version: str = "", **calls: Serve) -> str:
         """The address of a fake healthy backup, whose ledger service has these calls."""
 
         def handler(service: str, calls: dict[str, Serve]) -> grpc.GenericRpcHandler:
@@ -26,7 +34,7 @@ class UnknownOutcomesTest(unittest.TestCase):
             }
             return grpc.method_handlers_generic_handler(f"mendlog.v1.{service}", methods)
 
-        status = api.GetStatusResponse(role=api.ROLE_BACKUP).SerializeToString()
+        status = api.GetStatusResponse(role=api.ROLE_BACKUP, version=version).SerializeToString()
         handlers = [handler("ReplicaService", {"GetStatus": lambda *_: status}), handler("LedgerService", calls)]
         server = grpc.server(ThreadPoolExecutor(4), handlers)
         port = server.add_insecure_port("127.0.0.1:0")
@@ -80,7 +88,7 @@ class UnknownOutcomesTest(unittest.TestCase):
             attempts.append(request)
             if len(attempts) == 1:
                 context.abort(grpc.StatusCode.UNAVAILABLE, "scripted")
-            return api.WriteResponse(first_position=9, outcomes=[api.OUTCOME_ACCEPTED]).SerializeToString()
+            return answer_to(request, first_position=9, outcomes=[api.OUTCOME_ACCEPTED])
 
         def refuse(_: bytes, context: grpc.ServicerContext) -> bytes:
             why = "Transfer has a field that this replica's release does not know"
@@ -98,8 +106,8 @@ class UnknownOutcomesTest(unittest.TestCase):
         for outcome in api.OUTCOME_DUPLICATE_ID, api.OUTCOME_TOO_OLD:
 
             def saying(*repeats: api.Repeat, outcome: api.Outcome = outcome) -> str:
-                answer = api.WriteResponse(first_position=7, outcomes=[outcome], repeats=repeats).SerializeToString()
-                return self.replica(CreateTransfers=lambda *_: answer)
+                fields = {"first_position": 7, "outcomes": [outcome], "repeats": repeats}
+                return self.replica(CreateTransfers=lambda request, _: answer_to(request, **fields))
 
             # The first is of release 0.5.
             addresses = [saying(), saying(api.Repeat(kind=api.REPEAT_KIND_UNKNOWN))]
@@ -109,3 +117,54 @@ class UnknownOutcomesTest(unittest.TestCase):
             paid = api.Repeat(kind=api.REPEAT_KIND_SAME, first_outcome=api.OUTCOME_ACCEPTED, first_position=3)
             with Client([*addresses, saying(paid)], in_order=True, deadline=60) as client:
                 self.assertEqual(client.resolve(raised.exception), [(3, api.OUTCOME_ACCEPTED, True)])
+
+    def test_an_answer_to_another_request_is_no_answer(self) -> None:
+        right = {"first_position": 7, "outcomes": [api.OUTCOME_ACCEPTED]}
+
+        def saying(fields: dict[str, Any]) -> str:
+            return self.replica(CreateTransfers=lambda request, _: answer_to(request, **right | fields))
+
+        faults: list[dict[str, Any]] = [
+            {"client_id": "0b9d6f3a-8e21-4d7c-b5a4-91c3e7f20d68"},
+            {"request_number": 99},
+            {"outcomes": []},
+            {"outcomes": [api.OUTCOME_ACCEPTED] * 2},
+            {"moved": [1, 1]},
+            {"repeats": [api.Repeat(index=1, kind=api.REPEAT_KIND_CONFLICT)]},
+        ]
+        for fault in faults:
+            with self.subTest(fault):
+                with Client([saying(fault)], deadline=1) as client, self.assertRaises(mendlog.OutcomeUnknown) as raised:
+                    client.pay(mendlog.transfer(1, 2, 5))
+                with Client([saying(fault), saying({"first_position": 3})], in_order=True, deadline=60) as client:
+                    self.assertEqual(client.resolve(raised.exception), [(3, api.OUTCOME_ACCEPTED, False)])
+
+    def test_an_approval_that_no_replica_explains_is_unknown(self) -> None:
+        unknown = api.Repeat(kind=api.REPEAT_KIND_UNKNOWN)
+        for outcome, repeats in (api.OUTCOME_TOO_OLD, []), (api.OUTCOME_DUPLICATE_ID, [unknown]):
+
+            def approve(request: bytes, _: object, fields: Any = {"outcomes": [outcome], "repeats": repeats}) -> bytes:
+                asked = api.ApproveRequest.FromString(request)
+                name: Any = {"client_id": asked.client_id, "request_number": asked.request_number}
+                return api.WriteResponse(**name, **fields).SerializeToString()
+
+            with Client([self.replica(Approve=approve)], deadline=1) as client, self.assertRaises(mendlog.OutcomeUnknown):
+                client.approve(api.Proposal(position=5, count=1))
+
+    def test_a_replica_that_would_ignore_a_field_is_not_sent_it(self) -> None:
+        def accept(request: bytes, _: object) -> bytes:
+            return answer_to(request, first_position=7, outcomes=[api.OUTCOME_ACCEPTED])
+
+        with Client([self.replica("0.4.0 (abc)", CreateTransfers=accept)], deadline=60) as client:
+            self.assertRaises(mendlog.Precondition, client.pay, mendlog.firm_hold(1, 2, 5, timeout_seconds=9))
+            self.assertRaises(mendlog.Precondition, client.open_holds, incoming=True)
+            self.assertEqual(client.pay(mendlog.transfer(1, 2, 5)), 7)
+
+    def test_a_repeat_that_is_in_doubt_is_not_final_and_is_not_sent_again(self) -> None:
+        doubt = api.Repeat(kind=api.REPEAT_KIND_UNKNOWN, first_position=3, first_outcome=api.OUTCOME_ACCEPTED)
+
+        def answer(request: bytes, _: object) -> bytes:
+            return answer_to(request, first_position=7, outcomes=[api.OUTCOME_DUPLICATE_ID], repeats=[doubt])
+
+        with Client([self.replica(CreateTransfers=answer)], deadline=60) as client:
+            self.assertRaises(mendlog.Precondition, client.pay, mendlog.transfer(1, 2, 5))

@@ -20,7 +20,7 @@ Exit codes:
   2  The command line or the input is malformed, ambiguous or unreadable; nothing ran
   3  The ledger refused, or a receipt is not a payment's; no money moved
   4  No such account or transfer
-  5  No answer from the cluster, or none could be printed; a write may or may not have run
+  5  No answer from the cluster, no final one, or none could be printed; a write may or may not have run
   6  The ID was used for a different transfer, or is too old to check; money may have moved under it
   7  The ledger accepted some lines of an import or a proposal, and refused others";
 

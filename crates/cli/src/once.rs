@@ -49,6 +49,10 @@ pub trait Item: Sized {
     fn id(&self) -> Self::Id;
     /// Whether the item is chained to the next one.
     fn is_linked(&self) -> bool;
+    /// Whether the item is a post, whose refusal leaves its hold open.
+    fn is_post(&self) -> bool {
+        false
+    }
     /// Says why the ledger refused the item.
     fn verdict(&self, refusal: Outcome) -> String;
     /// Writes each of `items` that has not been written before, and returns a result for every
@@ -66,6 +70,10 @@ impl Item for Transfer {
 
     fn is_linked(&self) -> bool {
         self.linked
+    }
+
+    fn is_post(&self) -> bool {
+        self.may_leave_hold_open(None)
     }
 
     fn verdict(&self, refusal: Outcome) -> String {

@@ -16,7 +16,7 @@ use crate::error::{Error, Exit, Result};
 use crate::once::WriteResult;
 use crate::output::{self, Format};
 use crate::proposing::{HOW_TO_PROPOSE, Proposing, propose};
-use crate::refusals::transfer_verdict;
+use crate::refusals::{VOID_THE_HOLD_FIRST, transfer_verdict};
 use crate::times::parse_time;
 
 /// The longest that a hold can stay open, and a day more, since its expiry may be logged late.
@@ -279,8 +279,7 @@ impl Sending {
         let closes_it = |earlier: &Transfer| earlier.kind.hold_id() == Some(id);
         let (entry, closing) = match self.sent_earlier(client, error, closes_it).await {
             Err(error) if matches!(error.code(), Exit::NotFound) => {
-                check_no_old_hold(client, id, sender).await?;
-                return Err(error);
+                return self.old_hold(client, id, sender).await?.ok_or(error);
             }
             earlier => earlier?,
         };
@@ -320,6 +319,49 @@ impl Sending {
             until = since;
             age = MAX_HOLD_AGE.min(age * 2);
         }
+    }
+
+    /// Finds a hold from before the ID window, if another sender has closed it under this `--id`. The replica
+    /// then says whether that was the same transfer. For any other such hold, this fails with the true reason.
+    async fn old_hold(
+        &self,
+        client: &Client,
+        id: Uuid,
+        sender: &SenderFilter,
+    ) -> Result<Option<Transfer>> {
+        let sender = sender.exact(client).await?;
+        let found = client.find_transfers(sender, &[id]).await?;
+        let old = found.entries.iter().rev();
+        for entry in old.filter(|it| it.time <= found.window_start) {
+            let (Some(hold), Some(placed)) = (client.hold(entry.position).await?, entry.transfer())
+            else {
+                continue;
+            };
+            let closing = hold.closed_by.as_ref().and_then(Entry::transfer);
+            if closing.is_some_and(|it| Some(it.id) == self.id) {
+                check_closes_no_other(client, entry, placed).await?;
+                return Ok(Some(placed.clone()));
+            }
+            let fate = match hold.state {
+                HoldState::Open => {
+                    let error =
+                        format!("the hold {id} is older than the ID window, so name its sender");
+                    return Err(Error::new(error)
+                        .help(choose_among(&[entry]))
+                        .exit(Exit::Usage));
+                }
+                HoldState::Posted => "been posted",
+                HoldState::Voided => "been voided",
+                HoldState::Expired => "expired",
+            };
+            let position = entry.position;
+            return Err(
+                Error::new(format!("the hold {id} at position {position} has {fate}"))
+                    .help(format!("nothing was sent: see `mendlog lookup {id}`"))
+                    .exit(Exit::Refused),
+            );
+        }
+        Ok(None)
     }
 
     /// Finds the post, void or return that has already run under `--id`, when what it names can no
@@ -442,7 +484,11 @@ async fn report(
         }
         _ => None,
     };
-    Err(refusal(transfer, result, why_not_open))
+    let error = refusal(transfer, result, why_not_open);
+    Err(match transfer.may_leave_hold_open(why_not_open) {
+        true => error.help(VOID_THE_HOLD_FIRST),
+        false => error,
+    })
 }
 
 /// Fails if a post or void of the hold in `entry` could close another one. It names only an ID and
@@ -485,41 +531,6 @@ pub async fn has_later_hold(client: &Client, id: Uuid, entry: &Entry) -> Result<
     };
     let later = client.search_transfers(since_then, &[id]).await?.entries;
     Ok(later.iter().any(is_successor))
-}
-
-/// Fails with the true reason if a hold that was not found is older than the ID window.
-async fn check_no_old_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result {
-    let sender = sender.exact(client).await?;
-    let found = client.find_transfers(sender, &[id]).await?;
-    for entry in found
-        .entries
-        .iter()
-        .rev()
-        .filter(|it| it.time <= found.window_start)
-    {
-        let Some(hold) = client.hold(entry.position).await? else {
-            continue;
-        };
-        let fate = match hold.state {
-            HoldState::Open => {
-                let error =
-                    format!("the hold {id} is older than the ID window, so name its sender");
-                return Err(Error::new(error)
-                    .help(choose_among(&[entry]))
-                    .exit(Exit::Usage));
-            }
-            HoldState::Posted => "been posted",
-            HoldState::Voided => "been voided",
-            HoldState::Expired => "expired",
-        };
-        return Err(Error::new(format!(
-            "the hold {id} at position {} has {fate}",
-            entry.position
-        ))
-        .help(format!("nothing was sent: see `mendlog lookup {id}`"))
-        .exit(Exit::Refused));
-    }
-    Ok(())
 }
 
 /// Looks up the hold with this ID, because its post or void must name the same accounts.
@@ -635,6 +646,12 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
     let position = result.position.unwrap_or_default();
     if result.outcome == Outcome::DuplicateId {
         return id_conflict(*id);
+    }
+    if result.outcome == Outcome::InDoubt {
+        return Error::new(format!("the ID {id} was used at position {position}, before the ID window, so the ledger cannot say whether it would pay this transfer"))
+            .help("nothing was sent, and this is no refusal: do not pay under a new ID")
+            .help(format!("ask again with its first date, as --original-date or --created-at; `mendlog lookup {id}` shows it"))
+            .exit(Exit::NoAnswer);
     }
     // No `created_at` helps an ID whose own date is too far ahead.
     if result.outcome == Outcome::TooManyUndatedIds && id.get_version_num() == 7 {

@@ -2,6 +2,9 @@
 
 use mendlog_client::{Outcome, Transfer};
 
+/// What to do after any answer to a post but its acceptance.
+pub const VOID_THE_HOLD_FIRST: &str = "that does not close the hold, which the other bank or the operator can still post: before you pay in another way, void it, or see that it has expired";
+
 /// Says what became of a transfer.
 pub fn transfer_verdict(transfer: &Transfer, outcome: Outcome) -> String {
     let words = match outcome {

@@ -456,7 +456,7 @@ fn receipts(receipts: Receipts) -> Value {
 fn describe(error: Error) -> Value {
     let name = match error {
         Error::Refused(receipt) => {
-            return json!({"error": "refused", "outcome": receipt.outcome, "position": receipt.position, "why_not_open": receipt.why_not_open});
+            return json!({"error": "refused", "outcome": receipt.outcome, "position": receipt.position, "why_not_open": receipt.why_not_open, "hold_may_be_open": receipt.hold_may_be_open});
         }
         Error::IdConflict(_) => "id_conflict",
         Error::TooOld(_) => "too_old",

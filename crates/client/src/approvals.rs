@@ -21,8 +21,9 @@ impl Client {
         self.write(Items::Proposal(change)).await
     }
 
-    /// Runs another operator's proposal, and returns its items' receipts. If it has already been
-    /// approved, its transfers get `DuplicateId`, and other items get `ProposalNotOpen`.
+    /// Runs another operator's proposal, and returns its items' receipts. As with
+    /// [`submit`](Self::submit), a transfer that has run before gets its first receipt. If the proposal has
+    /// already been approved, other items get `ProposalNotOpen`.
     pub async fn approve(&self, proposal: &Proposal) -> Result<Receipts> {
         self.write(Items::Approval(Box::new(proposal.clone())))
             .await

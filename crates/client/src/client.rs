@@ -230,14 +230,15 @@ impl Client {
         let closing = transfer.kind.hold_id().map(|_| Box::new(transfer.clone()));
         let due = self.due();
         let mut result = self.submit(vec![transfer]).await?.all_accepted();
-        if let (Err(Error::Refused(receipt)), Some(closing)) = (&mut result, closing)
-            && receipt.outcome == crate::Outcome::HoldNotOpen
-        {
-            // The refusal is final, so it is reported even if its cause cannot be read in time.
-            let why = Box::pin(self.why_not_open(&closing, receipt.position));
-            if let Ok(Ok(why)) = tokio::time::timeout_at(due, why).await {
-                receipt.why_not_open = why;
+        if let (Err(Error::Refused(receipt)), Some(closing)) = (&mut result, closing) {
+            if receipt.outcome == crate::Outcome::HoldNotOpen {
+                // The refusal is final, so it is reported even if its cause cannot be read in time.
+                let why = Box::pin(self.why_not_open(&closing, receipt.position));
+                if let Ok(Ok(why)) = tokio::time::timeout_at(due, why).await {
+                    receipt.why_not_open = why;
+                }
             }
+            receipt.hold_may_be_open = closing.may_leave_hold_open(receipt.why_not_open);
         }
         result
     }
@@ -299,13 +300,20 @@ impl Client {
 
     async fn write_as(&self, numbering: &Numbering, items: Items) -> Result<Receipts> {
         let request = numbering.request(items);
-        self.route
-            .write(&request, self.due())
-            .await
-            .map_err(|gave_up| match gave_up.may_have_run {
-                true => request.in_doubt(0..request.len(), gave_up.error),
-                false => gave_up.error,
-            })
+        let due = self.due();
+        let items = 0..request.len();
+        match self.route.write(&request, due).await {
+            Ok(receipts) => {
+                let answered = Answered {
+                    request,
+                    items,
+                    receipts,
+                };
+                self.with_first_outcomes(answered, due).await
+            }
+            Err(gave_up) if gave_up.may_have_run => Err(request.in_doubt(items, gave_up.error)),
+            Err(gave_up) => Err(gave_up.error),
+        }
     }
 
     /// Finds out the outcome of a write by resending the identical request. If the write has

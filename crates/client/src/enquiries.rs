@@ -197,6 +197,7 @@ impl Client {
         limit: u32,
     ) -> Result<Vec<Hold>> {
         self.read(limit as usize, |services| async move {
+            services.check_understood(|| incoming)?;
             let request = api::ListOpenHoldsRequest {
                 incoming,
                 with_references,

@@ -15,8 +15,8 @@ use crate::{Account, Control, Transfer, TransferKind};
 /// How many of the longest attachments one answer can have.
 pub(crate) const ANSWER_ATTACHMENTS: usize = 256;
 
-/// The ledger's final decision on one account, transfer or control. `Display` gives a short
-/// explanation.
+/// What became of one account, transfer or control. Most outcomes are [final](Self::is_final). `Display`
+/// gives a short explanation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`Display` below says what each means")]
@@ -56,9 +56,16 @@ pub enum Outcome {
     /// final: the ID is still unused, so send the transfer again once there is room. One that is
     /// [named by its date](Transfer::named_by_date) needs none.
     TooManyUndatedIds,
-    /// The ID may have been paid under older rules, and the ledger cannot tell. This is not final:
-    /// send a random ID again [named by its date](Transfer::named_by_date), or look it up.
+    /// The ID may have been paid under older rules, or in another chain. This is not final: send the transfer
+    /// in its first chain and [named by its first date](Transfer::named_by_date), or look the ID up.
     IdUnverifiable,
+    /// The ID was used at the receipt's position, but the ledger has forgotten that, and could still pay this
+    /// transfer. It was not sent. Keep the ID, and ask again with the date of that first use. Only a call
+    /// that checks before it sends, such as [`resubmit`](crate::Client::resubmit), gives this.
+    InDoubt,
+    /// Such a call did not send the transfer, because another member of its chain must not be sent. This is
+    /// no refusal: the ID is unused, and the transfer can still be paid.
+    NotSent,
     /// The item is part of a proposal. It has not run, and has not used its transfer ID.
     Proposed,
     /// The two-person rule is in force, and the operator acted alone.
@@ -105,8 +112,10 @@ impl fmt::Display for Outcome {
             Self::ReleaseInProgress => "the bank's holds are still being released",
             Self::TooManyUndatedIds => "the sender has reached its limit of undated IDs",
             Self::IdUnverifiable => {
-                "the ID may have been used under older rules, and the ledger cannot check that"
+                "the ID may have been used under older rules or in another chain, and the ledger cannot check that"
             }
+            Self::InDoubt => "the ID was used before the ID window, so ask again with its first date",
+            Self::NotSent => "it was not sent, because of another transfer of its chain",
             Self::TooManyUnsettledCycles => "too many closed cycles are unsettled",
             Self::DeadlinePassed => "the firm hold's deadline has passed",
             Self::PayeeSignedOff => "the payee's bank has signed off",
@@ -119,6 +128,14 @@ impl fmt::Display for Outcome {
 }
 
 impl Outcome {
+    /// Whether the ledger has decided the item. If not, keep its ID, since it may yet be paid.
+    pub fn is_final(self) -> bool {
+        !matches!(
+            self,
+            Self::TooManyUndatedIds | Self::IdUnverifiable | Self::InDoubt | Self::NotSent
+        )
+    }
+
     pub(crate) fn from_wire(wire: api::Outcome) -> Option<Self> {
         Some(match wire {
             api::Outcome::Unspecified => return None,
@@ -202,6 +219,11 @@ pub struct Receipt {
     /// be found.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub why_not_open: Option<NotOpen>,
+    /// From [`Client::pay`](crate::Client::pay), whether this is a refused post whose hold is not known to be
+    /// closed. The other bank or the operator can still post that hold, so do not pay in another way until you
+    /// have voided it, or it has expired.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub hold_may_be_open: bool,
 }
 
 /// The durable answer for each item of a call, in order.
@@ -236,6 +258,7 @@ impl Receipts {
                     earlier: true,
                     moved: self.moved.get(&index).copied(),
                     why_not_open: None,
+                    hold_may_be_open: false,
                 },
                 None => Receipt {
                     position: self.first_position + index as u64,
@@ -243,6 +266,7 @@ impl Receipts {
                     earlier: false,
                     moved: self.moved.get(&index).copied(),
                     why_not_open: None,
+                    hold_may_be_open: false,
                 },
             })
     }
@@ -288,29 +312,38 @@ impl Receipts {
                 .collect(),
             unexplained: BTreeSet::new(),
         };
-        if are_transfers {
-            receipts.explain(&wire.repeats)?;
+        if receipts.outcomes.len() != count || wire.moved.len() > count {
+            return None;
         }
-        (receipts.outcomes.len() == count).then_some(receipts)
+        receipts.explain(&wire.repeats, are_transfers)?;
+        Some(receipts)
     }
 
     /// Puts the first outcomes that the replica has given in the place of those that hide them.
-    fn explain(&mut self, repeats: &[api::RepeatView]) -> Option<()> {
-        for (index, outcome) in self.outcomes.iter().enumerate() {
-            if matches!(outcome, Outcome::DuplicateId | Outcome::TooOld) {
+    fn explain(&mut self, repeats: &[api::RepeatView], are_transfers: bool) -> Option<()> {
+        // Release 0.5 lists no repeat. In other writes, a duplicate that is not listed is an account.
+        for (index, &outcome) in self.outcomes.iter().enumerate() {
+            if outcome == Outcome::TooOld || are_transfers && outcome == Outcome::DuplicateId {
                 self.unexplained.insert(index);
             }
         }
         for repeat in repeats {
             let index = repeat.index as usize;
             let given = *self.outcomes.get(index)?;
-            if let Some(first) = Receipt::of_repeat(repeat, given) {
-                self.unexplained.remove(&index);
-                self.outcomes[index] = first.outcome;
-                self.moved.extend(first.moved.map(|amount| (index, amount)));
-                if first.earlier {
-                    self.earlier.insert(index, first.position);
+            let Some(first) = Receipt::of_repeat(repeat, given) else {
+                if given != Outcome::IdUnverifiable {
+                    self.unexplained.insert(index);
                 }
+                continue;
+            };
+            self.unexplained.remove(&index);
+            self.outcomes[index] = match first.outcome {
+                Outcome::InDoubt => Outcome::IdUnverifiable,
+                outcome => outcome,
+            };
+            self.moved.extend(first.moved.map(|amount| (index, amount)));
+            if first.earlier {
+                self.earlier.insert(index, first.position);
             }
         }
         Some(())
@@ -318,7 +351,7 @@ impl Receipts {
 }
 
 impl Receipt {
-    /// What a replica says of a repeat whose outcome was `given`, unless that is not known. The
+    /// What a replica says of a repeat whose outcome was `given`, unless its search has not finished. The
     /// position is that of the ID's first use.
     pub(crate) fn of_repeat(wire: &api::RepeatView, given: Outcome) -> Option<Self> {
         let first_outcome = || Outcome::from_wire(wire.first_outcome.as_known()?);
@@ -328,14 +361,16 @@ impl Receipt {
             api::RepeatKind::NeverRan => (given, false),
             api::RepeatKind::Conflict => (Outcome::DuplicateId, false),
             api::RepeatKind::Provisional => (Outcome::TooManyUndatedIds, false),
+            api::RepeatKind::Unknown if wire.first_position > 0 => (Outcome::InDoubt, false),
             api::RepeatKind::Unknown | api::RepeatKind::Unspecified => return None,
         };
         Some(Self {
             position: wire.first_position,
             outcome,
             earlier,
-            moved: Some(wire.first_moved).filter(|&amount| amount > 0),
+            moved: Some(wire.first_moved).filter(|&amount| amount > 0 && earlier),
             why_not_open: None,
+            hold_may_be_open: false,
         })
     }
 }

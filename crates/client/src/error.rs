@@ -16,12 +16,12 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 ///
 /// `Unavailable`, `Invalid` and `Denied` mean that this call did nothing, but an earlier call with
 /// the same transfer ID may still have moved money. Only after `Refused` is it safe to send a
-/// payment again with a new ID.
+/// payment again with a new ID. After any answer to a post, its hold must be closed first.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The ledger refused the item, now or when it was first sent. No money has moved under its ID.
     /// This is final, and the ID cannot be used again.
-    #[error("refused at position {}: {}{}", .0.position, .0.outcome, .0.why_not_open.map(|why| format!(": {why}")).unwrap_or_default())]
+    #[error("refused at position {}: {}{}", .0.position, .0.outcome, .0.about_its_hold())]
     Refused(Receipt),
     /// You have sent a different transfer with this ID, or an account with this ID exists. This
     /// item did not run, but the other transfer may have moved money, so look it up before you pay
@@ -147,17 +147,27 @@ impl Request {
 }
 
 impl Receipt {
+    /// The end of the message of a refusal, if it is that of a post or a void.
+    fn about_its_hold(&self) -> String {
+        let mut text = (self.why_not_open).map_or(String::new(), |why| format!(": {why}"));
+        if self.hold_may_be_open {
+            text += "; the hold may still be posted, so void it before you pay in another way";
+        }
+        text
+    }
+
     /// Returns the position if the item was accepted, and otherwise [`Error::IdConflict`],
-    /// [`Error::TooOld`] or [`Error::Refused`]. [`Outcome::TooManyUndatedIds`] and
-    /// [`Outcome::IdUnverifiable`] are not final, so they give [`Error::Precondition`].
+    /// [`Error::TooOld`] or [`Error::Refused`]. An outcome that is not
+    /// [final](Outcome::is_final) gives [`Error::Precondition`].
     pub fn accepted(self) -> Result<u64> {
         match self.outcome {
             Outcome::Accepted => Ok(self.position),
             Outcome::DuplicateId => Err(Error::IdConflict(self)),
             Outcome::TooOld => Err(Error::TooOld(self)),
-            Outcome::IdUnverifiable | Outcome::TooManyUndatedIds => {
-                Err(Error::Precondition(self.outcome.to_string().into()))
-            }
+            Outcome::IdUnverifiable
+            | Outcome::TooManyUndatedIds
+            | Outcome::InDoubt
+            | Outcome::NotSent => Err(Error::Precondition(self.outcome.to_string().into())),
             Outcome::AccountNotFound
             | Outcome::NotPermitted
             | Outcome::CurrencyMismatch
@@ -194,17 +204,18 @@ impl Receipt {
 impl Receipts {
     /// Returns the first item's position if all items were accepted.
     ///
-    /// Otherwise, if any item is a conflict or too old, the error is [`Error::IdConflict`] or
-    /// [`Error::TooOld`] for that item. If none is, the error is [`Error::Refused`] for the
+    /// Otherwise, if any item is a conflict, undecided or too old, the error is that of
+    /// [`Receipt::accepted`] for that item, in this order. If none is, the error is [`Error::Refused`] for the
     /// first item whose outcome is a refusal other than `ChainFailed`. Items outside the refused
     /// item's chain may have been accepted, so do not resend all the items with new IDs.
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
             Outcome::DuplicateId => 0,
-            Outcome::TooOld | Outcome::TooManyUndatedIds | Outcome::IdUnverifiable => 1,
-            Outcome::ChainFailed => 3,
-            Outcome::Accepted => 4,
-            _ => 2,
+            outcome if !outcome.is_final() => 1,
+            Outcome::TooOld => 2,
+            Outcome::ChainFailed => 4,
+            Outcome::Accepted => 5,
+            _ => 3,
         });
         decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }

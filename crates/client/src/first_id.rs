@@ -16,6 +16,15 @@ use crate::{
 /// The most returns that one call lists.
 const RETURNS_PER_PAGE: u32 = 100;
 
+impl Transfer {
+    /// Whether this is a post whose hold may still be paid, if the post is not accepted. `why_not_open` is what
+    /// [`Client::why_not_open`] has found, if anything.
+    pub fn may_leave_hold_open(&self, why_not_open: Option<NotOpen>) -> bool {
+        matches!(self.kind, TransferKind::Post { .. })
+            && why_not_open.is_none_or(|it| it == NotOpen::NeverPlaced)
+    }
+}
+
 impl Client {
     /// Finds out why the post or void `closing`, which was logged at `position`, got
     /// [`Outcome::HoldNotOpen`]. [`pay`](Self::pay) does this by itself. The answer is `None` if the

@@ -18,7 +18,7 @@ mod incarnation;
 use std::collections::BTreeMap;
 use std::error::Error as StdError;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -306,6 +306,8 @@ pub(crate) struct Services {
     trouble: Mutex<String>,
     /// The ledger's level in that status.
     level: AtomicU32,
+    /// Whether that status came from a release before 0.5.0.
+    ignores_unknown_fields: AtomicBool,
 }
 
 impl Services {
@@ -334,6 +336,7 @@ impl Services {
                 certificate,
                 trouble: Mutex::default(),
                 level: AtomicU32::new(0),
+                ignores_unknown_fields: AtomicBool::new(false),
             };
             services.check_status().await?;
             Ok(Arc::new(services))
@@ -350,6 +353,16 @@ impl Services {
             ..BINARY_IDS_LEVEL => IdForm::Text,
             _ => IdForm::Bytes,
         }
+    }
+
+    /// Fails if the replica would ignore a field that it does not know, and `has_newer_field` says that a
+    /// request has one. It would then run another request than the caller's, and report success.
+    pub fn check_understood(&self, has_newer_field: impl FnOnce() -> bool) -> Result<(), Failure> {
+        if self.ignores_unknown_fields.load(Relaxed) && has_newer_field() {
+            let why = "the replica runs a release from before 0.5.0, which would ignore part of this request; upgrade the replicas first";
+            return Err(Failure::Final(Error::Precondition(why.into())));
+        }
+        Ok(())
     }
 
     /// Whether the replica answers a status call, with a role other than `Recovering`.
@@ -375,6 +388,11 @@ impl Services {
         let status = self.replica.get_status(GetStatusRequest::default()).await?;
         status.view().trouble.clone_into(&mut self.trouble.lock());
         self.level.store(status.view().level, Relaxed);
+        let is_old = matches!(
+            status.view().version.as_bytes(),
+            [b'0', b'.', b'0'..=b'4', b'.', ..]
+        );
+        self.ignores_unknown_fields.store(is_old, Relaxed);
         Ok(status.view().role.as_known())
     }
 }

@@ -132,6 +132,11 @@ impl Pipeline {
             ))
             .await?;
         let services = opened.ok_or(Failure::Silent(attempt_timeout))??;
+        // Only a unary call is checked by itself. After this failure, each request is sent again as one.
+        if let Err(failure) = services.check_understood(|| true) {
+            while self.batcher.send_next().is_some() {}
+            return Err(failure.into());
+        }
         let (outbox, mut answers) = outbox::open(&services).await?;
 
         let mut silent_since = Instant::now();
@@ -270,6 +275,7 @@ impl Pipeline {
 /// Completes if another replica answers `request` well before `slow` does.
 async fn hedge_transfers(route: &Route, slow: &Arc<Link>, request: Arc<Request>) {
     let copy = |rival: Arc<Services>| async move {
+        rival.check_understood(|| request.has_newer_field())?;
         rival
             .ledger
             .create_transfers(request.transfers_to_wire(rival.id_form()))

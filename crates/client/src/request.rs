@@ -9,7 +9,7 @@ use mendlog_api as api;
 
 use uuid::Uuid;
 
-use crate::transfer::{IdForm, id_to_wire};
+use crate::transfer::{IdForm, id_from_either, id_to_wire};
 use crate::{Account, Change, Control, Proposal, Receipts, Transfer};
 
 /// Assigns a client's request numbers. The client ID is random, so an ID and number are never
@@ -105,8 +105,32 @@ impl Request {
         }
     }
 
-    /// Decodes the answer to this request. `None` if it makes no sense.
+    /// Whether a transfer has a field that was added after level 3.
+    pub fn has_newer_field(&self) -> bool {
+        let (Items::Transfers(transfers) | Items::Proposal(Change::Transfers(transfers))) =
+            &self.items
+        else {
+            return false;
+        };
+        transfers.iter().any(|it| {
+            let flags = [
+                it.named_by_date,
+                it.firm,
+                it.id_checked,
+                it.funding,
+                it.despite_freeze,
+                it.loaded,
+            ];
+            flags.contains(&true) || it.up_to.is_some() || !it.attachment.is_empty()
+        })
+    }
+
+    /// Decodes the answer to this request. `None` if it makes no sense, or is another request's.
     pub fn receipts(&self, wire: &api::WriteResponseView) -> Option<Receipts> {
+        let client_id = id_from_either(wire.client_id, wire.binary_client_id)?;
+        if (client_id, wire.request_number) != (self.client_id, self.number) {
+            return None;
+        }
         Receipts::from_wire(wire, self.len(), self.transfers().is_some())
     }
 

@@ -435,6 +435,7 @@ impl Route {
             });
         }
         let attempt = |services: Arc<Services>| async move {
+            services.check_understood(|| request.has_newer_field())?;
             let answer = match &request.items {
                 Items::Accounts(all) => {
                     services

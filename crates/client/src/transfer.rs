@@ -502,7 +502,7 @@ impl IdForm {
     }
 }
 
-fn id_from_either(text: &str, bytes: &[u8]) -> Option<Uuid> {
+pub(crate) fn id_from_either(text: &str, bytes: &[u8]) -> Option<Uuid> {
     match bytes {
         [] => id_from_wire(text),
         _ => Uuid::from_slice(bytes).ok(),

@@ -114,7 +114,7 @@ def import_files():
             print(f"{now()} {name} ended with {code}: {text}", file=sys.stderr)
         said = {0: "accepted", 5: "unknown", 6: "unknown"}.get(code, f"exit code {code}")
         for reference, amount in amounts.items():
-            report("import", reference, amount, said)
+            report("import", reference, amount, said, detail=text if code == 2 else "")
         time.sleep(3)
 
 

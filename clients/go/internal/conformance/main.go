@@ -60,7 +60,7 @@ func answer(call func() any, onUnknown func(*mendlog.UnknownError)) (result any)
 		if refusal, ok := errors.AsType[*mendlog.RefusedError](err); ok {
 			result = object{
 				"error": "refused", "outcome": outcomeName(refusal.Outcome), "position": refusal.Position,
-				"why_not_open": refusal.WhyNotOpen,
+				"why_not_open": refusal.WhyNotOpen, "hold_may_be_open": refusal.HoldMayBeOpen,
 			}
 			return
 		}

@@ -5,8 +5,16 @@ and the replica says beside that what became of it. This module reports what the
 """
 
 from typing import NamedTuple
+from uuid import UUID
 
+from mendlog._errors import Write
 from mendlog.v1 import ledger_pb2 as api
+
+MISMATCHED = "its answer is not that of this request"
+UNEXPLAINED = (
+    "a transfer did not run now, and this replica cannot say what became of it before: "
+    "its archive is slow or out of reach, or it runs release 0.5"
+)
 
 
 class Receipt(NamedTuple):
@@ -51,25 +59,50 @@ def with_moved(receipt: Receipt, moved: int) -> Receipt:
     return sweep
 
 
-def explains_every_repeat(answer: api.WriteResponse) -> bool:
-    """Whether the answer to some transfers has each one's true outcome. Release 0.5 explains no repeat."""
+def _is_in_doubt(repeat: api.Repeat) -> bool:
+    """Whether the replica has found the ID's earlier use, and cannot say more however often it is asked."""
+    return repeat.kind == api.REPEAT_KIND_UNKNOWN and repeat.first_position > 0
+
+
+def why_no_answer(request: Write, count: int, answer: api.WriteResponse) -> str | None:
+    """Why an answer does not give the true outcome of each of a request's `count` items, or `None` if it does."""
+    # A proposal that was named only by its position has no count.
+    count = count or len(answer.outcomes)
+    if (
+        (answer.client_id != request.client_id.lower() and answer.binary_client_id != UUID(request.client_id).bytes)
+        or answer.request_number != request.request_number
+        or len(answer.outcomes) != count
+        or len(answer.moved) > count
+        or any(repeat.index >= count for repeat in answer.repeats)
+    ):
+        return MISMATCHED
+    # Release 0.5 lists no repeat. In other writes, a duplicate that is not listed is an account.
+    hiding = {api.OUTCOME_TOO_OLD}
+    if isinstance(request, api.CreateTransfersRequest):
+        hiding.add(api.OUTCOME_DUPLICATE_ID)
+    unexplained = {index for index, outcome in enumerate(answer.outcomes) if outcome in hiding}
     known = (api.REPEAT_KIND_SAME, api.REPEAT_KIND_CONFLICT, api.REPEAT_KIND_NEVER_RAN, api.REPEAT_KIND_PROVISIONAL)
-    explained = {repeat.index for repeat in answer.repeats if repeat.kind in known}
-    hiding = (api.OUTCOME_DUPLICATE_ID, api.OUTCOME_TOO_OLD)
-    return all(index in explained for index, outcome in enumerate(answer.outcomes) if outcome in hiding)
+    for repeat in answer.repeats:
+        if repeat.kind in known or _is_in_doubt(repeat):
+            unexplained.discard(repeat.index)
+        elif answer.outcomes[repeat.index] != api.OUTCOME_ID_UNVERIFIABLE:
+            return UNEXPLAINED
+    return UNEXPLAINED if unexplained else None
 
 
-def receipts_of(answer: api.WriteResponse, *, first_outcomes: bool) -> list[Receipt]:
-    """The receipt of each item. With `first_outcomes`, the answer must explain every repeat."""
+def receipts_of(answer: api.WriteResponse) -> list[Receipt]:
+    """The receipt of each item, from an answer that `why_no_answer` has passed."""
     receipts = [Receipt(position, outcome) for position, outcome in enumerate(answer.outcomes, answer.first_position)]
     for index, moved in enumerate(answer.moved):
         receipts[index] = with_moved(receipts[index], moved)
-    for repeat in answer.repeats if first_outcomes else ():
+    for repeat in answer.repeats:
         if repeat.kind == api.REPEAT_KIND_CONFLICT:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_DUPLICATE_ID)
         elif repeat.kind == api.REPEAT_KIND_PROVISIONAL:
             receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_TOO_MANY_UNDATED_IDS)
-        elif repeat.first_position:
+        elif _is_in_doubt(repeat):
+            receipts[repeat.index] = Receipt(receipts[repeat.index].position, api.OUTCOME_ID_UNVERIFIABLE)
+        elif repeat.kind in (api.REPEAT_KIND_SAME, api.REPEAT_KIND_NEVER_RAN) and repeat.first_position:
             first = Receipt(repeat.first_position, repeat.first_outcome, earlier=True)
             receipts[repeat.index] = with_moved(first, repeat.first_moved)
     return receipts

@@ -9,7 +9,7 @@ from time import monotonic
 from typing import Literal
 from uuid import uuid4
 
-from mendlog._answers import Receipt, explains_every_repeat, receipts_of
+from mendlog._answers import Receipt, receipts_of, why_no_answer
 from mendlog._errors import (
     Error,
     IdConflict,
@@ -130,14 +130,15 @@ class Client:
         if receipt.outcome == api.OUTCOME_TOO_MANY_UNDATED_IDS:
             raise Precondition("the limit of undated IDs is reached: ask the operator for room, and send the same ID again")
         if receipt.outcome == api.OUTCOME_ID_UNVERIFIABLE:
-            raise Precondition("the ID may have been used under older rules: name the payment by its date, or look the ID up")
+            raise Precondition("the ID may have been paid before: look it up, or send the payment in its first chain and named by its first date")
         if not receipt.accepted:
             why = None
             if receipt.outcome == api.OUTCOME_HOLD_NOT_OPEN:
                 # The refusal is final, so it is reported even if its cause cannot be read in time.
                 with suppress(Error):
                     why = why_not_open(self._route, transfer, receipt.position, due)
-            raise Refused(receipt.position, receipt.outcome, why)
+            hold_may_be_open = transfer.kind == api.TRANSFER_KIND_POST and why in (None, "never_placed")
+            raise Refused(receipt.position, receipt.outcome, why, hold_may_be_open)
         return receipt.position
 
     def submit(self, transfers: Iterable[api.Transfer]) -> list[Receipt]:
@@ -153,19 +154,19 @@ class Client:
             incarnation=self._incarnation,
         )
         _check_size(request.transfers)
-        return self._write(request, sent_before=False)
+        return self._write(request)
 
     def create_accounts(self, accounts: Iterable[api.Account]) -> list[Receipt]:
         """Opens from 1 to 10,000 accounts. A bank may open its own, with no overdraft, in a currency that it has."""
         request = api.CreateAccountsRequest(
             client_id=self._id, request_number=self._next(), accounts=accounts
         )
-        return self._write(request, sent_before=False)
+        return self._write(request)
 
     def apply_controls(self, controls: Iterable[api.Control]) -> list[Receipt]:
         """Applies from 1 to 10,000 controls, such as `set_limit`, all together. A bank may send only `set_receiving`."""
         request = api.ApplyControlsRequest(client_id=self._id, request_number=self._next(), controls=controls)
-        return self._write(request, sent_before=False)
+        return self._write(request)
 
     def propose(
         self,
@@ -182,18 +183,18 @@ class Client:
             client_id=self._id, request_number=self._next(), accounts=accounts, transfers=transfers, controls=controls
         )
         _check_size(request.transfers)
-        return self._write(request, sent_before=False)
+        return self._write(request)
 
     def approve(self, proposal: api.Proposal) -> list[Receipt]:
         """Runs another operator's proposal, as `proposals` gave it, and returns its items' receipts.
 
-        If it has already been approved, its transfers get `OUTCOME_DUPLICATE_ID`, and other items get
-        `OUTCOME_PROPOSAL_NOT_OPEN`.
+        As with `submit`, a transfer that has run before gets its first receipt. If the proposal has already been
+        approved, other items get `OUTCOME_PROPOSAL_NOT_OPEN`.
         """
         request = api.ApproveRequest(
             client_id=self._id, request_number=self._next(), position=proposal.position, time=proposal.time
         )
-        return self._write(request, sent_before=False)
+        return self._write(request, proposal.count)
 
     def proposals(self) -> api.ListProposalsResponse:
         """Whether the two-person rule is in force, and the open proposals. Only operators and auditors may ask."""
@@ -204,7 +205,7 @@ class Client:
 
         Unlike `pay`, this does not raise `Refused`, so check each receipt.
         """
-        return self._write(unknown.request, sent_before=True)
+        return self._write(unknown.request, unknown.count, sent_before=True)
 
     def accounts(self, ids: Iterable[int]) -> list[api.AccountState]:
         """Reads accounts at one log position. Returns those that exist, in the order requested."""
@@ -500,29 +501,22 @@ class Client:
             self._number += 1
             return self._number
 
-    def _write(self, request: Write, *, sent_before: bool) -> list[Receipt]:
-        if isinstance(request, api.CreateAccountsRequest):
-            method, attempts = "CreateAccounts", Attempts(self._route, len(request.accounts))
-        elif isinstance(request, api.ApplyControlsRequest):
-            method, attempts = "ApplyControls", Attempts(self._route, len(request.controls))
-        elif isinstance(request, api.ProposeRequest):
-            count = len(request.accounts) + len(request.transfers) + len(request.controls)
-            method, attempts = "Propose", Attempts(self._route, count)
-        elif isinstance(request, api.ApproveRequest):
-            method, attempts = "Approve", Attempts(self._route, ITEMS_PER_ENTRY)
-        else:
-            # An attachment takes about as long as the transfers that have as many bytes.
-            items = max(len(request.transfers), request.ByteSize() // 256)
-            method, attempts = "CreateTransfers", Attempts(self._route, items)
-        is_transfers = isinstance(request, api.CreateTransfersRequest)
+    def _write(self, request: Write, count: int = 0, *, sent_before: bool = False) -> list[Receipt]:
+        """Sends a write. Only an approval needs its `count` of items, which its request does not have."""
+        count = count or sum(len(getattr(request, items, ())) for items in ("accounts", "transfers", "controls"))
+        # An attachment takes about as long as the transfers that have as many bytes.
+        attempts = Attempts(self._route, max(count, request.ByteSize() // 256))
+        if isinstance(request, api.ApproveRequest):
+            attempts = Attempts(self._route, max(count, ITEMS_PER_ENTRY))
+        method = request.DESCRIPTOR.name.removesuffix("Request")
         try:
-            answer = attempts.call(method, request, api.WriteResponse, explains_every_repeat if is_transfers else None)
+            answer = attempts.call(method, request, api.WriteResponse, lambda it: why_no_answer(request, count, it))
         except Error as error:
             # A request that every replica calls invalid cannot have run at an earlier attempt either.
             if isinstance(error, Invalid) and not is_from_older_release(str(error)):
                 raise
             # Any other error is about the last attempt only. An earlier one may have run.
             if sent_before or attempts.may_have_run:
-                raise OutcomeUnknown(request, error) from error
+                raise OutcomeUnknown(request, error, count) from error
             raise
-        return receipts_of(answer, first_outcomes=is_transfers)
+        return receipts_of(answer)

@@ -1,7 +1,7 @@
 """The ways a call can fail. Only after `OutcomeUnknown` is there any doubt about what the call did.
 
 `Unavailable`, `Invalid` and `Denied` say nothing of an earlier call with the same transfer ID. Only after
-`Refused` is it safe to send a payment again under a new ID.
+`Refused` is it safe to send a payment again under a new ID. After any answer to a post, its hold must be closed first.
 """
 
 from typing import Literal
@@ -36,12 +36,20 @@ class Refused(Error):
 
     This is final, and the ID cannot be used again. With `OUTCOME_HOLD_NOT_OPEN`, `why_not_open` has the cause, if it
     could be found.
+
+    A refused post does not close its hold, which the other bank or the operator can still post. So while
+    `hold_may_be_open`, do not pay in another way: first void the hold, or see that it has expired.
     """
 
-    def __init__(self, position: int, outcome: api.Outcome, why_not_open: NotOpen | None = None) -> None:
+    def __init__(
+        self, position: int, outcome: api.Outcome, why_not_open: NotOpen | None = None, hold_may_be_open: bool = False
+    ) -> None:
         cause = f" ({why_not_open})" if why_not_open else ""
+        if hold_may_be_open:
+            cause += "; the hold may still be posted, so void it before you pay in another way"
         super().__init__(f"refused at position {position}: {api.Outcome.Name(outcome)}{cause}")
         self.why_not_open = why_not_open
+        self.hold_may_be_open = hold_may_be_open
         self.position = position
         self.outcome = outcome
 
@@ -71,9 +79,10 @@ class OutcomeUnknown(Error):
     Do not send it again with new IDs. Pass this to `Client.resolve` to find out.
     """
 
-    def __init__(self, request: Write, cause: Error) -> None:
+    def __init__(self, request: Write, cause: Error, count: int = 0) -> None:
         super().__init__(f"the outcome is unknown: {cause}")
         self.request = request
+        self.count = count
 
 
 class Unavailable(Error):

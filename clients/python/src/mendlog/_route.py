@@ -7,6 +7,7 @@ slowly, is found out by a `Hedge`.
 """
 
 import random
+import re
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -46,10 +47,8 @@ MAX_QUEUED = 1.75
 MAX_ANSWER_BYTES = 64 << 20
 # A hedge wins if its answer leads by this share of the attempt timeout.
 HEDGE_LEAD = 0.25
-UNEXPLAINED = (
-    "a transfer did not run now, and this replica cannot say what became of it before: "
-    "its archive is slow or out of reach, or it runs release 0.5"
-)
+# The highest number of a field of a transfer that every release knows.
+LAST_FIELD_OF_LEVEL_3 = api.Transfer.REASON_FIELD_NUMBER
 # The errors that every replica would give, and after which nothing ran. They are not retried.
 FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
@@ -89,6 +88,7 @@ class Link:
         # The problem that the replica reported in its last status, if any.
         self.trouble = ""
         self.takes_binary_ids = False
+        self.ignores_unknown_fields = False
         # Use a private pool. In gRPC's shared one, a new channel would inherit an old one's reconnection
         # back-off.
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", MAX_ANSWER_BYTES)]
@@ -126,7 +126,19 @@ class Link:
         )
         self.trouble = status.trouble
         self.takes_binary_ids = status.level >= BINARY_IDS_LEVEL
+        self.ignores_unknown_fields = bool(re.match(r"0\.[0-4]\.", status.version))
         return status
+
+    def check_understood(self, request: Message) -> None:
+        """Fails if the replica would ignore a field of the request, and so run another one and report success."""
+        if not self.ignores_unknown_fields:
+            return
+        fields = (field for transfer in getattr(request, "transfers", ()) for field, _ in transfer.ListFields())
+        if getattr(request, "incoming", False) or any(it.number > LAST_FIELD_OF_LEVEL_3 for it in fields):
+            raise Precondition(
+                f"{self.address} runs a release from before 0.5.0, which would ignore part of this request; "
+                "upgrade the replicas first"
+            )
 
     def encode(self, request: Message) -> bytes:
         """A write's bytes, in the shortest form that the replica understands."""
@@ -251,12 +263,13 @@ class Hedge:
 
     def _run(self, rival: Link, ended: "Future[bytes]", won: "Future[bytes]") -> None:
         # A channel that has been closed raises ValueError.
-        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, ValueError):
+        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, Precondition, ValueError):
             # During a change of primary, every replica is slow.
             if not self._slow.is_serving(MAX_QUEUED):
                 return
             rival.check_certificates(MAX_QUEUED)
             rival.check_status(MAX_QUEUED)
+            rival.check_understood(self._request)
             if ended.done():
                 return
             copy = rival.send(self._method, rival.encode(self._request), MAX_ATTEMPT_TIMEOUT)
@@ -294,9 +307,9 @@ class Attempts:
         return min(max(min(timeout, MAX_ATTEMPT_TIMEOUT), self.least_timeout), self.due - time.monotonic())
 
     def call(
-        self, method: str, request: Message, answer: type[Answer], is_whole: Callable[[Answer], bool] | None = None
+        self, method: str, request: Message, answer: type[Answer], fault: Callable[[Answer], str | None] | None = None
     ) -> Answer:
-        """Tries one replica after another. An answer that fails `is_whole` is treated as none."""
+        """Tries one replica after another. An answer in which `fault` finds one is treated as none."""
         while True:
             link, sent, hedge = self.route.link, False, None
             if self.route.closed:
@@ -304,6 +317,7 @@ class Attempts:
             try:
                 link.check_certificates(self.timeout())
                 link.check_status(self.timeout())
+                link.check_understood(request)
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
                     encoded = link.encode(request)
@@ -313,9 +327,9 @@ class Attempts:
                     answered = link.call(LEDGER + method, request, answer, self.timeout())
                 if self.records_latency:
                     self.route.latency += (time.monotonic() - began - self.route.latency) / 8
-                if is_whole is None or is_whole(answered):
+                if fault is None or (details := fault(answered)) is None:
                     return answered
-                code, details = StatusCode.UNAVAILABLE, UNEXPLAINED
+                code = StatusCode.UNAVAILABLE
             except (grpc.RpcError, Silent, Untrusted) as error:
                 code, details = status_of(error)
             except ValueError as closed:

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use clap::Subcommand;
 use mendlog_client::{
-    Change, Client, Control, Entry, Outcome, Proposal, Proposals, Sender, Transfer,
+    Change, Client, Control, Entry, Outcome, Proposal, Proposals, Receipt, Sender, Transfer,
 };
 
 use super::{controls, log, lookup};
@@ -13,6 +13,7 @@ use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::payment::has_later_hold;
 use crate::proposing::propose;
+use crate::refusals::VOID_THE_HOLD_FIRST;
 
 /// Require a second operator for moving money and changing caps, and approve what others propose
 #[derive(clap::Args)]
@@ -188,8 +189,11 @@ async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
         .iter()
         .filter(|it| it.time > in_use.window_start);
     let remembered: HashSet<u64> = recent.map(|it| it.position).collect();
-    let mut positions = earlier.into_iter().flatten().map(|it| it.position);
-    let Some(position) = positions.find(|it| !remembered.contains(it)) else {
+    let mut earlier = earlier.into_iter().flatten();
+    let Some(Receipt {
+        position, outcome, ..
+    }) = earlier.find(|it| !remembered.contains(&it.position))
+    else {
         return Ok(());
     };
     Err(Error::new(format!(
@@ -199,7 +203,10 @@ async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
         "nothing was approved: see `mendlog log --after {}`, and withdraw the proposal",
         position - 1
     ))
-    .exit(Exit::IdConflict))
+    .exit(match outcome {
+        Outcome::InDoubt => Exit::NoAnswer,
+        _ => Exit::IdConflict,
+    }))
 }
 
 /// Fails if a proposed post or void would close a hold that was placed after it was proposed.
@@ -227,12 +234,17 @@ async fn grant(seen: Seen) -> Result {
     for (entry, receipt) in entries.iter_mut().zip(receipts.iter()) {
         set_swept(&mut entry.operation, receipt.moved.unwrap_or(0));
     }
+    let has_refused_post = entries.iter().zip(receipts.iter()).any(|(entry, receipt)| {
+        let is_post = (entry.transfer()).is_some_and(|it| it.may_leave_hold_open(None));
+        is_post && receipt.outcome != Outcome::Accepted
+    });
     let results = entries
         .iter_mut()
         .zip(receipts.iter())
         .map(|(entry, receipt)| Granted {
             position: receipt.position,
             outcome: receipt.outcome,
+            earlier: receipt.earlier,
             operation: entry.operation.take(),
         });
     common
@@ -240,29 +252,42 @@ async fn grant(seen: Seen) -> Result {
         .print_written(&results.collect::<Vec<_>>(), |all| {
             let line = |it: &Granted| {
                 format!(
-                    "{:>8}  {}: {}",
+                    "{:>8}  {}: {}{}",
                     it.position,
                     log::operation(it.operation.as_ref()),
-                    log::verdict(it.operation.as_ref(), it.outcome)
+                    log::verdict(it.operation.as_ref(), it.outcome),
+                    if it.earlier { ", earlier" } else { "" }
                 )
             };
             all.iter().map(line).collect::<Vec<_>>().join("\n")
         })?;
-    let exit = match receipts.all_accepted() {
+    let error = Error::new("not every item of the proposal was accepted");
+    let error = match receipts.all_accepted() {
         Ok(_) => return Ok(()),
         Err(mendlog_client::Error::IdConflict(_) | mendlog_client::Error::TooOld(_)) => {
-            Exit::IdConflict
+            error.exit(Exit::IdConflict)
         }
-        Err(_) if receipts.outcomes.contains(&Outcome::Accepted) => Exit::PartlyRefused,
-        Err(_) => Exit::Refused,
+        Err(mendlog_client::Error::Precondition(why)) => error
+            .help(format!(
+                "do not pay under a new ID, since this is no final refusal: {why}"
+            ))
+            .exit(Exit::NoAnswer),
+        Err(_) if receipts.outcomes.contains(&Outcome::Accepted) => error.exit(Exit::PartlyRefused),
+        Err(_) => error.exit(Exit::Refused),
     };
-    Err(Error::new("not every item of the proposal was accepted").exit(exit))
+    Err(match has_refused_post {
+        true => error.help(format!(
+            "a post was not accepted, and {VOID_THE_HOLD_FIRST}"
+        )),
+        false => error,
+    })
 }
 
 #[derive(serde::Serialize)]
 struct Granted {
     position: u64,
     outcome: Outcome,
+    earlier: bool,
     #[serde(flatten)]
     operation: Option<mendlog_client::Operation>,
 }

@@ -225,6 +225,7 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
         let refusal = Receipt {
             moved: None,
             why_not_open: None,
+            hold_may_be_open: false,
             position: first.position,
             outcome: Outcome::NotPermitted,
             earlier,

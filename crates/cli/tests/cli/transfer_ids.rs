@@ -7,6 +7,7 @@ mod archive_down;
 mod histories;
 mod level_6;
 mod once;
+mod relayed;
 mod shared;
 
 use std::time::Duration;

@@ -39,7 +39,8 @@ impl Client {
 
     /// Makes the search of [`resubmit_by_id`](Self::resubmit_by_id), and sends nothing. A transfer
     /// gets `None` if it is safe to send, propose or approve. Otherwise it gets its original receipt,
-    /// or [`DuplicateId`](Outcome::DuplicateId) if a different transfer has used its ID.
+    /// [`DuplicateId`](Outcome::DuplicateId) if a different transfer has used its ID, or one of
+    /// [`InDoubt`](Outcome::InDoubt) and [`NotSent`](Outcome::NotSent), which decide nothing.
     pub async fn earlier_receipts(&self, transfers: &[Transfer]) -> Result<Vec<Option<Receipt>>> {
         self.check(transfers, Default::default()).await
     }
@@ -166,8 +167,7 @@ impl Client {
     }
 }
 
-/// The receipt of each transfer that must not be sent, unless any is unknown. The rest of a chain with a
-/// conflict gets [`Outcome::ChainFailed`], as it would from the ledger.
+/// The receipt of each transfer that must not be sent, unless a search has not finished.
 fn receipts_in(
     answer: &api::CheckTransfersResponseView,
     transfers: &[Transfer],
@@ -176,21 +176,36 @@ fn receipts_in(
     // Only logging such a transfer makes its refusal final.
     let is_decided = |it: &&api::RepeatView| it.kind != api::RepeatKind::Provisional;
     for repeat in answer.repeats.iter().filter(is_decided) {
+        let index = repeat.index as usize;
         let mut receipt = Receipt::of_repeat(repeat, Outcome::TooOld)?;
         if receipt.position == 0 {
             receipt.position = answer.position;
         }
-        *receipts.get_mut(repeat.index as usize)? = Some(receipt);
+        // The replica withholds a post's refusal because its hold is open, and no refused post frees its sender.
+        if receipt.outcome == Outcome::InDoubt && transfers.get(index)?.may_leave_hold_open(None) {
+            let first = Outcome::from_wire(repeat.first_outcome.as_known()?)?;
+            if first != Outcome::Accepted {
+                receipt.outcome = first;
+                receipt.earlier = true;
+                receipt.hold_may_be_open = true;
+            }
+        }
+        *receipts.get_mut(index)? = Some(receipt);
     }
+    let not_sent = Receipt {
+        position: answer.position,
+        outcome: Outcome::NotSent,
+        earlier: false,
+        moved: None,
+        why_not_open: None,
+        hold_may_be_open: false,
+    };
     let mut rest = &mut receipts[..];
     for chain in transfers.split_inclusive(|it| !it.linked) {
         let members = rest.split_off_mut(..chain.len())?;
-        if let Some(conflict) = members.iter().find_map(|it| *it) {
+        if members.iter().any(Option::is_some) {
             for member in members {
-                member.get_or_insert(Receipt {
-                    outcome: Outcome::ChainFailed,
-                    ..conflict
-                });
+                member.get_or_insert(not_sent);
             }
         }
     }

@@ -69,6 +69,8 @@ pub struct Shared {
     pub forgotten: Mutex<Option<ForgottenIds>>,
     /// The size of the search of the archive that a check of transfers needs.
     pub unsearched: Mutex<u64>,
+    /// If set, this changes the answer to each write.
+    pub spoils_answers: Mutex<Option<fn(&mut WriteResponse)>>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
     /// If set, every feed is refused after this long, while all other calls are answered.
@@ -116,12 +118,27 @@ impl Fake {
     /// Sets what a replica says of each duplicate, and of each transfer that it is asked to check. Until
     /// then it is of release 0.5, which says nothing and has no such call.
     pub fn set_repeat(&self, replica: usize, kind: RepeatKind) {
+        // A search that has not finished names no entry.
+        let first_position = match kind {
+            RepeatKind::Unknown => 0,
+            _ => FIRST_POSITION,
+        };
+        self.set_repeat_at(replica, kind, first_position);
+    }
+
+    /// Like [`set_repeat`](Self::set_repeat), with the position of the ID's earlier use.
+    pub fn set_repeat_at(&self, replica: usize, kind: RepeatKind, first_position: u64) {
         *self.replicas[replica].0.repeat.lock() = Some(Repeat {
             kind: kind.into(),
             first_outcome: Outcome::Accepted.into(),
-            first_position: FIRST_POSITION,
+            first_position,
             ..Default::default()
         });
+    }
+
+    /// Sets the release that a replica's status names.
+    pub fn set_version(&self, replica: usize, version: &str) {
+        self.replicas[replica].0.status.lock().version = version.into();
     }
 
     /// Freezes or thaws a replica. Calls that arrive while it is frozen are never answered.
@@ -254,6 +271,9 @@ impl Replica {
             })
         });
         answer.repeats = repeats.collect();
+        if let Some(spoil) = *self.0.shared.spoils_answers.lock() {
+            spoil(&mut answer);
+        }
         Ok(answer)
     }
 
@@ -388,6 +408,7 @@ impl LedgerService for Replica {
         let unsearched = *self.0.shared.unsearched.lock();
         if request.view().skip_archive && unsearched > 0 {
             repeat.kind = RepeatKind::Unknown.into();
+            repeat.first_position = 0;
         }
         Response::ok(CheckTransfersResponse {
             repeats: vec![repeat],

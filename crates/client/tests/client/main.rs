@@ -50,6 +50,7 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
         earlier: false,
         moved: None,
         why_not_open: None,
+        hold_may_be_open: false,
     };
     assert!(matches!(refused, Err(Error::Refused(receipt)) if receipt == refusal));
     assert_eq!(

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use mendlog_client::Error;
-use mendlog_client::api::RepeatKind;
+use mendlog_client::api::{Repeat, RepeatKind, WriteResponse};
+use mendlog_client::{Error, Outcome, Uuid};
 
 use crate::fake::{FIRST_POSITION, Fake, SENT_BEFORE};
 use crate::{SOON, long_timeouts, of};
@@ -75,4 +75,54 @@ async fn a_search_that_would_outlast_the_deadline_is_not_begun() {
     let patient = client.with_deadline(needs);
     assert!(patient.resubmit_by_id(&transfers).await.unwrap()[0].earlier);
     assert!(fake.amounts().is_empty());
+}
+
+#[tokio::test]
+async fn a_repeat_that_is_in_doubt_is_not_final_and_is_not_sent_again() {
+    let fake = Fake::start(&[&[]]).await;
+    fake.set_repeat_at(0, RepeatKind::Unknown, FIRST_POSITION);
+    let client = fake.client(long_timeouts());
+
+    let checked = client.resubmit(&[of(1).linked(), of(2)]).await.unwrap();
+    let outcomes = Vec::from_iter(checked.iter().map(|it| it.outcome));
+    assert_eq!(outcomes, [Outcome::InDoubt, Outcome::NotSent]);
+    assert!(fake.amounts().is_empty());
+    for receipt in checked {
+        assert!(matches!(receipt.accepted(), Err(Error::Precondition(_))));
+    }
+
+    let written = client.pay(of(SENT_BEFORE)).await;
+    assert!(
+        matches!(written, Err(Error::Precondition(_))),
+        "{written:?}"
+    );
+    assert_eq!(fake.received().len(), 1);
+}
+
+#[tokio::test]
+async fn an_answer_to_another_request_is_no_answer() {
+    let faults: [fn(&mut WriteResponse); 5] = [
+        |it| it.client_id = Uuid::max().to_string(),
+        |it| it.request_number += 1,
+        |it| it.outcomes.clear(),
+        |it| it.moved = vec![1, 1],
+        |it| {
+            it.repeats.push(Repeat {
+                index: 1,
+                ..Default::default()
+            })
+        },
+    ];
+    for fault in faults {
+        let fake = Fake::start(&[&[]]).await;
+        *fake.shared.spoils_answers.lock() = Some(fault);
+        let client = fake.client(long_timeouts());
+        let paid = client.with_deadline(SOON).pay(of(1)).await;
+        let Err(Error::Unknown(write)) = paid else {
+            panic!("{paid:?}")
+        };
+        *fake.shared.spoils_answers.lock() = None;
+        let resolved = client.resolve(&write).await.unwrap();
+        assert_eq!(resolved.all_accepted().unwrap(), 1);
+    }
 }

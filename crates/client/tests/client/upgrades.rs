@@ -59,3 +59,21 @@ async fn an_older_replicas_refusal_says_nothing_of_an_earlier_attempt() {
     let refused = fake.client(long_timeouts()).pay(of(7)).await;
     assert!(matches!(refused, Err(Error::Invalid(_))), "{refused:?}");
 }
+
+#[tokio::test]
+async fn a_replica_that_would_ignore_a_field_is_not_sent_it() {
+    let fake = Fake::start(&[&[]]).await;
+    fake.set_version(0, "0.4.0 (abc)");
+    let client = fake.client(long_timeouts());
+
+    let (attached, plain) = tokio::join!(biased; client.pay(with_attachment()), client.pay(of(2)));
+    let listed = client.incoming_holds(None, None, 10).await;
+
+    assert!(
+        matches!(attached, Err(Error::Precondition(_))),
+        "{attached:?}"
+    );
+    assert!(matches!(listed, Err(Error::Precondition(_))), "{listed:?}");
+    plain.unwrap();
+    assert_eq!(fake.amounts(), [2]);
+}

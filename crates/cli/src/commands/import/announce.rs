@@ -6,6 +6,7 @@
 //! Different files can share a line that gives its own ID, so each such line is claimed too.
 
 use std::collections::HashMap;
+use std::time::SystemTime;
 
 use mendlog_client::{Client, Entry, Outcome, Sender, Transfer, Uuid};
 
@@ -115,20 +116,32 @@ async fn log_markers(client: &Client, entries: &[Transfer]) -> Result {
 /// Fails if the ledger refuses the date that this run would give its lines, since a refusal would
 /// use up their IDs. Returns the entry that tried it.
 async fn try_clock(client: &Client, file: &Comparison<'_>, own: Sender) -> Result<Entry> {
-    let mut trial = [markers::trial_of_date(file.started)];
+    if let Some(trial) = try_date(client, file.started, own).await? {
+        return Ok(trial);
+    }
+    if try_date(client, SystemTime::now(), own).await?.is_some() {
+        let error = "nothing was imported, because this run was held up until its date had left the ID window";
+        return Err(Error::new(error)
+            .help("run the same command again")
+            .exit(Exit::NoAnswer));
+    }
+    Err(Error::new(format!(
+        "nothing was imported, because this machine's clock says {}, which is too far from the cluster's",
+        humantime::format_rfc3339_seconds(file.started)
+    ))
+    .help("correct the clock, and run the same command again")
+    .exit(Exit::Usage))
+}
+
+/// Logs a marker with this date. Returns its entry, unless the date is outside the ID window.
+async fn try_date(client: &Client, date: SystemTime, own: Sender) -> Result<Option<Entry>> {
+    let mut trial = [markers::trial_of_date(date)];
     client.vouch_for(&mut trial).await?;
     let refusals = client.submit(trial.to_vec()).await;
     let refusals = refusals.context("nothing was imported, for want of the import's marker")?;
     let is_refused = refusals.outcomes.contains(&Outcome::TooOld);
     let mut logged = remembered(client, own, &trial).await?;
-    logged.remove(&trial[0].id).filter(|_| !is_refused).ok_or_else(|| {
-        Error::new(format!(
-            "nothing was imported, because this machine's clock says {}, which is too far from the cluster's",
-            humantime::format_rfc3339_seconds(file.started)
-        ))
-        .help("correct the clock, and run the same command again")
-        .exit(Exit::Usage)
-    })
+    Ok(logged.remove(&trial[0].id).filter(|_| !is_refused))
 }
 
 /// Claims each unsent line of `part` that gives its own ID. Fails unless every claim is the first,

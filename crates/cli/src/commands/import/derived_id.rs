@@ -59,6 +59,11 @@ impl DerivedId {
     }
 }
 
+/// Whether a transfer's ID has the form of a derived one.
+pub fn may_be_derived(transfer: &Transfer) -> bool {
+    transfer.id.get_version() == Some(uuid::Version::Custom)
+}
+
 /// Gives the lines of one file their IDs, in order.
 pub struct Ids<'a> {
     name: &'a str,

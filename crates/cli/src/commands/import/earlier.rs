@@ -14,7 +14,7 @@ use super::derived_id::DerivedId;
 use super::records::Fault;
 use super::refused::Refused;
 use super::repeats::{self, Repeats};
-use super::resemblance::{self, History, Suspects};
+use super::resemblance::{self, History, Suspects, contents};
 use super::sheet::{LONG_HOLD, Lines, is_long_hold, report};
 use super::uses::{Use, Uses, since, start_of_unmarked};
 use super::{LINES_PER_REQUEST, markers};
@@ -247,7 +247,16 @@ impl Comparison<'_> {
         let fault = |(index, transfer): (usize, &Transfer)| {
             // An ID that was named by its date is free after the window, so the ledger must refuse the line for good.
             // A payment still stops a line that is not so named, since every run searches all history for that line.
-            let stops_line = uses.is_accepted(transfer.id) && !transfer.named_by_date;
+            // It also stops one that repeats it, which would be reported as paid.
+            let is_repeated = |it: &Transfer| contents(it) == contents(transfer);
+            let has_date = |it: &Transfer| it.created_at == transfer.created_at;
+            let stops_line = match transfer.named_by_date {
+                true => {
+                    uses.accepted(transfer.id).any(is_repeated)
+                        && !uses.accepted(transfer.id).any(has_date)
+                }
+                false => uses.is_accepted(transfer.id),
+            };
             if uses.transfer(transfer.id)?.named_by_date && !stops_line {
                 return None;
             }

@@ -16,6 +16,7 @@ mod repeats;
 mod resemblance;
 mod senders;
 pub(super) mod sheet;
+mod summary;
 pub(super) mod table;
 mod turns;
 mod uses;
@@ -26,11 +27,11 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{Client, Outcome};
-use serde::Serialize;
 
 use self::earlier::Comparison;
 use self::senders::Senders;
 use self::sheet::{Lines, Sheet};
+use self::summary::Summary;
 use self::turns::{TakeOver, Turns};
 use self::uses::Uses;
 use crate::connect::Cluster;
@@ -86,22 +87,6 @@ pub struct Args {
     format: Format,
     #[command(flatten)]
     cluster: Cluster,
-}
-
-#[derive(Default, Serialize)]
-struct Summary {
-    lines: usize,
-    accepted: usize,
-    accepted_earlier: usize,
-    refused: Vec<Refusal>,
-}
-
-#[derive(Serialize)]
-struct Refusal {
-    line: u64,
-    id: String,
-    #[serde(flatten)]
-    result: WriteResult,
 }
 
 /// Runs `mendlog import`.
@@ -186,12 +171,9 @@ async fn connect(args: &Args) -> Result<(u64, Client)> {
 }
 
 fn report_form(args: &Args, lines: usize) -> Result {
-    let summary = Summary {
-        lines,
-        ..Summary::default()
-    };
-    args.format
-        .print_one(&summary, || format!("{lines} lines, all well formed"))
+    args.format.print_one(&Summary::new(lines), || {
+        format!("{lines} lines, all well formed")
+    })
 }
 
 /// The results of the lines of one request.
@@ -223,12 +205,7 @@ async fn write_transfers(
     let results: Vec<WriteResult> = receipts
         .map(|it| it.expect("each line was found or sent").into())
         .collect();
-    let is_final_refusal = |it: Outcome| {
-        !matches!(
-            it,
-            Outcome::Accepted | Outcome::TooManyUndatedIds | Outcome::IdUnverifiable
-        )
-    };
+    let is_final_refusal = |it: Outcome| it != Outcome::Accepted && it.is_final();
     let refusals = range
         .zip(&results)
         .filter(|it| is_final_refusal(it.1.outcome));
@@ -258,10 +235,7 @@ async fn import<T: Item>(
     write: impl AsyncFn(Range<usize>) -> Written,
     finish: impl Future<Output = Result>,
 ) -> Result {
-    let mut summary = Summary {
-        lines: lines.items.len(),
-        ..Summary::default()
-    };
+    let mut summary = Summary::new(lines.items.len());
     let run = async {
         send(write, lines, &mut summary, args.format).await?;
         finish.await
@@ -270,84 +244,9 @@ async fn import<T: Item>(
         ended = run => ended,
         _ = tokio::signal::ctrl_c() => Err(Error::new("interrupted").exit(Exit::NoAnswer)),
     };
-
-    let Summary {
-        lines,
-        accepted,
-        accepted_earlier,
-        ref refused,
-    } = summary;
-    let [conflicts, too_old, over_limit, unverifiable] = [
-        Outcome::DuplicateId,
-        Outcome::TooOld,
-        Outcome::TooManyUndatedIds,
-        Outcome::IdUnverifiable,
-    ]
-    .map(|outcome| {
-        refused
-            .iter()
-            .filter(|it| it.result.outcome == outcome)
-            .count()
-    });
-    let refused = refused.len();
-    let has_accepted = accepted + accepted_earlier > 0;
-    args.format.print_one_written(&summary, || {
-        format!(
-            "of {lines} lines: {accepted} accepted, {accepted_earlier} accepted earlier, {refused} refused"
-        )
-    })?;
-    if unverifiable > 0 {
-        return Err(Error::new(format!(
-            "{unverifiable} of {lines} lines have IDs that may have been used under older rules, and did not run now"
-        ))
-        .help("do not pay them under new IDs; see \"IDs from before level 6\" in docs/bank-controls.md")
-        .exit(Exit::IdConflict));
-    }
-    if over_limit > 0 {
-        return Err(Error::new(format!(
-            "{over_limit} of {lines} lines met the limit of undated IDs, and have not used their IDs"
-        ))
-        .help("do not pay them under new IDs: this file can still pay them")
-        .help("ask the operator for a higher limit, and run the same command again to finish: no line runs twice")
-        .exit(Exit::NoAnswer));
-    }
-    if let Err(error) = ended {
-        // The error's own exit code may say that nothing ran, which is true only of the last request.
-        let error = if has_accepted {
-            error.exit(Exit::NoAnswer)
-        } else {
-            error
-        };
-        return Err(error.help("run the same command again to finish: no line runs twice"));
-    }
-    if T::MOVES_MONEY && conflicts > 0 {
-        return Err(Error::new(format!(
-            "{conflicts} of {lines} lines have IDs that belong to different transfers"
-        ))
-        .help("those lines did not run, but a transfer that owns such an ID may have moved money")
-        .help("before you give a line a new ID, see `mendlog lookup ID`")
-        .exit(Exit::IdConflict));
-    }
-    if too_old > 0 {
-        return Err(Error::new(format!(
-            "{too_old} of {lines} lines are dated outside the ID window"
-        ))
-        .help("do not change --created-at or the dates in this file: its other lines have run under those dates")
-        .help("those lines did not run now; `mendlog lookup ID --since TIME` shows whether they ran before their dates")
-        .help("to pay them, put only those lines in a new file, with today's date, and a new --name or new IDs")
-        .exit(Exit::IdConflict));
-    }
-    if refused > 0 {
-        return Err(Error::new(format!("{refused} of {lines} lines were refused"))
-            .help(
-                "a refusal is final for its ID: to try those lines again, put only them in a new file, with a new --name or new IDs",
-            )
-            .exit(match T::MOVES_MONEY && has_accepted {
-                true => Exit::PartlyRefused,
-                false => Exit::Refused,
-            }));
-    }
-    Ok(())
+    args.format
+        .print_one_written(&summary, || summary.to_string())?;
+    summary.conclude::<T>(ended)
 }
 
 /// Sends the lines one request at a time, because a line may spend what an earlier one paid in.
@@ -363,32 +262,10 @@ async fn send<T: Item>(
         let items = next_request(&lines.items[done..]);
         let results = write(done..done + items.len()).await?;
         for ((item, &line), result) in items.iter().zip(&lines.numbers[done..]).zip(results) {
-            match result {
-                WriteResult {
-                    outcome: Outcome::Accepted,
-                    earlier: false,
-                    ..
-                } => summary.accepted += 1,
-                WriteResult {
-                    outcome: Outcome::Accepted,
-                    earlier: true,
-                    ..
-                } => summary.accepted_earlier += 1,
-                WriteResult { outcome, .. } => {
-                    if !format.json {
-                        bar.suspend(|| match outcome {
-                            Outcome::DuplicateId if T::MOVES_MONEY => {
-                                eprintln!("line {line}: conflict: {outcome}: {}", item.id())
-                            }
-                            _ => eprintln!("line {line}: refused: {}", item.verdict(outcome)),
-                        });
-                    }
-                    summary.refused.push(Refusal {
-                        line,
-                        id: item.id().to_string(),
-                        result,
-                    });
-                }
+            if let Some(remark) = summary.add(item, line, result)
+                && !format.json
+            {
+                bar.suspend(|| eprintln!("line {line}: {remark}"));
             }
         }
         done += items.len();

@@ -15,7 +15,7 @@ use mendlog_client::{
     AccountId, Client, Entry, Error, Period, Result, Transfer, TransferKind, Uuid,
 };
 
-use super::derived_id::DerivedId;
+use super::derived_id::{DerivedId, may_be_derived};
 use super::records::Fault;
 use super::sheet::Lines;
 use super::uses::{Uses, since, time};
@@ -329,15 +329,13 @@ impl Suspects {
     }
 }
 
-fn may_be_derived(transfer: &Transfer) -> bool {
-    transfer.id.get_version() == Some(uuid::Version::Custom)
+/// What a line says of its payment, apart from its ID and date.
+pub fn contents(it: &Transfer) -> (AccountId, AccountId, u64, &str) {
+    (it.debit, it.credit, it.amount, &it.reference)
 }
 
 /// The lines that have not run, and resemble a payment whose ID the file now gives to another line.
 pub fn displaced_lines(uses: &Uses, lines: &Lines<Transfer>) -> Vec<(u64, Fault)> {
-    fn contents(it: &Transfer) -> (AccountId, AccountId, u64, &str) {
-        (it.debit, it.credit, it.amount, &it.reference)
-    }
     let mut displaced = Vec::new();
     for line in &lines.items {
         displaced.extend(

@@ -13,7 +13,7 @@ use mendlog_client::{
 use mendlog_ledger::TransferId;
 
 use super::LINES_PER_REQUEST;
-use super::derived_id::DerivedId;
+use super::derived_id::{DerivedId, may_be_derived};
 use super::senders::Senders;
 
 type Result<T = ()> = mendlog_client::Result<T>;
@@ -39,11 +39,24 @@ pub struct Use {
     pub time: u64,
 }
 
+/// Why the replicas are asked about a chain.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Asking {
+    /// One of its IDs is known to be used.
+    Used,
+    /// It has a post or a void, which the hold's other bank may have sent. No look-up shows all of those.
+    Closes,
+    /// The same, but only the ID window is searched.
+    ClosesUnderDerivedId,
+}
+
 /// The earlier uses of IDs.
 pub struct Uses {
     client: Client,
     senders: Senders,
     entries: HashMap<Uuid, Vec<Entry>>,
+    /// When each ID was first logged, also by the transfers that `entries` leaves out as other legs.
+    first_seen: HashMap<Uuid, u64>,
     used_by_others: HashSet<Uuid>,
     name_markers: Vec<Entry>,
     /// When the ID window began at the last look-up, or 0 if it covered the whole log.
@@ -63,6 +76,7 @@ impl Uses {
             client: client.clone(),
             senders,
             entries: HashMap::new(),
+            first_seen: HashMap::new(),
             used_by_others: HashSet::new(),
             name_markers: Vec::new(),
             window_start: 0,
@@ -166,29 +180,44 @@ impl Uses {
         entries.flatten().map(|it| it.time).min()
     }
 
-    /// The answer for each of `lines`, unless its chain is still to be sent. The replicas are asked only
-    /// about the chains with an ID that is known to be used.
+    /// The replicas' answer for each of `lines`, unless its chain is still to be sent.
     pub async fn receipts(&self, lines: &[Transfer]) -> Result<Vec<Option<Receipt>>> {
-        let is_used = |chain: &[Transfer]| chain.iter().any(|it| self.entries.contains_key(&it.id));
-        let chains = || lines.split_inclusive(|it| !it.linked);
-        let used = Vec::from_iter(chains().filter(|it| is_used(it)).flatten().cloned());
-        let mut found = match self.earliest(&used) {
-            Some(first) => {
-                self.client
-                    .earlier_receipts_since(&used, time(first))
-                    .await?
+        // Each kind of chain is asked about in a call of its own, so that it gets no longer a search than it needs.
+        let mut calls = BTreeMap::<Asking, (u64, Vec<usize>)>::new();
+        let mut start = 0;
+        for chain in lines.split_inclusive(|it| !it.linked) {
+            if let Some((asking, since)) = self.why_ask(chain) {
+                let call = calls.entry(asking).or_insert((since, Vec::new()));
+                call.0 = call.0.min(since);
+                call.1.extend(start..start + chain.len());
             }
-            None => Vec::new(),
+            start += chain.len();
         }
-        .into_iter();
-        let mut receipts = Vec::with_capacity(lines.len());
-        for chain in chains() {
-            match is_used(chain) {
-                true => receipts.extend(found.by_ref().take(chain.len())),
-                false => receipts.extend(chain.iter().map(|_| None)),
+        let mut receipts = vec![None; lines.len()];
+        for (since, indexes) in calls.into_values() {
+            let asked = Vec::from_iter(indexes.iter().map(|&it| lines[it].clone()));
+            let found = self.client.earlier_receipts_since(&asked, time(since));
+            for (index, receipt) in indexes.into_iter().zip(found.await?) {
+                receipts[index] = receipt;
             }
         }
         Ok(receipts)
+    }
+
+    /// Why the replicas must be asked about a chain, if they must, and from when to search the archive.
+    fn why_ask(&self, chain: &[Transfer]) -> Option<(Asking, u64)> {
+        let seen = chain.iter().filter_map(|it| self.first_seen.get(&it.id));
+        if let Some(&first) = seen.min() {
+            return Some((Asking::Used, first));
+        }
+        if chain.iter().all(|it| it.kind.hold_id().is_none()) {
+            return None;
+        }
+        // Nothing bounds the search for a derived ID, since the other bank's markers cannot be read.
+        Some(match chain.iter().any(may_be_derived) {
+            true => (Asking::ClosesUnderDerivedId, self.window_start + 1),
+            false => (Asking::Closes, 0),
+        })
     }
 
     /// Finds the uses of the IDs of `lines` that the ledger remembers, and those that the archive
@@ -220,6 +249,8 @@ impl Uses {
                 let Some(&Transfer { id, debit, .. }) = entry.transfer() else {
                     continue;
                 };
+                let first = self.first_seen.entry(id).or_insert(entry.time);
+                *first = entry.time.min(*first);
                 if sender != self.senders.own() {
                     // A payment that is passed on keeps its UETR, but debits another account.
                     if !debits.contains(&(id, debit)) {

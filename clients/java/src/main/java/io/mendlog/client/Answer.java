@@ -23,13 +23,15 @@ final class Answer {
   private final List<Receipt> receipts = new ArrayList<>();
   private final BitSet unexplained = new BitSet();
 
+  /** Reads a response that {@linkplain Request#isAnsweredBy answers} the request. */
   Answer(Request request, WriteResponse response) {
+    // Release 0.5 lists no repeat. In other writes, a duplicate that is not listed is an account.
     boolean isTransfers = !request.transfers().isEmpty();
     for (var given : response.getOutcomesList()) {
       Outcome outcome = Wire.decode(given);
-      boolean hidesFirst = outcome == Outcome.DUPLICATE_ID || outcome == Outcome.TOO_OLD;
-      unexplained.set(receipts.size(), isTransfers && hidesFirst);
       int index = receipts.size();
+      unexplained.set(
+          index, outcome == Outcome.TOO_OLD || isTransfers && outcome == Outcome.DUPLICATE_ID);
       long moved = index < response.getMovedCount() ? response.getMoved(index) : 0;
       receipts.add(new Receipt(response.getFirstPosition() + index, outcome, false, moved));
     }
@@ -38,13 +40,7 @@ final class Answer {
 
   private void explain(Repeat repeat) {
     int index = repeat.getIndex();
-    if (index < 0 || index >= receipts.size()) {
-      return;
-    }
     Receipt given = receipts.get(index);
-    if (!unexplained.get(index) && given.outcome() != Outcome.ID_UNVERIFIABLE) {
-      return;
-    }
     Outcome firstOutcome = Wire.decode(repeat.getFirstOutcome());
     var first = new Receipt(repeat.getFirstPosition(), firstOutcome, true, repeat.getFirstMoved());
     Receipt known =
@@ -54,16 +50,17 @@ final class Answer {
           case REPEAT_KIND_CONFLICT -> new Receipt(given.position(), Outcome.DUPLICATE_ID, false);
           case REPEAT_KIND_PROVISIONAL ->
               new Receipt(given.position(), Outcome.TOO_MANY_UNDATED_IDS, false);
+          // With a position, the replica cannot say more however often it is asked.
+          case REPEAT_KIND_UNKNOWN ->
+              first.position() == 0
+                  ? null
+                  : new Receipt(given.position(), Outcome.ID_UNVERIFIABLE, false);
           default -> null;
         };
     if (known != null) {
       receipts.set(index, known);
-      unexplained.clear(index);
     }
-  }
-
-  int size() {
-    return receipts.size();
+    unexplained.set(index, known == null && given.outcome() != Outcome.ID_UNVERIFIABLE);
   }
 
   /** The receipts of some items, unless the true outcome of one of them is not known. */

@@ -355,12 +355,12 @@ final class Batcher {
     itemsInFlight += batch.request.load();
     Call<?, WriteResponse> call =
         batch.request.newCall(route).asWrite(() -> window = Math.max(1, window / 2));
-    batch.call = call.until(answer -> isWhole(batch, new Answer(batch.request, answer)));
+    batch.call = call.until(answer -> isWhole(batch, answer));
     call.answer.whenComplete(
         (answer, error) -> {
           if (error == null) {
             window = Math.min(maxInFlight, window + 1);
-            finish(batch, new Answer(batch.request, answer));
+            finish(batch, answer);
           } else if (error instanceof MendlogException failure) {
             rejected(batch, failure, call.mayHaveRun());
           }
@@ -398,21 +398,26 @@ final class Batcher {
    * Whether an answer has the true outcomes of every waiting write. If not, the others are finished,
    * and the request goes to another replica.
    */
-  private static boolean isWhole(Batch batch, Answer answer) {
-    if (answer.size() != batch.request.items()
-        || batch.waiting.stream().allMatch(it -> answer.receipts(it.offset, it.count).isPresent())) {
+  private static boolean isWhole(Batch batch, WriteResponse response) {
+    // An answer to another request ends the call, as an unknown outcome.
+    if (!batch.request.isAnsweredBy(response)) {
       return true;
     }
-    finish(batch, answer);
+    var answer = new Answer(batch.request, response);
+    if (batch.waiting.stream().allMatch(it -> answer.receipts(it.offset, it.count).isPresent())) {
+      return true;
+    }
+    finish(batch, response);
     return false;
   }
 
   /** Gives their receipts to the waiting writes whose true outcomes are known. */
-  private static void finish(Batch batch, Answer answer) {
-    if (answer.size() != batch.request.items()) {
-      failUnknown(batch, "the answer has the wrong number of outcomes");
+  private static void finish(Batch batch, WriteResponse response) {
+    if (!batch.request.isAnsweredBy(response)) {
+      failUnknown(batch, "the replica's answer is not that of this request");
       return;
     }
+    var answer = new Answer(batch.request, response);
     for (Write write : List.copyOf(batch.waiting)) {
       answer.receipts(write.offset, write.count).ifPresent(receipts -> finish(write, receipts));
     }

@@ -158,15 +158,17 @@ public final class Client implements AutoCloseable {
   /** Like {@link Receipt#orThrow}, but first finds out why a hold is not open. */
   private CompletableFuture<Receipt> explain(Transfer closing, Receipt receipt, long due) {
     long left = due - System.nanoTime();
+    boolean isPost = closing.kind() == Transfer.Kind.POST;
     if (receipt.outcome() != Outcome.HOLD_NOT_OPEN || left <= 0) {
-      return CompletableFuture.completedFuture(receipt.orThrow());
+      return CompletableFuture.completedFuture(receipt.orThrow(isPost));
     }
     // The refusal is final, so it is reported even if its cause cannot be read in time.
     return withDeadline(Duration.ofNanos(left))
         .whyNotOpen(closing, receipt.position())
         .handle(
             (why, error) -> {
-              throw new MendlogException.Refused(receipt, error == null ? why : Optional.empty());
+              throw new MendlogException.Refused(
+                  receipt, error == null ? why : Optional.empty(), isPost);
             });
   }
 
@@ -240,9 +242,9 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Runs another operator's proposal, and gives its items' receipts. If it has already been
-   * approved, its transfers get {@link Outcome#DUPLICATE_ID}, and other items get {@link
-   * Outcome#PROPOSAL_NOT_OPEN}.
+   * Runs another operator's proposal, and gives its items' receipts. As with {@link #submit}, a
+   * transfer that has run before gets its first receipt. If the proposal has already been approved,
+   * other items get {@link Outcome#PROPOSAL_NOT_OPEN}.
    */
   public CompletableFuture<List<Receipt>> approve(Proposals.Proposal proposal) {
     var request =

@@ -70,7 +70,7 @@ final class Compact {
     return Optional.of(new UUID(bytes.getLong(), bytes.getLong()));
   }
 
-  private static ByteString bytes(String text) {
+  static ByteString bytes(String text) {
     UUID id = UUID.fromString(text);
     var bytes = ByteBuffer.allocate(16);
     bytes.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());

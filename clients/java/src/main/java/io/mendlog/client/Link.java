@@ -11,8 +11,11 @@ import io.mendlog.v1.GetStatusRequest;
 import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
 import io.mendlog.v1.LedgerServiceGrpc;
+import io.mendlog.v1.ListOpenHoldsRequest;
+import io.mendlog.v1.ProposeRequest;
 import io.mendlog.v1.ReplicaServiceGrpc;
 import io.mendlog.v1.Role;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,9 @@ final class Link {
   private volatile String trouble = "";
 
   private volatile boolean takesBinaryIds;
+
+  /** Whether the last status came from a release before 0.5.0. */
+  private volatile boolean ignoresUnknownFields;
   private CompletableFuture<?> opening;
 
   Link(String address, ManagedChannel channel) {
@@ -75,6 +81,7 @@ final class Link {
             status -> {
               trouble = status.getTrouble();
               takesBinaryIds = status.getLevel() >= Compact.BINARY_IDS_LEVEL;
+              ignoresUnknownFields = status.getVersion().matches("0\\.[0-4]\\..*");
               return status;
             });
   }
@@ -90,6 +97,14 @@ final class Link {
 
   /** Sends one request. Cancelling the future cancels the gRPC call. */
   <Q, A> CompletableFuture<A> call(MethodDescriptor<Q, A> method, Q request, CallOptions options) {
+    if (ignoresUnknownFields && hasNewerField(request)) {
+      // The replica would run another request than this one, and report success.
+      String why =
+          " runs a release from before 0.5.0, which would ignore part of this request; upgrade the"
+              + " replicas first";
+      return CompletableFuture.failedFuture(
+          Status.FAILED_PRECONDITION.withDescription(address + why).asException());
+    }
     var answer = new CompletableFuture<A>();
     ClientCall<Q, A> call = newCall(method, options);
     var listener =
@@ -125,6 +140,20 @@ final class Link {
           }
         });
     return answer;
+  }
+
+  /** Whether a request has a field that was added after level 3. */
+  private static boolean hasNewerField(Object request) {
+    List<io.mendlog.v1.Transfer> transfers = List.of();
+    if (request instanceof CreateTransfersRequest write) {
+      transfers = write.getTransfersList();
+    } else if (request instanceof ProposeRequest proposal) {
+      transfers = proposal.getTransfersList();
+    }
+    return request instanceof ListOpenHoldsRequest list && list.getIncoming()
+        || transfers.stream()
+            .flatMap(transfer -> transfer.getAllFields().keySet().stream())
+            .anyMatch(field -> field.getNumber() > io.mendlog.v1.Transfer.REASON_FIELD_NUMBER);
   }
 
   /** The request, in the shortest form that the replica understands. */

@@ -7,7 +7,8 @@ import java.util.Optional;
  * decides what is safe to do next. Only {@link OutcomeUnknown} leaves any doubt about it.
  *
  * <p>{@link Unavailable}, {@link Invalid} and {@link Denied} say nothing about an earlier call with
- * the same transfer ID. <b>Give a payment a new ID only after {@link Refused}.</b>
+ * the same transfer ID. <b>Give a payment a new ID only after {@link Refused}.</b> After any
+ * answer to a post, its hold must be closed first.
  */
 public abstract sealed class MendlogException extends RuntimeException {
   private MendlogException(String message) {
@@ -29,20 +30,34 @@ public abstract sealed class MendlogException extends RuntimeException {
   public static final class Refused extends MendlogException {
     private final Receipt receipt;
     private final Hold.NotOpen whyNotOpen;
+    private final boolean holdMayBeOpen;
 
-    Refused(Receipt receipt) {
-      this(receipt, Optional.empty());
-    }
-
-    Refused(Receipt receipt, Optional<Hold.NotOpen> whyNotOpen) {
+    Refused(Receipt receipt, Optional<Hold.NotOpen> whyNotOpen, boolean isPost) {
       super(
           "refused at position "
               + receipt.position()
               + ": "
               + receipt.outcome()
-              + whyNotOpen.map(why -> " (" + why + ")").orElse(""));
+              + whyNotOpen.map(why -> " (" + why + ")").orElse("")
+              + (isPost && !isClosed(whyNotOpen)
+                  ? "; the hold may still be posted, so void it before you pay in another way"
+                  : ""));
       this.receipt = receipt;
       this.whyNotOpen = whyNotOpen.orElse(null);
+      holdMayBeOpen = isPost && !isClosed(whyNotOpen);
+    }
+
+    private static boolean isClosed(Optional<Hold.NotOpen> whyNotOpen) {
+      return whyNotOpen.filter(why -> why != Hold.NotOpen.NEVER_PLACED).isPresent();
+    }
+
+    /**
+     * From {@link Client#pay}, whether this was a post whose hold is not known to be closed. The
+     * other bank or the operator can still post that hold, so do not pay in another way until you
+     * have voided it, or it has expired.
+     */
+    public boolean holdMayBeOpen() {
+      return holdMayBeOpen;
     }
 
     /** With {@link Outcome#HOLD_NOT_OPEN} from {@link Client#pay}, the cause, if it was found. */

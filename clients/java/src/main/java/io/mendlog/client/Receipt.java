@@ -1,5 +1,7 @@
 package io.mendlog.client;
 
+import java.util.Optional;
+
 /**
  * The durable answer for one account, transfer or control.
  *
@@ -27,6 +29,10 @@ public record Receipt(long position, Outcome outcome, boolean earlier, long move
    *     Refused} if it was not
    */
   public Receipt orThrow() {
+    return orThrow(false);
+  }
+
+  Receipt orThrow(boolean isPost) {
     return switch (outcome) {
       case ACCEPTED -> this;
       case DUPLICATE_ID -> throw new MendlogException.IdConflict(this);
@@ -36,8 +42,8 @@ public record Receipt(long position, Outcome outcome, boolean earlier, long move
               "the limit of undated IDs is reached: ask the operator for room, and send the same ID again");
       case ID_UNVERIFIABLE ->
           throw new MendlogException.Precondition(
-              "the ID may have been used under older rules: name the payment by its date, or look the ID up");
-      default -> throw new MendlogException.Refused(this);
+              "the ID may have been paid before: look it up, or send the payment in its first chain and named by its first date");
+      default -> throw new MendlogException.Refused(this, Optional.empty(), isPost);
     };
   }
 }

@@ -15,10 +15,12 @@ import java.util.OptionalLong;
  * A write with its client ID and request number. However often it is sent, it runs once and gets
  * the same answer.
  *
+ * @param clientId the client ID in the message
+ * @param number the request number in the message
  * @param message the API's request, such as a {@code CreateTransfersRequest}
  * @param items how many items it has
  */
-record Request(Message message, int items) {
+record Request(String clientId, long number, Message message, int items) {
   /** The most that the {@link #size} of a request's items may be. */
   static final long MAX_SIZE = 1_600_000;
 
@@ -74,7 +76,7 @@ record Request(Message message, int items) {
       items.forEach(item -> request.addControls((io.mendlog.v1.Control) item));
       message = request.build();
     }
-    return new Request(message, count);
+    return new Request(clientId, number, message, count);
   }
 
   Call<?, WriteResponse> newCall(Route route) {
@@ -92,6 +94,16 @@ record Request(Message message, int items) {
     }
     return new Call<>(
         route, LedgerServiceGrpc.getApplyControlsMethod(), (ApplyControlsRequest) message, items);
+  }
+
+  /** Whether a response names this request, and has one outcome for each of its items. */
+  boolean isAnsweredBy(WriteResponse response) {
+    return (response.getClientId().equals(clientId)
+            || response.getBinaryClientId().equals(Compact.bytes(clientId)))
+        && response.getRequestNumber() == number
+        && response.getOutcomesCount() == items
+        && response.getRepeatsList().stream()
+            .allMatch(repeat -> Integer.compareUnsigned(repeat.getIndex(), items) < 0);
   }
 
   /** Its transfers, or none if it is another kind of write. */

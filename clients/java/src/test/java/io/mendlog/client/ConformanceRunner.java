@@ -463,6 +463,8 @@ public final class ConformanceRunner {
           refused.outcome(),
           "position",
           refused.receipt().position(),
+          "hold_may_be_open",
+          refused.holdMayBeOpen(),
           "why_not_open",
           refused.whyNotOpen().map(ConformanceRunner::plain).orElse(""));
     }

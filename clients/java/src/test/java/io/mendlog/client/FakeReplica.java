@@ -47,8 +47,14 @@ final class FakeReplica implements AutoCloseable {
               .build());
     }
 
+    /** Names this request in the response, unless that names another. */
     void answer(WriteResponse response) {
-      reply.onNext(response);
+      reply.onNext(
+          WriteResponse.newBuilder()
+              .setClientId(request.getClientId())
+              .setRequestNumber(request.getRequestNumber())
+              .mergeFrom(response)
+              .build());
       reply.onCompleted();
     }
 
@@ -62,6 +68,9 @@ final class FakeReplica implements AutoCloseable {
   }
 
   final BlockingQueue<Pending> writes = new LinkedBlockingQueue<>();
+
+  /** The release that its status names. */
+  volatile String version = "";
 
   /** How look-ups of transfers end. */
   volatile Status lookUps = Status.OK;
@@ -82,6 +91,7 @@ final class FakeReplica implements AutoCloseable {
           @Override
           public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
             var answer = GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP);
+            answer.setVersion(version);
             reply.onNext(answer.build());
             reply.onCompleted();
           }

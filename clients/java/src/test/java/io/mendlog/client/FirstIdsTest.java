@@ -32,4 +32,27 @@ class FirstIdsTest {
       assertEquals(3, Client.await(FirstIds.positionOf(client, Sender.bank(1), id, date)));
     }
   }
+
+  @Test
+  void aPaymentThatWasLoggedDaysAfterItsDateIsFound() throws Exception {
+    Duration patient = Duration.ofSeconds(60);
+    try (var replica = new FakeReplica();
+        var client =
+            Client.builder(replica.address()).attemptTimeout(patient).deadline(patient).build()) {
+      UUID id = UUID.randomUUID();
+      Instant now = Instant.now();
+      long logged = Wire.nanos(now.minus(Duration.ofDays(2)));
+      replica.found =
+          request -> {
+            var found = GetTransfersResponse.newBuilder().setWindowStart(Wire.nanos(now));
+            if (request.getSince() <= logged && logged <= request.getUntil()) {
+              var entry = found.addEntriesBuilder().setPosition(3).setOutcome(OUTCOME_ACCEPTED);
+              entry.getTransferBuilder().setId(id.toString());
+            }
+            return found.build();
+          };
+      Instant date = now.minus(Duration.ofDays(5));
+      assertEquals(3, Client.await(FirstIds.positionOf(client, Sender.bank(1), id, date)));
+    }
+  }
 }

@@ -61,6 +61,43 @@ class RepeatsTest {
   }
 
   @Test
+  void anAnswerToAnotherRequestIsNoAnswer() throws Exception {
+    var right = WriteResponse.newBuilder().setFirstPosition(7).addOutcomes(OUTCOME_ACCEPTED);
+    var conflict = Repeat.newBuilder().setKind(RepeatKind.REPEAT_KIND_CONFLICT);
+    for (var wrong :
+        List.of(
+            right.clone().setClientId("0b9d6f3a-8e21-4d7c-b5a4-91c3e7f20d68"),
+            right.clone().setRequestNumber(99),
+            right.clone().clearOutcomes(),
+            right.clone().addOutcomes(OUTCOME_ACCEPTED),
+            right.clone().addRepeats(conflict.setIndex(1)),
+            right.clone().addRepeats(conflict.setIndex(-1)))) {
+      var paid = client.pay(Transfer.of(1, 2, 1));
+      replica.next().answer(wrong.build());
+      assertThrows(MendlogException.OutcomeUnknown.class, () -> Client.await(paid));
+    }
+  }
+
+  @Test
+  void aRepeatThatIsInDoubtIsNotFinalAndIsNotSentAgain() throws Exception {
+    var doubt = Repeat.newBuilder().setKind(RepeatKind.REPEAT_KIND_UNKNOWN).setFirstPosition(3);
+    var answer = WriteResponse.newBuilder().addOutcomes(OUTCOME_DUPLICATE_ID).addRepeats(doubt);
+    var paid = client.pay(Transfer.of(1, 2, 1));
+    replica.next().answer(answer.build());
+    assertThrows(MendlogException.Precondition.class, () -> Client.await(paid));
+  }
+
+  @Test
+  void aReplicaThatWouldIgnoreAFieldIsNotSentIt() throws Exception {
+    replica.version = "0.4.0 (abc)";
+    var attached = client.pay(Transfer.of(1, 2, 1).withAttachment(new byte[] {1}));
+    assertThrows(MendlogException.Precondition.class, () -> Client.await(attached));
+    var plain = client.pay(Transfer.of(1, 2, 2));
+    replica.next().accept();
+    assertEquals(2, Client.await(plain).position());
+  }
+
+  @Test
   void aPaymentThatTheLedgerIsNotReadyForFailsAlone() throws Exception {
     client.pay(Transfer.of(1, 2, 1));
     var blocking = replica.next();

@@ -1,0 +1,145 @@
+//! The commands and the client say of a repeat only what the replica has decided.
+
+use std::fs;
+use std::time::SystemTime;
+
+use mendlog_client::{Change, Outcome, Uuid, new_transfer_id};
+use serde_json::Value;
+use tokio::net::{TcpListener, TcpStream};
+
+use super::once::{at_level, balance};
+use super::{banks, hold, pay};
+use crate::cluster::{Cluster, Ran, host};
+use crate::id_window::forget;
+use crate::roles::run_as;
+
+fn import(cluster: &Cluster, holder: &str, flags: &str, text: &str) -> Ran {
+    fs::write(cluster.root().join("lines.csv"), text).unwrap();
+    run_as(cluster, holder, &format!("import lines.csv {flags}"))
+}
+
+/// Runs `during` while nothing can be paid into account 2.
+fn while_frozen<T>(cluster: &Cluster, during: impl FnOnce() -> T) -> T {
+    run_as(cluster, "operator", "account freeze 2").assert_ok();
+    let result = during();
+    run_as(cluster, "operator", "account unfreeze 2").assert_ok();
+    result
+}
+
+fn now() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
+}
+
+#[tokio::test]
+async fn an_approval_of_a_paid_transfer_gets_its_first_outcome() {
+    let cluster = at_level(6).await;
+    let [alice, bob] =
+        ["alice", "bob"].map(|it| cluster.client_as(&format!("certs/operator-{it}")));
+    let payment = pay(1, 2, 5);
+    let paid_at = alice.pay(payment.clone()).await.unwrap();
+    for _ in ["in the ID window", "after it"] {
+        let proposed = alice.propose(Change::Transfers(vec![payment.clone()]));
+        assert_eq!(proposed.await.unwrap().outcomes, [Outcome::Proposed]);
+        let proposal = bob.proposals().await.unwrap().proposals.remove(0);
+        let receipts = bob.approve(&proposal).await.unwrap();
+        assert_eq!(receipts.all_accepted().unwrap(), paid_at);
+        forget(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn an_approval_that_meets_the_limit_of_undated_ids_is_no_refusal() {
+    let cluster = at_level(6).await;
+    run_as(
+        &cluster,
+        "operator",
+        "limits set --default --undated-ids 0",
+    )
+    .assert_ok();
+    let change = Change::Transfers(vec![pay(1, 2, 5).with_id(Uuid::new_v4())]);
+    let alice = cluster.client_as("certs/operator-alice");
+    let position = alice.propose(change).await.unwrap().first_position;
+    run_as(
+        &cluster,
+        "operator-bob",
+        &format!("approval grant {position}"),
+    )
+    .assert_fails(5, "no final refusal");
+}
+
+#[tokio::test]
+async fn a_line_beside_a_conflict_is_not_sent_and_not_refused() {
+    let cluster = at_level(6).await;
+    let taken = pay(1, 3, 1);
+    banks(&cluster)[0].pay(taken.clone()).await.unwrap();
+    let header = "id,from,to,amount,linked\n";
+    let invoice = format!("{},1,2,500,\n", new_transfer_id());
+    let both = format!("{header}{},1,3,7,true\n{invoice}", taken.id);
+
+    let ran = import(&cluster, "bank-1", "--json", &both).assert_fails(6, "can still pay them");
+
+    let summary: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert_eq!(summary["refused"].as_array().unwrap().len(), 1);
+    assert_eq!(summary["undecided"][0]["outcome"], "not_sent");
+    import(&cluster, "bank-1", "", &format!("{header}{invoice}")).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 500);
+}
+
+#[tokio::test]
+async fn a_line_that_repeats_a_named_payment_under_a_later_date_is_not_called_paid() {
+    let cluster = at_level(6).await;
+    let id = Uuid::new_v4();
+    let file = || {
+        format!(
+            "id,from,to,amount,created_at,named_by_date\n{id},1,2,5,{},true\n",
+            now()
+        )
+    };
+    let first = file();
+    import(&cluster, "bank-1", "", &first).assert_ok();
+    import(&cluster, "bank-1", "", &file()).assert_fails(2, "it has run with the date");
+    import(&cluster, "bank-1", "", &first).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_is_held_up_for_a_whole_window_does_not_blame_the_clock() {
+    let cluster = at_level(6).await;
+    let proxy = TcpListener::bind((host(), 0)).await.unwrap();
+    let text = "from,to,amount\n1,2,5\n";
+    fs::write(cluster.root().join("lines.csv"), text).unwrap();
+    let mut command = cluster.command();
+    command.args("import lines.csv --name may --deadline 5m --tls-ca certs/ca.pem --tls-cert certs/bank-1.pem --tls-key certs/bank-1.key".split(' '));
+    command.env("MENDLOG_ADDRESSES", proxy.local_addr().unwrap().to_string());
+    let held_up = tokio::task::spawn_blocking(move || Ran::of(&mut command));
+
+    // The import takes its date before it connects.
+    drop(proxy.accept().await.unwrap());
+    forget(&cluster).await;
+    let replica = cluster.address(0);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = proxy.accept().await {
+            let mut replica = TcpStream::connect(&replica).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut replica).await },
+            );
+        }
+    });
+
+    held_up.await.unwrap().assert_fails(5, "was held up");
+    import(&cluster, "bank-1", "--name may", text).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 5);
+}
+
+#[tokio::test]
+async fn a_refused_post_says_that_its_hold_must_be_voided() {
+    let cluster = at_level(6).await;
+    let held = hold(1, 2, 5);
+    banks(&cluster)[0].pay(held.clone()).await.unwrap();
+    let file = format!("from,to,amount,kind,hold_id\n1,2,5,post,{}\n", held.id);
+    let advice = "before you pay in another way, void it";
+    while_frozen(&cluster, || {
+        run_as(&cluster, "bank-1", &format!("post {}", held.id)).assert_fails(3, advice);
+        import(&cluster, "bank-1", "--name may", &file).assert_fails(3, advice);
+    });
+}
