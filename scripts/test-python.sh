@@ -7,5 +7,5 @@ cd "$(dirname "$0")/.."
 venv=$PWD/target/python
 cd clients/python
 "$venv/bin/mypy" --strict --cache-dir "$venv/mypy" --package mendlog
-"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" tests ../conformance/run.py
+"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" tests ../conformance/*.py
 "$venv/bin/unittest-parallel" --jobs "${TEST_JOBS:-1}" --level module --start-directory tests
