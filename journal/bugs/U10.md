@@ -15,3 +15,21 @@
 **Cost.** A second probe of the archive in each epoch, for such an ID of the operator's, and for a bank's search of the history before the raise. Kept duplicates count toward no limit, but each matches an ID of a bank's.
 
 **Later.** This fix had bugs of its own, and [was replaced](../shared-ids.md).
+
+---
+
+# U10 of 0.6.0: `import` paid a refused post, and called a paid one refused
+
+**Status:** fixed
+
+**Found by** an independent test of 0.6.0's clients and commands, by a model.
+
+**How it showed.** A bank and the operator imported one file of posts under one name. If the first run's post had been refused, the second run paid it. If it had been paid, the second run exited with 3, and advised new IDs.
+
+**Cause.** `import` had found the other sender's entry, but took its answer from `CheckTransfers`, which looked at nobody else's posts. It did not ask at all about a post that the payee's bank had sent, because it searched only the IDs of the debited bank.
+
+**Fix.** The replica now searches both banks and the operator. `import` asks it about every chain that has a post or a void, and about every chain with an ID that any of its look-ups has met, even on another account. `mendlog post` asks too if another sender closed the hold under the same `--id` before the ID window. See [Relaying the verdict](../relaying-the-verdict.md).
+
+**Tests.** `an_import_of_posts_reports_what_any_other_sender_of_them_got`, `a_post_that_another_sender_paid_before_the_window_is_reported_as_paid`, and `clients/conformance/finality.py`.
+
+**Cost.** One more read for each request that has posts or voids. For a derived ID that only the payee's bank has sent, or only the payer's if the payee imports, the search stops at the ID window, since one bank cannot read another's markers. An older post is then sent, which is safe, because a hold closes once and [a refused post frees nobody](U13.md). If it had been paid, it gets "the hold is not open".

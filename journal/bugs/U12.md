@@ -13,3 +13,21 @@
 **Test.** `test_the_step_after_a_restore_skips_no_entry`, for both gateways.
 
 **Cost.** One more write at each start. Moving `cursor` forward no longer skips entries on purpose either. A directory from 0.4.0 has no `finished`, and resumes from its `cursor`.
+
+---
+
+# U12 of 0.6.0: `import` reported a refusal that it never logged, and later paid that line
+
+**Status:** fixed
+
+**Found by** an independent test of 0.6.0's clients and commands, by a model.
+
+**How it showed.** A chain's first line was a conflict, and its second was reported as refused. The bank paid that from another file, took the conflict out, and ran the first file again, which paid it too.
+
+**Cause.** The Rust client made up `ChainFailed` for the rest of a chain that it did not send. The ledger had never seen those IDs.
+
+**Fix.** Such a member gets `NotSent`. `import` lists it as undecided and not as refused, logs no record of a refusal for it, and says that the file can still pay it. Sending the chain to have its refusal logged was rejected: beside a conflict that the ledger has forgotten, that pays it.
+
+**Tests.** `a_line_beside_a_conflict_is_not_sent_and_not_refused`, `a_repeat_that_is_in_doubt_is_not_final_and_is_not_sent_again`, and `clients/conformance/finality.py`.
+
+**Cost.** Rust's `Outcome` has two more variants, and the summary's JSON one more list.

@@ -13,3 +13,19 @@
 **Test.** `test_an_entry_at_a_position_that_was_given_up_gets_a_new_name`, with a return and a refusal. It also checks that entries which stand keep their names.
 
 **Cost.** One read of the feed for each refused message, since a receipt has no time. Accepted payments cost nothing more.
+
+---
+
+# U15 of 0.6.0: the Go example forgot an unknown outcome
+
+**Status:** fixed
+
+**Found by** an independent test of 0.6.0's clients and commands, by a model.
+
+**How it showed.** The payment ran, its answer was lost, and the line stayed down. The example ended with `ErrUnavailable`, which means that nothing was sent.
+
+**Cause.** After an `UnknownError` it made a new call, whose errors speak only for that call.
+
+**Fix.** It calls `Resolve` until it has an answer.
+
+**Tests.** `TestTheExampleKeepsAnUnknownOutcomeUntilItHasAnAnswer`.
