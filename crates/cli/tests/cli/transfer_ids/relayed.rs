@@ -50,12 +50,7 @@ async fn an_approval_of_a_paid_transfer_gets_its_first_outcome() {
 #[tokio::test]
 async fn an_approval_that_meets_the_limit_of_undated_ids_is_no_refusal() {
     let cluster = at_level(6).await;
-    run_as(
-        &cluster,
-        "operator",
-        "limits set --default --undated-ids 0",
-    )
-    .assert_ok();
+    run_as(&cluster, "operator", "limits set --default --undated-ids 0").assert_ok();
     let change = Change::Transfers(vec![pay(1, 2, 5).with_id(Uuid::new_v4())]);
     let alice = cluster.client_as("certs/operator-alice");
     let position = alice.propose(change).await.unwrap().first_position;
