@@ -210,6 +210,13 @@ groups:
           summary: "Replica {{ $labels.replica }} and a peer have computed different receipt trees from the same log."
           runbook: docs/security.md#receipt-keys
 
+      - alert: MendlogResultMismatch
+        expr: increase(mendlog_mismatched_results_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Replica {{ $labels.replica }} has withheld a result that did not match its write."
+          runbook: docs/troubleshooting.md#a-result-that-does-not-match
+
       - alert: MendlogSlowWrites
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(mendlog_call_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 5m

@@ -53,6 +53,9 @@ impl Operation {
             Self::Control(Control::RecordStore(_) | Control::DropStore { .. }) => None,
             Self::Control(Control::SetAccess { subject, .. }) => match subject {
                 Subject::Bank(BankId(0)) => Some("set_access.bank must not be 0"),
+                Subject::Holder(Holder::BankReader(BankId(0))) => {
+                    Some("set_access.holder must not be of bank 0")
+                }
                 Subject::Holder(Holder::Bank(_)) => Some("set_access.holder must not be a bank"),
                 _ => None,
             },

@@ -106,6 +106,11 @@ pub enum Event {
         /// The last entry in both trees.
         position: Position,
     },
+    /// A write near this position had no result, or one that was not its own, and so was not answered.
+    #[error(
+        "a write near position {0} has no result that matches it, so its caller gets none from there; that is a bug in mendlog"
+    )]
+    ResultMismatch(Position),
     /// A checkpoint was completed at this position.
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),

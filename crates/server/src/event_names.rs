@@ -40,6 +40,7 @@ replica_events! {
     Checkpointed => "Checkpointed", "A checkpoint was written (at the debug level)";
     ReceiptKeyLoaded => "ReceiptKeyLoaded", "The key that signs receipts was loaded, or has changed (at the debug level)";
     ReceiptKeyUnusable => "ReceiptKeyUnusable", "The file of the key that signs receipts cannot be read or written; payments continue";
+    ResultMismatch => "ResultMismatch", "A write had no result that matched it, so none was given to its caller";
     ReceiptRootDiffers => "ReceiptRootDiffers", "A peer has computed a different receipt tree for the same entries";
     HorizonMoved => "HorizonMoved", "Archived history has left the ID window";
     IdWindowDiffers => "IdWindowDiffers", "The ledger's ID window is not the one that this replica was formatted with";

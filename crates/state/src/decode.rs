@@ -35,6 +35,8 @@ pub(crate) struct Decoded {
 /// primary logged on its own initiative, such as an expiry.
 pub(crate) struct Group {
     pub request: Option<RequestId>,
+    /// How many requests were sealed before it in its batch, counting those that are malformed.
+    pub nth: u32,
     pub first: Position,
     /// The indexes of the group's operations in [`Decoded::prepared`].
     pub operations: Range<usize>,
@@ -47,6 +49,8 @@ struct Decoder {
     group: Option<Group>,
     /// The label that the next entry must have.
     expected: Option<Label>,
+    /// How many requests have begun.
+    requests: u32,
 }
 
 impl Decoder {
@@ -61,9 +65,11 @@ impl Decoder {
             let start = decoded.prepared.operations().len();
             self.group = Some(Group {
                 request: label.map(|label| label.request),
+                nth: self.requests,
                 first: payload.position,
                 operations: start..start,
             });
+            self.requests += u32::from(label.is_some());
         } else if label != self.expected {
             self.group = None;
         }
@@ -140,6 +146,7 @@ impl Decoded {
             },
             group: None,
             expected: None,
+            requests: 0,
         };
         for block in prefetched(batch.blocks()) {
             payloads(block).for_each(

@@ -47,6 +47,8 @@ mod query;
 mod reader;
 mod receipt_tree;
 mod recent_batches;
+#[cfg(test)]
+mod round_trip_tests;
 mod segment_index;
 mod snapshot;
 mod state_machine;

@@ -11,7 +11,7 @@ mod label;
 pub mod packed;
 mod seal;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp};

@@ -74,6 +74,7 @@ mod tls;
 mod transfer_ids;
 mod tutorial;
 mod typing_mistakes;
+mod undecodable;
 mod unreadable;
 mod upgrades;
 mod volatile_storage;

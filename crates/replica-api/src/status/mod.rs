@@ -308,6 +308,8 @@ pub struct Counters {
     /// Writes that this backup answered from its own state machine, before the primary's answer
     /// arrived.
     pub early_answers: u64,
+    /// Results that were withheld, because they were missing or did not match their writes.
+    pub mismatched_results: u64,
     /// Checkpoints completed.
     pub checkpoints: u64,
     /// How many roots of the receipt tree that peers reported have differed from this replica's.

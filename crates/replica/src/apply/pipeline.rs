@@ -108,9 +108,9 @@ enum State {
     Resolved(Arc<Resolved>),
 }
 
-/// The log's head after an applied batch, and the results of the batch's requests. The results are
-/// empty if no caller was waiting.
-pub(crate) type Applied = (Head, Vec<RequestResult>);
+/// The log's head after an applied batch, and the results of the batch's requests, unless no caller
+/// was waiting.
+pub(crate) type Applied = (Head, Option<Vec<RequestResult>>);
 
 /// What a job did, and the damage that stopped it, if any.
 pub(crate) struct Progress(Step, Option<Damage>);
@@ -569,10 +569,7 @@ fn applied_step(start: u64, batches: Vec<Applied>, writer: &Writer) -> Step {
 }
 
 fn applied(resolved: &Resolved, results: Vec<RequestResult>, wants_results: bool) -> Applied {
-    (
-        resolved.batch().head(),
-        if wants_results { results } else { Vec::new() },
-    )
+    (resolved.batch().head(), wants_results.then_some(results))
 }
 
 fn finished(generation: Generation, step: Step, damage: Option<Damage>) -> Finished {

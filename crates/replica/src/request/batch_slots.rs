@@ -10,8 +10,7 @@ use std::collections::VecDeque;
 use mendlog_base::Head;
 use mendlog_replica_api::config::MAX_TRACKED_BATCHES;
 use mendlog_replica_api::context::Context;
-use mendlog_replica_api::message::{Body, CallId, SlotList};
-use mendlog_state::{RequestResult, WriteAnswer};
+use mendlog_replica_api::message::{Body, SlotList};
 
 use super::{ByFrontend, Origin};
 
@@ -59,25 +58,18 @@ impl BatchSlots {
         self.0.push_back((head, slots));
     }
 
-    /// Returns the answers for this frontend's writes in a batch that has just been applied. If a
-    /// request turned out to be a retry, it gets no answer here: the primary will look up its
-    /// original answer and send that.
-    pub fn conclude(
-        &mut self,
-        head: Head,
-        results: &[RequestResult],
-    ) -> Vec<(CallId, WriteAnswer)> {
-        let mut answers = Vec::new();
+    /// Returns this frontend's writes in the batch that ends at `head`, which has just been applied.
+    /// Earlier batches are forgotten.
+    pub fn take(&mut self, head: Head) -> SlotList {
+        let mut taken = SlotList::new();
         while let Some((placed, slots)) = self
             .0
             .pop_front_if(|(placed, _)| placed.blocks <= head.blocks)
         {
-            for (nth, call) in slots.into_iter().filter(|_| placed == head) {
-                if let Some(RequestResult::Ran(receipt)) = results.get(nth as usize) {
-                    answers.push((call, receipt.clone()));
-                }
+            if placed == head {
+                taken = slots;
             }
         }
-        answers
+        taken
     }
 }

@@ -32,6 +32,7 @@ use mendlog_vsr::{Node, ReadId};
 use super::admission::{Admission, Admitted};
 use super::batch_slots::BatchSlots;
 use super::fence::{Claim, Fence};
+use super::matching::{fits, result_of};
 use super::repeats::{Next, Repeats};
 use super::timeline::Timeline;
 use super::{Lookup, Origin};
@@ -331,6 +332,11 @@ impl Frontend {
         if matches!(self.slot(call), Some(Some(Open { held: Some(it), .. })) if it.is_answered()) {
             return;
         }
+        if let Ok(answer) = &answer
+            && !self.request_of(call).is_some_and(|it| fits(cx, answer, it))
+        {
+            return;
+        }
         if let Err(refusal) = answer
             && refusal.needs_look_up()
         {
@@ -420,12 +426,19 @@ impl Frontend {
         !self.batch_slots.is_empty()
     }
 
-    /// Answers this frontend's writes that the primary has said are in these applied batches.
+    /// Answers this frontend's writes that the primary has said are in these applied batches. A request
+    /// that turns out to be a retry gets no answer here: the primary looks its original answer up.
     pub fn on_applied(&mut self, cx: &mut Context, applied: &[Applied]) {
         for (head, results) in applied {
-            for (call, receipt) in self.batch_slots.conclude(*head, results) {
-                cx.counters.early_answers += 1;
-                self.answer(cx, call, Ok(Reply::Written(receipt)));
+            let slots = self.batch_slots.take(*head);
+            let Some(results) = results else { continue };
+            for (nth, call) in slots {
+                let request = self.request_of(call);
+                let result = request.and_then(|it| result_of(cx, *head, results, nth as usize, it));
+                if let Some(answer) = result.and_then(|it| it.answer.clone()) {
+                    cx.counters.early_answers += 1;
+                    self.answer(cx, call, Ok(Reply::Written(answer)));
+                }
             }
         }
     }
@@ -621,6 +634,13 @@ impl Frontend {
     fn slot(&mut self, call: CallId) -> Option<&mut Option<Open>> {
         self.calls
             .get_mut(usize::try_from(call.0.checked_sub(self.first)?).ok()?)
+    }
+
+    /// The request of a call, if that is an open write.
+    fn request_of(&mut self, call: CallId) -> Option<&Request> {
+        let open = self.slot(call)?.as_ref()?;
+        let forwarded = open.write.as_ref().map(|it| &it.request);
+        forwarded.or(open.held.as_ref().map(|it| it.request()))
     }
 
     /// Opens a call for a write that is not forwarded yet.

@@ -27,6 +27,7 @@ mod id_room;
 mod id_space;
 mod inflight_dedup;
 mod late_posts;
+mod matching;
 mod old_reads;
 mod page_limits;
 mod queries;

@@ -47,6 +47,11 @@ impl Repeats {
         })
     }
 
+    /// The write's request.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
     /// Whether the write's receipt has come.
     pub fn is_answered(&self) -> bool {
         self.known.is_some()

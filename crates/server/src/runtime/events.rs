@@ -49,6 +49,7 @@ impl EventLog {
             | Event::Diverged(_)
             | Event::DivergedPeer { .. }
             | Event::ReceiptRootDiffers { .. }
+            | Event::ResultMismatch(_)
             | Event::Stopped(_) => {
                 tracing::error!(event, skipped, "{replica_event}")
             }

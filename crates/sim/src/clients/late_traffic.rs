@@ -5,8 +5,9 @@
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
-    Author, BankId, Caller, CertificateSerial, ClientId, Control, IdWindow, Limit, Name, Operation,
-    Request, RequestId, SetLimit, Step, Transfer, TransferId,
+    Author, BankId, Caller, CertificateSerial, ClientId, Control, IdWindow, Limit, MAX_DATE_LEAD,
+    MAX_TIMEOUT_SECONDS, Name, Operation, Request, RequestId, SetLimit, Step, Transfer, TransferId,
+    TransferKind,
 };
 use mendlog_state::{FirstOutcomes, Query, Stage};
 
@@ -18,6 +19,8 @@ const MAX_CLIENTS: usize = 60;
 /// Alters some of the workload's random requests and reads, so that they test the ID window.
 pub(crate) struct LateTraffic {
     rng: Rng,
+    /// Draws the extreme values.
+    edges: Rng,
     /// The wall-clock time at which the run began.
     start: Timestamp,
     /// The true wall-clock time, which the caller keeps up to date.
@@ -47,6 +50,7 @@ impl LateTraffic {
     pub fn new(mut rng: Rng, start: Timestamp) -> Self {
         Self {
             share_with_tls: rng.of(&[0.0, 0.5, 1.0, 1.0]),
+            edges: Rng::new(rng.clone().any()),
             rng,
             start,
             now: start,
@@ -73,6 +77,9 @@ impl LateTraffic {
                 }
                 if self.rng.one_in(2) {
                     operations = operations.into_iter().map(|it| self.date(it)).collect();
+                }
+                if self.edges.one_in(6) {
+                    operations.iter_mut().for_each(|it| self.move_to_edge(it));
                 }
             }
             2 => id.number = self.rng.within(1..=id.number),
@@ -200,6 +207,22 @@ impl LateTraffic {
             named_by_date: transfer.named_by_date && created_at.is_some(),
             ..transfer
         })
+    }
+
+    /// Gives a repeated transfer a value at which its encoding or its rules change: a timeout that only a repeat
+    /// may have, the first or last date, or a date that is about to come within [`MAX_DATE_LEAD`].
+    fn move_to_edge(&mut self, operation: &mut Operation) {
+        let Operation::Transfer(transfer) = operation else {
+            return;
+        };
+        if let TransferKind::Hold { timeout_seconds } = &mut transfer.kind {
+            let edge = self.edges.of(&[MAX_TIMEOUT_SECONDS, 1 << 30, u32::MAX - 1]);
+            *timeout_seconds = edge - 1 + self.edges.of(&[0, 1, 2]);
+        } else {
+            let soon = self.now + MAX_DATE_LEAD + millis(self.edges.within(0..=300));
+            let dates = [Timestamp(1), Timestamp(u64::MAX), soon, soon, soon];
+            transfer.created_at = Some(self.edges.of(&dates));
+        }
     }
 
     /// Names a dated transfer by its date in `quarters` of four cases, and otherwise not.

@@ -405,7 +405,8 @@ impl Clients {
             (_, Err(_)) => {}
         }
         match (task, response) {
-            (ClientTask::Write(_), Err(Rejection::NumberUsed)) | (ClientTask::Once(_), _) => {}
+            (ClientTask::Write(_), Err(Rejection::NumberUsed | Rejection::HoldTooLong))
+            | (ClientTask::Once(_), _) => {}
             (ClientTask::Write(request), Err(Rejection::LevelTooLow(_))) => assert!(
                 request.operations().any(|it| it.as_transfer().is_none())
                     || request.has_annexes()

@@ -695,6 +695,11 @@ impl World {
                     "replica {me} gave up a sound disk"
                 )
             }
+            Event::ResultMismatch(position) if !machine.forged => {
+                Guarantee::Durable.broken(format_args!(
+                    "replica {me} had no result that matched a write near {position}"
+                ));
+            }
             Event::Diverged(position) if !machine.forged => {
                 Guarantee::Convergent.broken(format_args!(
                     "replica {me} computed a different checkpoint at {position}"

@@ -40,6 +40,7 @@ mod leadership;
 mod limits;
 mod loading;
 mod lost_entries;
+mod matching;
 mod named_by_date;
 mod offline_tools;
 mod old_reads;

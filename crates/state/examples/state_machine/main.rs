@@ -242,7 +242,7 @@ impl Answers {
     fn add(&mut self, results: &[RequestResult], due: &[Transfer]) {
         let mut bytes = Vec::new();
         for result in results {
-            if let RequestResult::Ran(receipt) = result {
+            if let Some(receipt) = &result.answer {
                 bytes.extend(receipt.outcomes.iter().map(|&it| it as u8));
             }
         }

@@ -13,10 +13,10 @@ use mendlog_store::{LedgerId, splice};
 use super::*;
 
 const LEDGER: LedgerId = LedgerId(7);
-const NOW: Timestamp = Timestamp(1_800_000_000_123_456_789);
+pub(crate) const NOW: Timestamp = Timestamp(1_800_000_000_123_456_789);
 const SECOND: u64 = 1_000_000_000;
 
-fn seal_at(level: Level, now: Timestamp, requests: &[Request]) -> Batch {
+pub(crate) fn seal_at(level: Level, now: Timestamp, requests: &[Request]) -> Batch {
     let sealing = Sealing {
         level,
         key_seed: Some(&KeySeed([9; 32])),
@@ -119,7 +119,7 @@ fn requests(rng: &mut Rng, now: Timestamp) -> Vec<Request> {
 }
 
 /// Checks that `blocks` hold the items of `requests`, and nothing else.
-fn assert_holds(blocks: &[LogBlock], requests: &[Request]) {
+pub(crate) fn assert_holds(blocks: &[LogBlock], requests: &[Request]) {
     let mut expected = requests.iter().flat_map(|request| {
         let items = request.annexed_items().zip(0..);
         items.map(move |(item, index)| (request, item, index))
@@ -139,7 +139,7 @@ fn assert_holds(blocks: &[LogBlock], requests: &[Request]) {
         assert_eq!(payload.long_reference, annex.long_reference);
         assert_eq!(attachment, annex.attachment);
         assert_eq!(Author::decode(payload.author).as_ref(), request.author());
-        assert!(!payload.is_of_unknown_kind());
+        assert!(request.has_controls() || !payload.is_of_unknown_kind());
     });
     assert!(expected.next().is_none());
 }

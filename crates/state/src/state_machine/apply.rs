@@ -350,7 +350,7 @@ impl Writer {
                 ledger.count_entries(id.caller, epoch, group.operations.len());
             }
             if search_result.repeated[nth] {
-                results.request_results.push(RequestResult::Repeated);
+                results.conclude(group, None);
                 continue;
             }
             let operations = &decoded.prepared.operations()[group.operations.clone()];
@@ -587,9 +587,8 @@ mod tests {
         assert_eq!(writer.try_apply(&resolved), None);
         drop(resolving);
 
-        let [RequestResult::Ran(receipt)] = &writer.try_apply(&resolved).unwrap()[..] else {
-            panic!("it is new")
-        };
+        let results = writer.try_apply(&resolved).unwrap();
+        let receipt = results[0].answer.as_ref().expect("it is new");
         assert_ne!(receipt.outcomes[0], Outcome::DuplicateId);
     }
 }

@@ -5,7 +5,9 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Few, Position};
-use mendlog_ledger::{AccountId, Applied, Link, Outcome, Prepared, Side, StatementLink};
+use mendlog_ledger::{
+    AccountId, Applied, Link, Outcome, Prepared, Request, RequestId, Side, StatementLink,
+};
 
 use crate::Moved;
 use crate::annotations::{AnnotationKey, Annotations, Closing};
@@ -74,12 +76,28 @@ impl BorshDeserialize for WriteAnswer {
 
 /// The result of applying one request in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RequestResult {
-    /// The request ran for the first time.
-    Ran(WriteAnswer),
-    /// The request's ID had already been used, so its entries are placeholders with no effect.
-    /// [`look_up_retry`](crate::StateMachine::look_up_retry) finds the original answer.
-    Repeated,
+pub struct RequestResult {
+    /// The request's ID.
+    pub request: RequestId,
+    /// The request's index among those that were sealed in the batch.
+    pub nth: u32,
+    /// How many entries the request has.
+    pub count: u32,
+    /// `None` if the request's ID had already been used, so that its entries are placeholders with no
+    /// effect. [`look_up_retry`](crate::StateMachine::look_up_retry) then finds the original answer.
+    pub answer: Option<WriteAnswer>,
+}
+
+impl RequestResult {
+    /// Finds the result of `request`, which was sealed as a batch's `nth`, among that batch's `results`.
+    /// A request that could not be decoded has none, and the results after it are then out of place.
+    #[inline]
+    pub fn find<'a>(results: &'a [Self], nth: usize, request: &Request) -> Option<&'a Self> {
+        let in_place = results.get(nth).filter(|it| it.nth as usize == nth);
+        in_place
+            .or_else(|| results.iter().find(|it| it.nth as usize == nth))
+            .filter(|it| it.request == request.id() && it.count as usize == request.count())
+    }
 }
 
 /// The output of running a batch.
@@ -194,10 +212,82 @@ impl Results {
             [] => Moved::default(),
             own => (own.iter().map(|it| ((it.0 - group.first) as usize, it.1))).collect(),
         };
-        self.request_results.push(RequestResult::Ran(WriteAnswer {
+        let answer = WriteAnswer {
             first: group.first,
             outcomes: records.iter().map(outcome).collect(),
             moved,
-        }));
+        };
+        self.conclude(group, Some(answer));
+    }
+
+    /// Adds the result of a request, which has no `answer` if its ID had been used.
+    pub fn conclude(&mut self, group: &Group, answer: Option<WriteAnswer>) {
+        self.request_results.push(RequestResult {
+            request: group.request.expect("only a request has a result"),
+            nth: group.nth,
+            count: group.operations.len() as u32,
+            answer,
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use mendlog_base::{Head, Timestamp, View};
+    use mendlog_ledger::{Account, BankId, Caller, ClientId, Currency, Operation};
+    use mendlog_store::{BatchWriter, Geometry, LedgerId, MemoryDisk, Store};
+
+    use super::*;
+    use crate::{StateMachine, seal};
+
+    fn opening(number: u64, accounts: &[u64]) -> Request {
+        let open = |&id: &u64| {
+            Operation::Account(Account {
+                id: AccountId(id),
+                bank: BankId(1),
+                currency: Currency(*b"GBP"),
+                overdraft_limit: 0,
+            })
+        };
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(1),
+            number,
+        };
+        Request::new(id, &Vec::from_iter(accounts.iter().map(open))).unwrap()
+    }
+
+    /// Bug U1. The third request has the same ID and length as the second, which cannot be decoded.
+    #[test]
+    fn a_request_that_cannot_be_decoded_has_no_result_and_the_others_keep_their_own() {
+        let (ledger, view, time) = (LedgerId(7), View(1), Timestamp(1));
+        let requests = [(1, 1), (2, 2), (2, 3), (3, 4)].map(|(it, id)| opening(it, &[id]));
+        let whole = seal(ledger, Head::GENESIS, view, time, &requests, &[]);
+        let mut writer = BatchWriter::new(ledger, Head::GENESIS, view, time, requests.len());
+        for (nth, entry) in whole.blocks()[0].entries().enumerate() {
+            writer.push(&[&entry.payload[..entry.payload.len() - usize::from(nth == 1)]]);
+        }
+        let store = Store::new(
+            Arc::new(MemoryDisk::default()),
+            ledger,
+            Geometry::default(),
+            0,
+        );
+        let handles = StateMachine::open(&store, None, 1).finish().unwrap();
+        let resolved = handles.reader.resolve(writer.finish()).unwrap();
+
+        let results = handles.writer.apply(&resolved).unwrap();
+
+        let first = |nth, request| {
+            let result = RequestResult::find(&results, nth, request)?;
+            Some(result.answer.as_ref().unwrap().first.0)
+        };
+        let found = Vec::from_iter(requests.iter().enumerate().map(|(nth, it)| first(nth, it)));
+        assert_eq!(found, [Some(1), None, Some(3), Some(4)]);
+        let longer = opening(1, &[1, 5]);
+        assert_eq!(first(0, &requests[3]), None);
+        assert_eq!(first(0, &longer), None);
     }
 }

@@ -11,8 +11,7 @@ use mendlog_ledger::{
     TransferId, TransferKind,
 };
 use mendlog_state::{
-    Answer, Found, Query, RequestResult, RetryLookup, SearchProgress, SearchStep, StateMachine,
-    seal_control,
+    Answer, Found, Query, RetryLookup, SearchProgress, SearchStep, StateMachine, seal_control,
 };
 use mendlog_store::{
     Batch, Block, BlockRef, BlockSource, Disk, FileName, Flaw, Geometry, MemoryDisk, Store,
@@ -177,10 +176,8 @@ impl Archived {
     /// because it was a retry or its number had lapsed.
     pub fn send(&mut self, request: &Request) -> Option<Vec<Outcome>> {
         self.rig.commit(std::slice::from_ref(request));
-        match &self.rig.log[self.rig.log.len() - 1].1[0] {
-            RequestResult::Ran(receipt) => Some(receipt.outcomes.to_vec()),
-            RequestResult::Repeated => None,
-        }
+        let result = &self.rig.log[self.rig.log.len() - 1].1[0];
+        result.answer.as_ref().map(|it| it.outcomes.to_vec())
     }
 
     pub fn outcome(&mut self, client: u128, number: u64, transfer: Transfer) -> Outcome {
@@ -279,7 +276,8 @@ fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one()
 
     archived.rig.replay(&moving).unwrap();
     let results = archived.rig.writer.apply(&early).unwrap();
-    let [RequestResult::Repeated, RequestResult::Ran(reuse)] = &results[..] else {
+    let [None, Some(reuse)] = Vec::from_iter(results.iter().map(|it| it.answer.as_ref()))[..]
+    else {
         panic!("{results:?}");
     };
     assert_eq!(reuse.outcomes[..], [Outcome::Accepted]);

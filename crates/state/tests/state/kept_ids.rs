@@ -7,7 +7,6 @@ use mendlog_ledger::Outcome::*;
 use mendlog_ledger::{
     BankId, Caller, Control, Limit, Operation, Request, RequestId, SetLimit, Transfer,
 };
-use mendlog_state::RequestResult;
 use mendlog_store::{Disk, FileName, TableKind};
 
 use crate::id_window::{Archived, GEOMETRY};
@@ -133,10 +132,9 @@ fn at_its_limit_only_that_senders_undated_transfers_are_refused_and_can_be_dated
         Request::new(of_bank, &[payment(4, 1, 2)]).unwrap(),
     ]);
     let results = archived.rig.log.last().unwrap().1.iter();
-    let outcomes = results.flat_map(|result| match result {
-        RequestResult::Ran(receipt) => receipt.outcomes.to_vec(),
-        RequestResult::Repeated => Vec::new(),
-    });
+    let outcomes = results
+        .flat_map(|it| &it.answer)
+        .flat_map(|it| it.outcomes.to_vec());
     assert_eq!(
         Vec::from_iter(outcomes),
         [

@@ -45,7 +45,13 @@ impl Model {
     ) -> Vec<RequestResult> {
         let request_results = requests
             .iter()
-            .map(|request| self.submit(time, request))
+            .zip(0..)
+            .map(|(request, nth)| RequestResult {
+                request: request.id(),
+                nth,
+                count: request.count() as u32,
+                answer: self.submit(time, request),
+            })
             .collect();
         for &expiry in expiries {
             self.run(time, None, &[Operation::Transfer(expiry)]);
@@ -74,10 +80,10 @@ impl Model {
         higher.any(|(_, (_, receipt))| receipt.first <= self.horizon().position)
     }
 
-    fn submit(&mut self, time: Timestamp, request: &Request) -> RequestResult {
+    fn submit(&mut self, time: Timestamp, request: &Request) -> Option<WriteAnswer> {
         if self.requests.contains_key(&request.id()) || self.has_lapsed(request.id()) {
             (0..request.count()).for_each(|_| self.push(time, Some(request.id()), None));
-            return RequestResult::Repeated;
+            return None;
         }
         let receipt = self.run(
             time,
@@ -86,7 +92,7 @@ impl Model {
         );
         self.requests
             .insert(request.id(), (request.clone(), receipt.clone()));
-        RequestResult::Ran(receipt)
+        Some(receipt)
     }
 
     fn run(

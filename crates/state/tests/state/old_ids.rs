@@ -77,7 +77,13 @@ pub fn run(archived: &mut Archived, pause: Duration, request: Request) -> Vec<Ou
     let results = rig.writer.apply(&resolved).unwrap();
     rig.state_machine.advance(rig.writer.published());
     rig.append(batch, results.clone());
-    let [RequestResult::Ran(receipt)] = &results[..] else {
+    let [
+        RequestResult {
+            answer: Some(receipt),
+            ..
+        },
+    ] = &results[..]
+    else {
         panic!("{results:?}");
     };
     receipt.outcomes.to_vec()

@@ -91,7 +91,8 @@ impl Compactor {
                 .put_number(date_number(date, around.time)? | naming);
         }
         if kind == HOLD {
-            self.out.put_number(timeout_number(fields.number()? as u32));
+            let number = timeout_number(fields.number()? as u32)?;
+            self.out.put_number(number.into());
         } else if let Some((time, hold)) = timed_hold {
             self.out.put_number(time);
             self.out.put_tail(hold);
@@ -155,12 +156,13 @@ fn date_number(date: u64, time: Timestamp) -> Option<u64> {
     Some(difference << 3 | unit as u64)
 }
 
-/// A timeout in the largest unit that it is a whole number of.
+/// A timeout in the largest unit that it is a whole number of. Returns `None` if that would take over
+/// the 32 bits that a reader accepts.
 #[inline(always)]
-fn timeout_number(seconds: u32) -> u64 {
+fn timeout_number(seconds: u32) -> Option<u32> {
     for (unit, nth) in TIMEOUT_UNITS.into_iter().zip(0..) {
         if seconds.is_multiple_of(unit) {
-            return u64::from(seconds / unit) << 2 | nth;
+            return Some((seconds / unit).checked_mul(4)? | nth);
         }
     }
     unreachable!("the last unit is 1")

@@ -90,11 +90,9 @@ impl Answerer {
         queries: &mut QueryScheduler,
     ) {
         for origin in self.duplicates.conclude(origin, &request) {
-            match result {
-                Some(RequestResult::Ran(receipt)) => answers.add(origin, Ok(receipt.clone())),
-                Some(RequestResult::Repeated) => {
-                    queries.submit(cx, Lookup::Retry(origin, request.clone()))
-                }
+            match result.map(|it| &it.answer) {
+                Some(Some(receipt)) => answers.add(origin, Ok(receipt.clone())),
+                Some(None) => queries.submit(cx, Lookup::Retry(origin, request.clone())),
                 None => {}
             }
         }

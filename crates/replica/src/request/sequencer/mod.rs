@@ -32,9 +32,7 @@ use mendlog_cluster::gossip::Peers;
 use mendlog_ledger::{Control, IdWindow, Operation, QueueId, Request, Transfer};
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::message::CallId;
-use mendlog_state::{
-    KnownDuplicates, RequestResult, Sealing, StateMachine, seal_control, seal_with,
-};
+use mendlog_state::{KnownDuplicates, Sealing, StateMachine, seal_control, seal_with};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
@@ -49,6 +47,7 @@ use stamper::Stamper;
 
 use super::batch_timer::DiskActivity;
 use super::hold_gate::{HoldGate, WaitingHolds};
+use super::matching::result_of;
 use super::{Answers, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
 use crate::{Overload, QueueStatus, Rejection};
@@ -549,12 +548,12 @@ impl Sequencer {
             // transfer must have skipped those, so they have no results, and their frontends will
             // send their requests again.
             while let Some((sealed, (origins, requests))) = self.batcher.pop_applied(cx, head) {
-                let results = if sealed == head { &results[..] } else { &[] };
-                prefetch_all(results);
+                let results = results.as_deref().filter(|_| sealed == head);
+                prefetch_all(results.unwrap_or_default());
                 requests.iter().for_each(Request::prefetch_header);
                 for (nth, (origin, request)) in origins.into_iter().zip(requests).enumerate() {
-                    let result = results.get(nth);
-                    if let Some(RequestResult::Ran(receipt)) = result {
+                    let result = results.and_then(|it| result_of(cx, head, it, nth, &request));
+                    if let Some(receipt) = result.and_then(|it| it.answer.as_ref()) {
                         self.intake.on_ran(&request, receipt);
                     }
                     self.answerer

@@ -187,6 +187,11 @@ pub(super) fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "Writes that this backup answered from its own state, sooner than a distant primary could";
     page.counter("early_answers", early, status.counters.early_answers);
     page.counter(
+        "mismatched_results",
+        "Results of writes that were withheld, because they were missing or did not match their requests",
+        status.counters.mismatched_results,
+    );
+    page.counter(
         "batches",
         "Batches sealed as the primary",
         status.counters.batches,
