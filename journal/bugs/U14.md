@@ -28,6 +28,6 @@
 
 **Fix.** It searches on to the start of the window, as Python and Go do.
 
-**Tests.** `aPaymentThatWasLoggedDaysAfterItsDateIsFound`.
+**Tests.** `aPaymentThatWasLoggedDaysAfterItsDateIsFoundBesideALaterOne`.
 
 **Cost.** The search for a payment that was never made is longer.

@@ -171,9 +171,14 @@ func (c *Client) Approve(ctx context.Context, proposal *api.Proposal) ([]Receipt
 }
 
 // Resolve sends the identical request again. If it ran, this returns its original answer, and if not, it runs now.
-// A refusal is a receipt and not an error, so check each receipt.
+// A refusal is a receipt and not an error, so check each receipt. If a restore's fence stops the write, call this on a
+// client from [Client.InIncarnation].
 func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) ([]Receipt, error) {
-	receipts, err := c.write(ctx, unknown.method, unknown.request, unknown.options...)
+	request := proto.Clone(unknown.request)
+	if transfers, ok := request.(*api.CreateTransfersRequest); ok && c.incarnation != nil {
+		transfers.Incarnation = c.incarnation
+	}
+	receipts, err := c.write(ctx, unknown.method, request, unknown.options...)
 	if _, isUnknown := errors.AsType[*UnknownError](err); err == nil || isUnknown || isInvalidEverywhere(err) {
 		return receipts, err
 	}

@@ -21,8 +21,10 @@ type fakeReplica struct {
 	api.UnimplementedLedgerServiceServer
 	api.UnimplementedReplicaServiceServer
 	version string
-	write   func(context.Context) (*api.WriteResponse, error)
-	feed    func(*api.ReadLogRequest, grpc.ServerStreamingServer[api.ReadLogResponse]) error
+	// incarnation is the one that a request of transfers must name.
+	incarnation uint64
+	write       func(context.Context) (*api.WriteResponse, error)
+	feed        func(*api.ReadLogRequest, grpc.ServerStreamingServer[api.ReadLogResponse]) error
 }
 
 func (f *fakeReplica) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
@@ -30,6 +32,9 @@ func (f *fakeReplica) GetStatus(context.Context, *api.GetStatusRequest) (*api.Ge
 }
 
 func (f *fakeReplica) CreateTransfers(ctx context.Context, request *api.CreateTransfersRequest) (*api.WriteResponse, error) {
+	if request.GetIncarnation() != f.incarnation {
+		return nil, status.Error(codes.FailedPrecondition, "fenced")
+	}
 	return f.answer(ctx, request)
 }
 
@@ -245,5 +250,16 @@ func TestAReplicaThatWouldIgnoreAFieldIsNotSentIt(t *testing.T) {
 	}
 	if _, err := client.Pay(t.Context(), NewTransfer(1, 2, 3)); err != nil {
 		t.Errorf("a plain payment got %v", err)
+	}
+}
+
+func TestAWriteIsResolvedInItsClientsIncarnation(t *testing.T) {
+	restored := answering(api.Outcome_OUTCOME_ACCEPTED)
+	restored.incarnation = 7
+	client := clientOf(t, failing(codes.Unavailable), restored)
+	_, err := client.Pay(t.Context(), NewTransfer(1, 2, 3))
+	_, err = client.Resolve(t.Context(), requireUnknown(t, err))
+	if _, err = client.InIncarnation(7).Resolve(t.Context(), requireUnknown(t, err)); err != nil {
+		t.Fatal(err)
 	}
 }

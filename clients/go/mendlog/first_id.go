@@ -77,8 +77,8 @@ const Operator uint32 = 0
 // Pass the result to [NewReturn]. The date may be zero. For a random ID, one that is right to within a day saves
 // searching the whole archive.
 func (c *Client) ReturnableByID(ctx context.Context, id string, sender uint32, date time.Time) (*api.GetReturnableResponse, error) {
-	search := paymentSearch{ledger: c.Ledger, id: id, sender: sender, dates: map[uint64]uint64{}}
-	if err := search.run(ctx, nanoseconds(date)); err != nil {
+	search := paymentSearch{ledger: c.Ledger, id: id, sender: sender, date: nanoseconds(date), dates: map[uint64]uint64{}}
+	if err := search.run(ctx); err != nil {
 		return nil, err
 	}
 	positions := slices.Collect(maps.Keys(search.dates))
@@ -88,6 +88,9 @@ func (c *Client) ReturnableByID(ctx context.Context, id string, sender uint32, d
 	}
 	switch len(positions) {
 	case 0:
+		if search.hasOtherDate {
+			return nil, failure(ErrPrecondition, "that sender has used the ID %s only on another date, so give the position", id)
+		}
 		return nil, failure(ErrNotFound, "that sender has made no payment %s", id)
 	case 1:
 		return c.Ledger.GetReturnable(ctx, &api.GetReturnableRequest{PaymentPosition: positions[0]})
@@ -95,24 +98,29 @@ func (c *Client) ReturnableByID(ctx context.Context, id string, sender uint32, d
 	return nil, failure(ErrPrecondition, "that sender has used the ID %s more than once, so name the payment by its position", id)
 }
 
+const day = uint64(24 * time.Hour)
+
 // paymentSearch collects the accepted uses of one sender's ID.
 type paymentSearch struct {
 	ledger api.LedgerServiceClient
 	id     string
 	sender uint32
+	// The payment's date, or 0.
+	date uint64
 	// The CreatedAt of each use, by its position.
 	dates map[uint64]uint64
+	// Whether a use has been left out because of its date.
+	hasOtherDate bool
 }
 
-func (s *paymentSearch) run(ctx context.Context, date uint64) error {
-	const day = uint64(24 * time.Hour)
+func (s *paymentSearch) run(ctx context.Context) error {
 	inUse, err := s.search(ctx, &api.GetTransfersRequest{IncludeKept: true})
 	if err != nil {
 		return err
 	}
 	start, forgotten, ownDate := inUse.WindowStart, inUse.Forgotten, dateIn(s.id)
 	// A random ID that is in use may have had an earlier use, which has been forgotten.
-	mayBeReused := ownDate == 0 && forgotten.GetEpochs() > 0 && date <= start
+	mayBeReused := ownDate == 0 && forgotten.GetEpochs() > 0 && s.date <= start
 	if start == 0 || len(s.dates) > 0 && !mayBeReused {
 		return nil
 	}
@@ -120,7 +128,7 @@ func (s *paymentSearch) run(ctx context.Context, date uint64) error {
 		_, err := s.search(ctx, &api.GetTransfersRequest{Since: &since, Until: &until})
 		return err
 	}
-	near := cmp.Or(date, ownDate)
+	near := cmp.Or(s.date, ownDate)
 	if near == 0 && forgotten.GetEpochs() > 0 {
 		return between(forgotten.Since, forgotten.Until)
 	}
@@ -139,9 +147,20 @@ func (s *paymentSearch) search(ctx context.Context, scope *api.GetTransfersReque
 	for _, entry := range found.GetEntries() {
 		// A replica of 0.6.0 adds the banks' transfers that the operator has repeated.
 		isOtherLeg := s.sender == Operator && entry.SenderBank != Operator
-		if entry.Outcome == api.Outcome_OUTCOME_ACCEPTED && !isOtherLeg {
+		switch {
+		case entry.Outcome != api.Outcome_OUTCOME_ACCEPTED || isOtherLeg:
+		case s.mayBeMeant(entry):
 			s.dates[entry.Position] = entry.GetTransfer().GetCreatedAt()
+		default:
+			s.hasOtherDate = true
 		}
 	}
 	return found, err
+}
+
+// mayBeMeant says whether an entry's date allows it to be the payment. With another date, a random ID is another one.
+func (s *paymentSearch) mayBeMeant(entry *api.Entry) bool {
+	createdAt := entry.GetTransfer().GetCreatedAt()
+	isNear := func(time uint64) bool { return max(time, s.date)-min(time, s.date) <= day }
+	return s.date == 0 || dateIn(s.id) != 0 || createdAt == 0 || isNear(createdAt) || isNear(entry.Time)
 }

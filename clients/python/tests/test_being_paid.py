@@ -59,3 +59,23 @@ class BeingPaidTest(unittest.TestCase):
         self.assertFalse(is_payment(api.TRANSFER_KIND_IMMEDIATE, api.OUTCOME_INSUFFICIENT_FUNDS))
         self.assertIsNone(mendlog.payment_in(api.Entry(outcome=api.OUTCOME_ACCEPTED, account=Account(id=1))))
         self.assertRaises(mendlog.Error, is_payment, 99)
+
+    def test_the_manuals_sample_accepts_a_payments_receipt_and_no_other(self) -> None:
+        page = (Path(__file__).parents[3] / "docs/receipts.md").read_text()
+        sample = page.split("```python")[1].split("```")[0]
+
+        def run_sample(payment: api.Transfer, logged: api.Transfer) -> None:
+            names = {"mendlog": mendlog, "Path": mock.MagicMock(), "client": mock.Mock(), "payment": payment}
+            with mock.patch("mendlog.ReceiptKeys") as keys:
+                keys.return_value.verify_receipt.return_value.entry = api.Entry(
+                    outcome=api.OUTCOME_ACCEPTED, transfer=logged
+                )
+                exec(sample, names)
+
+        payment = mendlog.transfer(1, 2, 500)
+        run_sample(payment, payment)
+        swept = mendlog.up_to(payment)
+        swept.amount = 300
+        run_sample(mendlog.up_to(payment), swept)
+        for other in mendlog.transfer(1, 2, 500), mendlog.transfer(1, 2, 499, id=payment.id):
+            self.assertRaises(ValueError, run_sample, payment, other)

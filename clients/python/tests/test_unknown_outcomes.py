@@ -168,3 +168,40 @@ class UnknownOutcomesTest(unittest.TestCase):
 
         with Client([self.replica(CreateTransfers=answer)], deadline=60) as client:
             self.assertRaises(mendlog.Precondition, client.pay, mendlog.transfer(1, 2, 5))
+
+    def test_a_write_is_resolved_in_its_clients_incarnation(self) -> None:
+        def fence(request: bytes, context: grpc.ServicerContext) -> bytes:
+            if api.CreateTransfersRequest.FromString(request).incarnation != 7:
+                context.abort(grpc.StatusCode.FAILED_PRECONDITION, "fenced")
+            return answer_to(request, first_position=9, outcomes=[api.OUTCOME_ACCEPTED])
+
+        lost = self.replica(CreateTransfers=lambda _, context: context.abort(grpc.StatusCode.UNAVAILABLE, "scripted"))
+        with Client([lost, self.replica(CreateTransfers=fence)], in_order=True, deadline=60) as client:
+            with self.assertRaises(mendlog.OutcomeUnknown) as raised:
+                client.pay(mendlog.transfer(1, 2, 5))
+            self.assertRaises(mendlog.OutcomeUnknown, client.resolve, raised.exception)
+            self.assertEqual(client.in_incarnation(7).resolve(raised.exception), [(9, api.OUTCOME_ACCEPTED, False)])
+
+    def test_a_later_payment_under_an_id_is_not_taken_for_the_one_with_the_given_date(self) -> None:
+        day, id = 86_400 * 10**9, "0b9d6f3a-8e21-4d7c-b5a4-91c3e7f20d68"
+        date = 20_000 * day
+
+        def use(position: int, dated: int, logged: int) -> api.Entry:
+            transfer = api.Transfer(id=id, created_at=dated)
+            return api.Entry(position=position, time=logged, outcome=api.OUTCOME_ACCEPTED, transfer=transfer)
+
+        def look_up(request: bytes, _: object) -> bytes:
+            asked = api.GetTransfersRequest.FromString(request)
+            found = api.GetTransfersResponse(window_start=date + 4 * day, forgotten=api.ForgottenIds(epochs=1))
+            if asked.include_kept:
+                found.entries.append(use(9, date + 5 * day, date + 5 * day))
+            elif asked.since <= date + 3 * day <= asked.until:
+                found.entries.append(use(3, date, date + 3 * day))
+            return found.SerializeToString()
+
+        def returnable(request: bytes, _: object) -> bytes:
+            position = api.GetReturnableRequest.FromString(request).payment_position
+            return api.GetReturnableResponse(original=api.Original(position=position)).SerializeToString()
+
+        with Client([self.replica(GetTransfers=look_up, GetReturnable=returnable)], deadline=60) as client:
+            self.assertEqual(client.returnable_by_id(id, sender=1, date=date).original.position, 3)

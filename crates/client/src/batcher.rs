@@ -173,6 +173,8 @@ impl InflightRequest {
             .shares
             .extract_if(.., |(_, caller)| caller.deadline <= now)
         {
+            // That caller may resend the whole request, so no other can now be told that it did not run.
+            self.may_have_run = true;
             caller.respond(Err(self.request.in_doubt(items, cause.clone())));
         }
     }
@@ -428,7 +430,9 @@ impl Batcher {
         if self.stream_has_answered {
             return;
         }
-        let unread = self.in_flight.extract_if(.., |_, it| it.is_first_attempt);
+        let unread = self
+            .in_flight
+            .extract_if(.., |_, it| it.is_first_attempt && !it.may_have_run);
         for (_, caller) in unread.flat_map(|(_, mut it)| std::mem::take(&mut it.shares)) {
             caller.respond(Err(error.clone()));
         }
@@ -500,7 +504,9 @@ pub(crate) mod tests {
 
     pub fn answer(batcher: &mut Batcher, request_number: u64) {
         let outcomes = vec![mendlog_api::Outcome::Accepted.into()].into();
+        let client_id = batcher.numbering.client_id.to_string();
         let wire = WriteResponseView {
+            client_id: &client_id,
             request_number,
             first_position: 1,
             outcomes,

@@ -319,7 +319,21 @@ impl Client {
     /// Finds out the outcome of a write by resending the identical request. If the write has
     /// already run, this returns its original answer. Otherwise the write runs now. After another
     /// [`Error::Unknown`], call this again. A refusal is not an error here, so check each receipt.
+    ///
+    /// If a restore's fence stops the write, call this on a client from [`in_incarnation`](Self::in_incarnation).
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
+        let in_doubt = |error| match error {
+            Error::Unknown(_) => error,
+            error => write.request.in_doubt(write.items.clone(), error),
+        };
+        let named = self.numbering.incarnation;
+        if let Some(transfers) = write.request.transfers()
+            && named.is_some_and(|it| Some(it) != write.request.incarnation)
+        {
+            // The request may have other callers' transfers, for which this one cannot vouch.
+            let own = transfers[write.items.clone()].to_vec();
+            return self.submit(own).await.map_err(in_doubt);
+        }
         let due = self.due();
         // Resend on the stream if possible. An outage can leave thousands of writes to resolve, and
         // unary calls are limited to a few at a time.
@@ -329,10 +343,7 @@ impl Client {
         let answered = self
             .command(|caller| Command::Resolve(Box::new(write.clone()), caller.resolving()))
             .await
-            .map_err(|error| match error {
-                Error::Unknown(_) => error,
-                error => write.request.in_doubt(write.items.clone(), error),
-            })?;
+            .map_err(in_doubt)?;
         self.with_first_outcomes(answered, due).await
     }
 

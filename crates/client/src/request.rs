@@ -76,7 +76,7 @@ pub(crate) enum Items {
 pub(crate) struct Request {
     pub client_id: Uuid,
     pub number: u64,
-    incarnation: Option<u64>,
+    pub incarnation: Option<u64>,
     pub items: Items,
 }
 

@@ -203,9 +203,13 @@ class Client:
     def resolve(self, unknown: OutcomeUnknown) -> list[Receipt]:
         """Resends the identical request. If it ran, this returns its original answer. If not, it runs now.
 
-        Unlike `pay`, this does not raise `Refused`, so check each receipt.
+        Unlike `pay`, this does not raise `Refused`, so check each receipt. If a restore's fence stops the write,
+        call this on a client from `in_incarnation`.
         """
-        return self._write(unknown.request, unknown.count, sent_before=True)
+        request = copy.deepcopy(unknown.request)
+        if isinstance(request, api.CreateTransfersRequest) and self._incarnation is not None:
+            request.incarnation = self._incarnation
+        return self._write(request, unknown.count, sent_before=True)
 
     def accounts(self, ids: Iterable[int]) -> list[api.AccountState]:
         """Reads accounts at one log position. Returns those that exist, in the order requested."""

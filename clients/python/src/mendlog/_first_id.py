@@ -1,6 +1,6 @@
 """Follows a payment by the ID that its payer gave it."""
 
-from mendlog._errors import NotOpen
+from mendlog._errors import NotOpen, Precondition
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._transfers import date_in
 from mendlog.v1 import ledger_pb2 as api
@@ -51,9 +51,17 @@ def _is_operator(route: Route) -> bool:
 def accepted_positions(route: Route, request: api.GetTransfersRequest, date: int | None) -> list[int]:
     """The positions of the accepted entries that the one ID in `request` may mean, given the payment's `date`."""
     created_at: dict[int, int] = {}
+    seen: set[int] = set()
     # The operator's look-up of its "own" IDs fails for one that it has only repeated for a bank.
     if request.own_only and _is_operator(route):
         request = api.GetTransfersRequest(ids=request.ids, sender_bank=0)
+    own_date = date_in(request.ids[0])
+
+    def may_be_meant(entry: api.Entry) -> bool:
+        """Whether the entry's date allows it to be that payment. With another date, a random ID is another."""
+        if not date or own_date or not entry.transfer.created_at:
+            return True
+        return min(abs(entry.transfer.created_at - date), abs(entry.time - date)) <= DAY
 
     def search(scope: api.GetTransfersRequest) -> api.GetTransfersResponse:
         scope.MergeFrom(request)
@@ -62,23 +70,25 @@ def accepted_positions(route: Route, request: api.GetTransfersRequest, date: int
         # A replica of 0.6.0 adds the banks' transfers that the operator has repeated.
         if not request.own_only and request.sender_bank == 0:
             accepted = [entry for entry in accepted if not entry.sender_bank]
-        created_at.update((entry.position, entry.transfer.created_at) for entry in accepted)
+        created_at.update((entry.position, entry.transfer.created_at) for entry in accepted if may_be_meant(entry))
+        seen.update(entry.position for entry in accepted)
         return found
 
     in_use = search(api.GetTransfersRequest(include_kept=True))
     # An older release does not say, so any old ID may be forgotten.
     any_old_id = api.ForgottenIds(until=in_use.window_start, epochs=1)
     forgotten = in_use.forgotten if in_use.HasField("forgotten") else any_old_id
-    own_date = date_in(request.ids[0])
     # A random ID that is in use may have had an earlier use, which has been forgotten.
     may_be_reused = not own_date and forgotten.epochs and (date or 0) <= in_use.window_start
-    if not in_use.window_start or (created_at and not may_be_reused):
+    if created_at and not may_be_reused:
         return list(created_at)
     if near := date or own_date:
-        if near - DAY <= in_use.window_start:
+        if in_use.window_start and near - DAY <= in_use.window_start:
             search(api.GetTransfersRequest(since=max(0, near - DAY), until=near + DAY))
         if not created_at and near + DAY <= in_use.window_start:
             search(api.GetTransfersRequest(since=near + DAY, until=in_use.window_start))
-    elif forgotten.epochs:
+    elif in_use.window_start and forgotten.epochs:
         search(api.GetTransfersRequest(since=forgotten.since, until=forgotten.until))
+    if seen and not created_at:
+        raise Precondition(f"that sender has used the ID {request.ids[0]} only on another date, so give the position")
     return [position for position, created in created_at.items() if created == date] or list(created_at)

@@ -42,6 +42,7 @@ pub enum Step {
     Answer,
     AnswerAfter(Duration),
     Fail(ErrorCode),
+    FailAfter(Duration, ErrorCode),
     RunThenFail(ErrorCode),
     /// Refuses the request as release 0.5 does one with a newer field.
     FailAsOlder,
@@ -237,6 +238,10 @@ impl Replica {
                 run()
             }
             Step::Fail(code) => Err(ConnectError::new(code, "scripted")),
+            Step::FailAfter(delay, code) => {
+                tokio::time::sleep(delay).await;
+                Err(ConnectError::new(code, "scripted"))
+            }
             Step::FailAsOlder => Err(ConnectError::invalid_argument(
                 "Transfer has a field that this replica's release does not know",
             )),

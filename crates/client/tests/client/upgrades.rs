@@ -4,7 +4,7 @@ use connectrpc::ErrorCode::{FailedPrecondition, Unavailable};
 use mendlog_client::{Error, Transfer};
 
 use crate::fake::{Fake, Step};
-use crate::{long_timeouts, of};
+use crate::{SOON, long_timeouts, of};
 
 fn with_attachment() -> Transfer {
     of(7).with_attachment(b"<Document/>".to_vec())
@@ -76,4 +76,25 @@ async fn a_replica_that_would_ignore_a_field_is_not_sent_it() {
     assert!(matches!(listed, Err(Error::Precondition(_))), "{listed:?}");
     plain.unwrap();
     assert_eq!(fake.amounts(), [2]);
+}
+
+#[tokio::test]
+async fn a_payment_that_another_caller_can_resend_is_not_said_never_to_have_run() {
+    let refuse = Step::FailAfter(2 * SOON, FailedPrecondition);
+    let fake = Fake::start(&[&[refuse, Step::Fail(FailedPrecondition)]]).await;
+    let client = fake.client(long_timeouts());
+    let hasty = client.with_deadline(SOON);
+
+    let (first, second) = tokio::join!(biased; hasty.pay(of(1)), client.pay(of(2)));
+
+    assert!(matches!(second, Err(Error::Unknown(_))), "{second:?}");
+    let Err(Error::Unknown(write)) = first else {
+        panic!("{first:?}")
+    };
+    // Only the caller's own payment is sent past a restore's fence.
+    let named = client.in_incarnation(7);
+    named.resolve(&write).await.unwrap().all_accepted().unwrap();
+    assert_eq!(fake.amounts(), [1]);
+    let received = fake.shared.received.lock();
+    assert_eq!(received.last().unwrap().1.incarnation, Some(7));
 }

@@ -8,7 +8,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use mendlog_client::{
-    AccountId, Client, Entry, Outcome, Result, Search, Transfer, TransferKind, Uuid,
+    AccountId, Client, Entry, MAX_REQUEST_SIZE, Outcome, Result, Search, Transfer, TransferKind,
+    Uuid,
 };
 
 use super::LINES_PER_REQUEST;
@@ -102,6 +103,7 @@ pub async fn fill(client: &Client, uses: &Uses, lines: &mut [Transfer]) {
     for line in lines.iter().filter(|it| it.kind.hold_id().is_none()) {
         references.add(line);
     }
+    let size: usize = lines.iter().map(Transfer::size).sum();
     let mut unsent = Vec::new();
     for line in lines {
         if line.kind.hold_id().is_some() && line.reference.is_empty() {
@@ -117,6 +119,13 @@ pub async fn fill(client: &Client, uses: &Uses, lines: &mut [Transfer]) {
             eprintln!("note: some posts and voids go without their holds' references: {error}");
             break;
         }
+    }
+    let found = unsent.iter().filter_map(|it| references.of(it));
+    if size + found.map(String::len).sum::<usize>() > MAX_REQUEST_SIZE {
+        eprintln!(
+            "note: a long chain goes without its holds' references, for which a request has no room"
+        );
+        return;
     }
     for line in unsent {
         if let Some(reference) = references.of(line) {

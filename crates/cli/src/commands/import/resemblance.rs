@@ -272,13 +272,28 @@ impl Suspects {
         let period = uses.unkept().and(history.began.map(since));
         let runs = uses.find_markers(wanted.collect(), period).await?;
 
-        // Earlier releases marked only a name's first run. A bank is not shown the operator's client
-        // IDs, so if the operator has used the name, any ID that it chose may be one of its lines.
+        // A bank is not shown the operator's client IDs. But from level 4, an import claims each line that gives
+        // its own ID, so a payment of the operator's that has no claim is in no file.
+        let is_hidden = |entry: &Entry| entry.client_id.is_nil();
+        let claim_of = |it: &Transfer| (it.debit, markers::claim_on_line(it).id);
+        let hidden = recent.clone().filter(|it| is_hidden(it));
+        let wanted = hidden
+            .filter_map(Entry::transfer)
+            .filter(|it| !may_be_derived(it));
+        let claims = uses.find_markers(wanted.map(claim_of).collect(), history.began.map(since));
+        let claims = claims.await?;
+        let may_be_imported = |entry: &Entry| {
+            let is_unclaimable = history.unmarked_until.is_some_and(|it| entry.time <= it);
+            entry.transfer().is_some_and(|it| {
+                !may_be_derived(it) && (is_unclaimable || claims.contains_key(&claim_of(it).1))
+            })
+        };
+        // Earlier releases marked only a name's first run.
         let is_from_client_of = |entry: &Entry, marker: &Entry| {
             marker.sender_bank == entry.sender_bank
                 && marker.client_id == entry.client_id
                 && marker.position < entry.position
-                && !(entry.client_id.is_nil() && entry.transfer().is_some_and(may_be_derived))
+                && (!is_hidden(entry) || may_be_imported(entry))
         };
         let is_of_name = |entry: &&Entry| {
             runs.contains_key(&marker_of(entry))

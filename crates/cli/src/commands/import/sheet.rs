@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
+use mendlog_client::{Account, MAX_ITEMS, MAX_REQUEST_SIZE, Transfer, TransferKind, Uuid};
 use mendlog_ledger::MAX_TIMEOUT_SECONDS;
 
 use super::derived_id::{DerivedId, Ids};
@@ -85,6 +85,11 @@ impl Sheet {
             return Err(report(&[(number, fault)])
                 .help("take out a row of totals; if it really is a payment, move it up"));
         }
+        if let Some(number) = lines.oversized_chain() {
+            let fault = "its chain is too large for one request: that may have 1,600,000 bytes, at 125 for each transfer plus its reference";
+            return Err(report(&[(number, fault.to_owned())])
+                .help("shorten the references, or split the chain"));
+        }
         Ok(Self::Transfers(lines, derived))
     }
 }
@@ -143,6 +148,20 @@ impl<T: Item> Lines<T> {
 }
 
 impl Lines<Transfer> {
+    /// The number of the first line at which a chain outgrows a request.
+    fn oversized_chain(&self) -> Option<u64> {
+        let mut size = 0;
+        for (line, &number) in self.items.iter().zip(&self.numbers) {
+            size += line.size();
+            if size > MAX_REQUEST_SIZE {
+                return Some(number);
+            } else if !line.linked {
+                size = 0;
+            }
+        }
+        None
+    }
+
     /// The number of the last line, if a spreadsheet seems to have summed every column into it.
     fn row_of_totals(&self) -> Option<u64> {
         let (last, above) = self.items.split_last()?;

@@ -117,7 +117,8 @@ impl Summary {
         }
         if let Err(error) = ended {
             // The error's own exit code may say that nothing ran, which is true only of the last request.
-            let error = match has_accepted {
+            let has_run = has_accepted || self.refused.iter().any(|it| !it.result.earlier);
+            let error = match has_run {
                 true => error.exit(Exit::NoAnswer),
                 false => error,
             };

@@ -138,3 +138,26 @@ async fn a_refused_post_says_that_its_hold_must_be_voided() {
         import(&cluster, "bank-1", "--name may", &file).assert_fails(3, advice);
     });
 }
+
+#[tokio::test]
+async fn a_chain_that_is_too_large_for_a_request_stops_the_whole_file() {
+    let cluster = at_level(6).await;
+    let chain = format!("1,2,1,{},true\n", "я".repeat(34)).repeat(9000);
+    let file = format!("from,to,amount,reference,linked\n1,2,7,,\n{chain}1,2,9,,\n");
+    import(&cluster, "bank-1", "--name may", &file).assert_fails(2, "too large for one request");
+    assert_eq!(balance(&cluster, 2).await, 0);
+}
+
+#[tokio::test]
+async fn a_banks_import_suspects_only_those_of_the_operators_payments_that_it_imported() {
+    let cluster = at_level(6).await;
+    let run = |holder, lines: &str| {
+        let file = format!("id,from,to,amount,reference\n{lines}");
+        import(&cluster, holder, "--name bills", &file)
+    };
+    run("operator", &format!("{},1,2,100,water\n", Uuid::new_v4())).assert_ok();
+    run_as(&cluster, "operator", "pay --from 1 --to 2 --amount 555").assert_ok();
+
+    run("bank-1", ",1,2,555,rent\n").assert_ok();
+    run("bank-1", ",1,2,100,water\n").assert_fails(2, "resembles a paid line");
+}

@@ -102,6 +102,7 @@ final class Batcher {
     }
 
     private void failUnknown(String cause) {
+      batch.mayBeResent = true;
       receipts.completeExceptionally(
           new MendlogException.OutcomeUnknown(batch.request, offset, count, cause));
     }
@@ -113,6 +114,12 @@ final class Batcher {
     final Set<Write> waiting = new LinkedHashSet<>();
 
     Call<?, ?> call;
+
+    /**
+     * Whether a write has left with an unknown outcome. Its caller may resend the whole request, so
+     * no other write can be told that it did not run.
+     */
+    boolean mayBeResent;
 
     Batch(Request request) {
       this.request = request;
@@ -362,7 +369,7 @@ final class Batcher {
             window = Math.min(maxInFlight, window + 1);
             finish(batch, answer);
           } else if (error instanceof MendlogException failure) {
-            rejected(batch, failure, call.mayHaveRun());
+            rejected(batch, failure, call.mayHaveRun() || batch.mayBeResent);
           }
         });
     call.start(link);

@@ -267,14 +267,32 @@ public final class Client implements AutoCloseable {
    * Finds out the outcome of a write by sending the identical request again. If it ran, you get its
    * original receipts. If not, it runs now. After another {@code OutcomeUnknown}, call this again.
    * A refusal does not fail the future, so check each receipt, or call {@link Receipt#orThrow}.
+   *
+   * <p>If a restore's fence stops the write, call this on a client from {@link #inIncarnation}.
    */
   public CompletableFuture<List<Receipt>> resolve(MendlogException.OutcomeUnknown unknown) {
     // The exception has no request if it was deserialized.
     Request request =
         Objects.requireNonNull(unknown.request, "send the transfers again with their IDs instead");
+    if (incarnation.isPresent() && request.namesOtherThan(incarnation.getAsLong())) {
+      // The request may have other callers' transfers, for which this one cannot vouch.
+      var own = request.transfers().subList(unknown.offset, unknown.offset + unknown.count);
+      var again = write(own).exceptionallyCompose(error -> stillUnknown(unknown, error));
+      return deliver(() -> unwrapped(again), Function.identity());
+    }
     var write = new Batcher.Write(unknown, deadline);
     route.loop.execute(() -> batcherOf(request.transfers()).resolve(write, request));
     return deliver(() -> write.receipts, Function.identity());
+  }
+
+  /** A new attempt that did not run says nothing of the first. */
+  private static <T> CompletableFuture<T> stillUnknown(
+      MendlogException.OutcomeUnknown first, Throwable error) {
+    return CompletableFuture.failedFuture(
+        error instanceof MendlogException.OutcomeUnknown
+            ? error
+            : new MendlogException.OutcomeUnknown(
+                first.request, first.offset, first.count, error.getMessage()));
   }
 
   /** Reads one account. The result is empty if it does not exist. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Follows a payment by the ID that its payer gave it. */
 final class FirstIds {
@@ -80,7 +81,7 @@ final class FirstIds {
   static CompletableFuture<Long> positionOf(Client client, Sender sender, UUID id, Instant date) {
     return exact(client, sender)
         .thenCompose(exact -> find(client, exact, id, date))
-        .thenApply(entries -> sole(entries, id));
+        .thenApply(uses -> sole(uses, id, date));
   }
 
   /** The operator's look-up of its "own" IDs fails for one that it has only repeated for a bank. */
@@ -95,6 +96,7 @@ final class FirstIds {
             all -> all.stream().anyMatch(it -> it.bank().isEmpty()) ? Sender.OPERATOR : sender);
   }
 
+  /** The sender's accepted uses of the ID, as far as they are needed to find that of this date. */
   private static CompletableFuture<List<Entry>> find(
       Client client, Sender sender, UUID id, Instant date) {
     Search search = Search.of(id).sentBy(sender);
@@ -106,36 +108,41 @@ final class FirstIds {
               // A random ID that is in use may have had an earlier use, which has been forgotten.
               boolean mayBeReused =
                   id.version() != 7 && found.windowStart().filter(date::isAfter).isEmpty();
-              if (found.windowStart().isEmpty() || (!recent.isEmpty() && !mayBeReused)) {
+              if (found.windowStart().isEmpty() || !meant(recent, date).isEmpty() && !mayBeReused) {
                 return completedFuture(recent);
               }
               Instant windowStart = found.windowStart().get();
               return client
                   .transfers(search.since(date.minus(DAY)).until(date.plus(DAY)))
-                  .thenApply(near -> meant(recent, accepted(near, sender), date))
+                  .thenApply(near -> merged(recent, accepted(near, sender)))
                   .thenCompose(
-                      near -> {
-                        if (!near.isEmpty() || date.plus(DAY).isAfter(windowStart)) {
-                          return completedFuture(near);
+                      uses -> {
+                        if (!meant(uses, date).isEmpty() || date.plus(DAY).isAfter(windowStart)) {
+                          return completedFuture(uses);
                         }
                         // A payment can be logged as long after its date as the window lasts.
                         return client
                             .transfers(search.since(date.plus(DAY)).until(windowStart))
-                            .thenApply(late -> meant(near, accepted(late, sender), date));
+                            .thenApply(late -> merged(uses, accepted(late, sender)));
                       });
             });
   }
 
-  /** The entries of both lists that were created at exactly this date, or else all of them. */
-  private static List<Entry> meant(List<Entry> recent, List<Entry> near, Instant date) {
+  /** The entries of both lists, each once. */
+  private static List<Entry> merged(List<Entry> some, List<Entry> more) {
     var all = new TreeMap<Long, Entry>();
-    recent.forEach(entry -> all.put(entry.position(), entry));
-    near.forEach(entry -> all.put(entry.position(), entry));
+    some.forEach(entry -> all.put(entry.position(), entry));
+    more.forEach(entry -> all.put(entry.position(), entry));
+    return List.copyOf(all.values());
+  }
+
+  /** The uses that were created at exactly this date, or else all that may have been made then. */
+  private static List<Entry> meant(List<Entry> uses, Instant date) {
     List<Entry> exact =
-        all.values().stream()
+        uses.stream()
             .filter(entry -> entry.transfer().orElseThrow().createdAt().equals(Optional.of(date)))
             .toList();
-    return exact.isEmpty() ? List.copyOf(all.values()) : exact;
+    return exact.isEmpty() ? uses.stream().filter(it -> mayBeMeant(it, date)).toList() : exact;
   }
 
   /** A replica of 0.6.0 adds the banks' transfers that the operator has repeated. */
@@ -146,7 +153,21 @@ final class FirstIds {
         .toList();
   }
 
-  private static long sole(List<Entry> entries, UUID id) {
+  /** With another date, a random ID names another payment. */
+  private static boolean mayBeMeant(Entry entry, Instant date) {
+    Transfer transfer = entry.transfer().orElseThrow();
+    Predicate<Instant> isNear = time -> Duration.between(time, date).abs().compareTo(DAY) <= 0;
+    return transfer.id().version() == 7
+        || transfer.createdAt().map(isNear::test).orElse(true)
+        || isNear.test(entry.time());
+  }
+
+  private static long sole(List<Entry> uses, UUID id, Instant date) {
+    List<Entry> entries = meant(uses, date);
+    if (entries.isEmpty() && !uses.isEmpty()) {
+      throw new MendlogException.Precondition(
+          "that sender has used the ID " + id + " only on another date, so give the position");
+    }
     return switch (entries.size()) {
       case 0 -> throw new MendlogException.NotFound("that sender made no payment " + id + " then");
       case 1 -> entries.get(0).position();

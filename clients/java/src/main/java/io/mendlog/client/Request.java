@@ -106,6 +106,12 @@ record Request(String clientId, long number, Message message, int items) {
             .allMatch(repeat -> Integer.compareUnsigned(repeat.getIndex(), items) < 0);
   }
 
+  /** Whether it has transfers, and names no incarnation or another than this one. */
+  boolean namesOtherThan(long incarnation) {
+    return message instanceof CreateTransfersRequest request
+        && !(request.hasIncarnation() && request.getIncarnation() == incarnation);
+  }
+
   /** Its transfers, or none if it is another kind of write. */
   List<io.mendlog.v1.Transfer> transfers() {
     return message instanceof CreateTransfersRequest request

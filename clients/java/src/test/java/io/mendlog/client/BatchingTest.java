@@ -186,6 +186,32 @@ class BatchingTest {
   }
 
   @Test
+  void aPaymentThatAnotherCallerCanResendIsNotSaidNeverToHaveRun() throws Exception {
+    Client client = patient().maxInFlight(1).build();
+    pay(client, 1);
+    var held = first.next();
+    var hasty = pay(client.withDeadline(Duration.ofSeconds(3)), 2);
+    var patient = pay(client, 3);
+    settle(client);
+    held.accept();
+    var merged = first.next();
+    assertEquals(List.of(2L, 3L), merged.amounts());
+
+    var unknown = failure(MendlogException.OutcomeUnknown.class, hasty);
+    merged.fail(Status.FAILED_PRECONDITION);
+    failure(MendlogException.OutcomeUnknown.class, patient);
+
+    // Only the caller's own payment is sent past a restore's fence.
+    var resolved = client.inIncarnation(7).resolve(unknown);
+    var alone = first.next();
+    assertEquals(List.of(2L), alone.amounts());
+    assertEquals(7, alone.request().getIncarnation());
+    alone.accept();
+    assertTrue(Client.await(resolved).get(0).accepted());
+    client.close();
+  }
+
+  @Test
   void aFullQueueRefusesPaymentsAtOnce() throws Exception {
     Client client = patient().maxInFlight(1).maxQueued(2).build();
     pay(client, 1);

@@ -34,7 +34,7 @@ class FirstIdsTest {
   }
 
   @Test
-  void aPaymentThatWasLoggedDaysAfterItsDateIsFound() throws Exception {
+  void aPaymentThatWasLoggedDaysAfterItsDateIsFoundBesideALaterOne() throws Exception {
     Duration patient = Duration.ofSeconds(60);
     try (var replica = new FakeReplica();
         var client =
@@ -45,7 +45,10 @@ class FirstIdsTest {
       replica.found =
           request -> {
             var found = GetTransfersResponse.newBuilder().setWindowStart(Wire.nanos(now));
-            if (request.getSince() <= logged && logged <= request.getUntil()) {
+            if (request.getIncludeKept()) {
+              var later = found.addEntriesBuilder().setPosition(9).setOutcome(OUTCOME_ACCEPTED);
+              later.getTransferBuilder().setId(id.toString()).setCreatedAt(Wire.nanos(now));
+            } else if (request.getSince() <= logged && logged <= request.getUntil()) {
               var entry = found.addEntriesBuilder().setPosition(3).setOutcome(OUTCOME_ACCEPTED);
               entry.getTransferBuilder().setId(id.toString());
             }
