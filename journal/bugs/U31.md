@@ -13,3 +13,16 @@
 **Test.** `a_grant_from_before_a_restore_runs_no_later_proposal`
 
 **Cost.** Scripts that grant on a restored ledger need one more flag.
+
+# U31 (0.6.0): `load` trimmed a quoted reference, so the bank's repeat was a conflict
+
+**Status:** fixed
+
+An independent test of 0.6.0 found it. `"Invoice 88 "` was loaded as `Invoice 88`.
+
+The reader that `load` shares with `import` trims every field. It now also keeps what was between the quotes, and `load` takes that for the reference. Derived IDs still hash the trimmed text, so no line is loaded or paid twice.
+PostgreSQL does not quote a trailing space by itself, so the recipe has `FORCE_QUOTE`.
+
+**Limit.** `import` still trims, or a file that 0.6.0 had imported would conflict with itself. So a bank that repeats such a loaded payment with `import` gets a conflict.
+
+Test: `a_quoted_reference_is_kept_as_it_is_and_its_derived_id_is_that_of_the_trimmed_one`.

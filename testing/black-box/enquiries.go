@@ -160,6 +160,37 @@ func (r *Replay) positionAt(time uint64) uint64 {
 	return r.stamps[later].position - 1
 }
 
+// checkRefusedRanges checks that a read was refused only for a time that was not final yet, or a cursor beyond the log.
+func (r *Replay) checkRefusedRanges() {
+	for _, call := range r.calls {
+		var until *uint64
+		switch {
+		case call.Method == SearchLog && call.Code == codes.FailedPrecondition:
+			if decode[api.SearchLogRequest](call.Request).AfterPosition <= r.ShownBefore(call.Sent) {
+				r.Break(Answered, "%v was refused, although the log had reached its cursor", call)
+			}
+			continue
+		case call.Code != codes.InvalidArgument:
+			continue
+		case call.Method == GetLogPosition:
+			until = &decode[api.GetLogPositionRequest](call.Request).Time
+		case call.Method == GetStatement:
+			until = decode[api.GetStatementRequest](call.Request).Until
+		case call.Method == ReadLog:
+			until = decode[api.ReadLogRequest](call.Request).Until
+		case call.Method == SearchLog:
+			until = decode[api.SearchLogRequest](call.Request).Until
+		default:
+			continue
+		}
+		r.Count("reads by a time that was not final", 1)
+		shown := r.ShownBefore(call.Sent)
+		if until == nil || r.positionAt(*until) < shown && r.model.loading.lastPosition < shown {
+			r.Break(Answered, "%v ended with %v: %s", call, call.Code, call.Message)
+		}
+	}
+}
+
 // inTimes returns a test of whether a position was logged in a range of time, either of whose ends may be unset.
 func (r *Replay) inTimes(since, until *uint64) func(position uint64) bool {
 	after, last := uint64(0), r.position

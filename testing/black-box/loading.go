@@ -13,6 +13,8 @@ import (
 type Loading struct {
 	client  string // the one that may send loaded transfers, or none outside the phase
 	endedAt uint64
+	// The last position at which more could be loaded, once the phase has ended.
+	lastPosition uint64
 }
 
 // loggedAt returns when an entry was logged. A loaded transfer's own time is that of the older system.
@@ -20,8 +22,12 @@ func loggedAt(entry *api.Entry) uint64 { return cmp.Or(entry.LoadedAt, entry.Tim
 
 func isLoaded(entry *api.Entry) bool { return entry.GetTransfer().GetLoaded() }
 
+func (m *Model) canLoad() bool {
+	return m.loading.client != "" || len(m.accounts) == 0 && m.loading.endedAt == 0
+}
+
 func (m *Model) beginLoading(client string) api.Outcome {
-	if m.loading.client == "" && (len(m.accounts) > 0 || m.loading.endedAt != 0) {
+	if !m.canLoad() {
 		return api.Outcome_OUTCOME_NOT_PERMITTED
 	}
 	m.loading.client = client
@@ -32,7 +38,7 @@ func (m *Model) endLoading(time uint64) api.Outcome {
 	if m.loading.client == "" {
 		return api.Outcome_OUTCOME_NOT_PERMITTED
 	}
-	m.loading = Loading{endedAt: time}
+	m.loading = Loading{endedAt: time, lastPosition: m.position - 1}
 	return accepted
 }
 

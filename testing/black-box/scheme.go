@@ -94,7 +94,7 @@ func (s *Scheme) position(bank uint32, currency string) *Position {
 func (m *Model) control(entry *api.Entry) api.Outcome {
 	switch control := entry.GetControl().Kind.(type) {
 	case *api.Control_SetLimit:
-		if control.SetLimit.Limit == api.Limit_LIMIT_RETURN_DAYS {
+		if control.SetLimit.Limit == api.Limit_LIMIT_RETURN_DAYS && (m.level < 7 || !m.canLoad()) {
 			m.closeOldPayments(entry.Time)
 		}
 		m.limits.set(control.SetLimit)

@@ -2650,16 +2650,19 @@ func (x *Open) GetConfirm() string {
 // hands that phase to another client. It gets OUTCOME_NOT_PERMITTED unless the ledger is loading, or has never had an
 // account, a restore or a loading phase. Until EndLoading, no hold expires, and every write gets UNAVAILABLE, apart
 // from the operator's accounts, controls and `loaded` transfers. A restore or a recovery ends the loading of transfers.
+// While this could still be sent, on a new ledger with no account, every transfer gets UNAVAILABLE too.
 //
 // Loaded transfers run in the order of their request numbers, so many requests can be in flight. Each gets
 // OUTCOME_TOO_OLD if its `created_at` is before that of the last, or in the future. No overdraft limit or cap refuses
 // one. It counts in no cycle and toward no limit, and is in no bank's feed. If it is accepted, the operator and the debit
-// account's bank own its ID for good, and for a post or a void so does the credit account's.
+// account's bank own its ID for good, and for a post or a void so does the credit account's. From level 7, it is a
+// duplicate only if one of those banks owns the ID already, but two open holds with one ID get OUTCOME_HOLD_ID_IN_USE.
 // If it is refused, it does not use its ID, and the rest of its request gets
 // OUTCOME_CHAIN_FAILED. The client's later requests then get FAILED_PRECONDITION or OUTCOME_NOT_PERMITTED.
 type BeginLoading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The only client that may now send loaded transfers. It must number its requests 1, 2, 3 and so on.
+	// The UUID whose digits are all f records that the load has finished, which `mendlog open` asks for.
 	ClientId      string `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2861,6 +2864,7 @@ func (x *MoveHorizon) GetEpochs() uint32 {
 
 // From level 3, logged when the replicas' clocks disagree, and a transfer has a date that some of them
 // find reasonable and that is over an hour ahead of the log's time. It reaches at most 24 hours ahead.
+// One whose `until` is 0 allows nothing. An idle ledger logs it to make a time final: see GetLogPositionRequest.
 type AllowDates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From now on, no date up to this is too far ahead. Nanoseconds since 1970.
@@ -5774,7 +5778,9 @@ func (x *ListAccountsResponse) GetAccounts() []*AccountState {
 
 type GetLogPositionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Nanoseconds since 1970, by the cluster's clock.
+	// Nanoseconds since 1970, by the cluster's clock. From release 0.7, the call waits until this time is final:
+	// until no further entry can have it, or an earlier one. It gets INVALID_ARGUMENT if the time is more than a few
+	// seconds ahead, or if transfers with it can still be loaded. 2^63 - 1 and above mean the end of the log.
 	Time          uint64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5821,8 +5827,7 @@ type GetLogPositionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in GetAccountsResponse.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The last entry that was logged at or before `time`, or 0 if none was. Once this is below `position`,
-	// it never changes.
+	// The last entry that was logged at or before `time`, or 0 if none was. Only a restore can change it.
 	PositionAtTime uint64 `protobuf:"varint,2,opt,name=position_at_time,json=positionAtTime,proto3" json:"position_at_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -5881,6 +5886,7 @@ type GetStatementRequest struct {
 	// The most entries to return, at most 10,000. 0 means 100.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
+	// The call waits until `until` is final, or fails, as for GetLogPositionRequest's `time`.
 	Since         *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until         *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7038,6 +7044,7 @@ type ReadLogRequest struct {
 	// to go back. 0 is the log before any restore.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
+	// The call waits until `until` is final, or fails, as for GetLogPositionRequest's `time`.
 	Since *uint64 `protobuf:"varint,6,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,7,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// If not 0, the stream goes no further than this position, such as a cycle's `last_position`.
@@ -7225,10 +7232,12 @@ type SearchLogRequest struct {
 	// Leaves out those that were refused, or only proposed.
 	AcceptedOnly bool `protobuf:"varint,6,opt,name=accepted_only,json=acceptedOnly,proto3" json:"accepted_only,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
+	// The call waits until `until` is final, or fails, as for GetLogPositionRequest's `time`.
 	Since *uint64 `protobuf:"varint,7,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,8,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// Only entries after the first of these, and up to the second. For the next page, set them to the answer's
-	// `through_position` and `last_position`. You may then leave the times out.
+	// `through_position` and `last_position`. Keep the times, since a load logs old transfers among new entries.
+	// If `after_position` is beyond the end of the log, the call gets FAILED_PRECONDITION.
 	AfterPosition uint64  `protobuf:"varint,9,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
 	LastPosition  *uint64 `protobuf:"varint,10,opt,name=last_position,json=lastPosition,proto3,oneof" json:"last_position,omitempty"`
 	// The most entries to return, at most 1,000. 0 means 100.
@@ -8286,7 +8295,9 @@ type LoadingStatus struct {
 	Transfers  uint64 `protobuf:"varint,1,opt,name=transfers,proto3" json:"transfers,omitempty"`
 	LatestTime uint64 `protobuf:"varint,2,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// Whether the ledger has been restored or recovered since, so that no more can be loaded.
-	Interrupted   bool `protobuf:"varint,3,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Interrupted bool `protobuf:"varint,3,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// Whether the last load is still running, has failed or was interrupted. See BeginLoading.
+	Unfinished    bool `protobuf:"varint,4,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8338,6 +8349,13 @@ func (x *LoadingStatus) GetLatestTime() uint64 {
 func (x *LoadingStatus) GetInterrupted() bool {
 	if x != nil {
 		return x.Interrupted
+	}
+	return false
+}
+
+func (x *LoadingStatus) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
 	}
 	return false
 }
@@ -10092,12 +10110,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aloading\x18\xc8\x01 \x01(\v2\x19.mendlog.v1.LoadingStatusR\aloading\x12 \n" +
 	"\vaccepted_at\x18\xd2\x01 \x01(\tR\n" +
 	"acceptedAtB\x14\n" +
-	"\x12_disk_seconds_left\"p\n" +
+	"\x12_disk_seconds_left\"\x90\x01\n" +
 	"\rLoadingStatus\x12\x1c\n" +
 	"\ttransfers\x18\x01 \x01(\x04R\ttransfers\x12\x1f\n" +
 	"\vlatest_time\x18\x02 \x01(\x04R\n" +
 	"latestTime\x12 \n" +
-	"\vinterrupted\x18\x03 \x01(\bR\vinterrupted\"\x9d\x02\n" +
+	"\vinterrupted\x18\x03 \x01(\bR\vinterrupted\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x04 \x01(\bR\n" +
+	"unfinished\"\x9d\x02\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
 	"\x11uploaded_position\x18\x02 \x01(\x04R\x10uploadedPosition\x12'\n" +

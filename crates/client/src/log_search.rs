@@ -49,7 +49,6 @@ impl LogSearch {
     /// The search for what follows `page`, or `None` if that was the last.
     pub fn after(&self, page: &SearchPage) -> Option<Self> {
         (page.through_position < page.last_position).then(|| Self {
-            period: Period::default(),
             after_position: page.through_position,
             last_position: Some(page.last_position),
             ..self.clone()

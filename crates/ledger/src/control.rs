@@ -180,6 +180,11 @@ pub enum Control {
 }
 
 impl Control {
+    /// An entry that allows no date, and so only moves the log's time. Every level that is served has it.
+    pub const TIME_MARK: Self = Self::AllowDates {
+        until: Timestamp(0),
+    };
+
     /// The lowest level at which this control may be logged.
     pub fn level(&self) -> Level {
         match self {

@@ -48,6 +48,14 @@ pub struct Loading {
 }
 
 impl Loading {
+    /// The client to which a loader hands the phase once it has loaded all that it meant to. It sends nothing.
+    pub const FINISHED: ClientId = ClientId(u128::MAX);
+
+    /// Whether the last load has said that it is [finished](Self::FINISHED).
+    pub fn is_finished(&self) -> bool {
+        self.next == Some((Self::FINISHED, 1))
+    }
+
     /// How far the ledger has got.
     pub fn phase(&self) -> LoadingPhase {
         self.phase

@@ -186,8 +186,10 @@ pub enum Unavailability {
         "some committed data is damaged, and a replica that may have a copy has yet to read its disk"
     )]
     UnreadDisk,
-    /// The ledger is in its loading phase. It is sent only from level 6.
-    #[error("the ledger is being loaded, and is closed to payments until the operator opens it")]
+    /// The ledger is in its loading phase, or that could still begin. It is sent only from level 6.
+    #[error(
+        "the ledger has no account yet or is being loaded, and takes no payments until the operator has set it up"
+    )]
     Loading,
 }
 

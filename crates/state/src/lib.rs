@@ -71,8 +71,8 @@ pub use payload::{
     packed, raised_level, seal, seal_control, seal_prefix, seal_with, unproposed_controls, weight,
 };
 pub use query::{
-    Answer, BankLimits, ForgottenIds, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf,
-    Returnable,
+    Answer, BankLimits, ForgottenIds, Found, HoldStatus, LimitValue, NoProof, NotFinal, Query,
+    ReceiptOf, Returnable,
 };
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;

@@ -8,7 +8,7 @@
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
 
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Transfer, compact};
 use mendlog_store::{Damage, LogBlock};
 
@@ -37,6 +37,8 @@ pub struct TransferFilter {
     pub amounts: RangeInclusive<u64>,
     /// Whether it must have been accepted.
     pub accepted_only: bool,
+    /// The time that it is [shown](Entry::shown_time) with.
+    pub times: RangeInclusive<Timestamp>,
 }
 
 /// Asks for one page of a search.
@@ -53,7 +55,7 @@ pub struct LogSearch {
 }
 
 impl TransferFilter {
-    /// Whether a transfer with this reference passes every test but that of its outcome. One that `has_amount`
+    /// Whether a transfer with this reference passes every test but those of its outcome and time. One that `has_amount`
     /// not yet, which is a sweep as the log holds it, passes that test.
     #[inline(always)]
     fn passes(&self, transfer: &Transfer, reference: &[u8], has_amount: bool) -> bool {
@@ -101,6 +103,7 @@ impl TransferFilter {
             entry.reference().as_bytes(),
             true,
         ) && (outcome == Outcome::Accepted || !self.accepted_only)
+            && self.times.contains(&entry.shown_time())
     }
 }
 

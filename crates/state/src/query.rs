@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
@@ -108,11 +109,11 @@ pub enum Query {
     },
     /// The last position that was logged at or before a time.
     PositionAt(Timestamp),
-    /// The later of `after` and the last position that was logged at or before `time`. Unlike
-    /// [`Self::PositionAt`], it does not need the history that ends at `after`.
-    FeedStart {
-        /// The time up to which a feed leaves entries out.
-        time: Timestamp,
+    /// The positions between which a feed or a search must look for the entries of a range of time.
+    /// Unlike [`Self::PositionAt`], it does not need the history that ends at `after`.
+    FeedRange {
+        /// The times that the entries are [shown](Entry::shown_time) with.
+        times: RangeInclusive<Timestamp>,
         /// The feed's cursor.
         after: Position,
     },
@@ -203,7 +204,30 @@ pub enum NoProof {
     Unsigned(Position),
 }
 
+/// Why the entries up to a time are not settled, and will not be within the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotFinal {
+    /// The time is this far ahead of the cluster's clock.
+    Ahead(Duration),
+    /// Transfers with that time can still be loaded.
+    Loading,
+}
+
 impl Query {
+    /// A range of time that reaches this far has no end.
+    pub const NO_END: Timestamp = crate::reader::NO_END;
+
+    /// The time up to which the answer claims to be complete, if it makes such a claim. The query may run
+    /// only once no further entry can have that time or an earlier one.
+    pub fn complete_through(&self) -> Option<Timestamp> {
+        let end = match self {
+            Self::PositionAt(time) => *time,
+            Self::StatementDuring { times, .. } | Self::FeedRange { times, .. } => *times.end(),
+            _ => return None,
+        };
+        (end < Self::NO_END).then_some(end)
+    }
+
     /// Estimates the query's cost in items, for queueing. For most queries it is the most items
     /// that the answer can have, although an ID that several senders have used may return an item
     /// for each sender. A query about limits or settlement counts as one item, a proof as
@@ -233,7 +257,7 @@ impl Query {
             | Self::AccountList { limit, .. }
             | Self::Log { limit, .. } => *limit,
             Self::SearchLog(_) => SEARCH_ITEMS,
-            Self::PositionAt(_) | Self::FeedStart { .. } => SEEK_ITEMS,
+            Self::PositionAt(_) | Self::FeedRange { .. } => SEEK_ITEMS,
             Self::Receipt { .. } | Self::Consistency { .. } => PROOF_ITEMS,
             Self::Limits(_) | Self::Restores | Self::Approvals => 1,
             Self::Positions(_) | Self::Cycle { .. } | Self::Returnable(_) => 1,
@@ -300,6 +324,16 @@ pub enum Found {
     /// The answer to [`Query::PositionAt`]. It is 0 if nothing had been logged by the requested
     /// time.
     Position(Position),
+    /// The answer to [`Query::FeedRange`]. In a ledger with loaded transfers, the range may also have
+    /// entries of other times.
+    Range {
+        /// The range starts after this position, which is not before the query's.
+        after: Position,
+        /// Its last position, or the highest possible if it has no end.
+        last: Position,
+    },
+    /// The query was not run, because its [time](Query::complete_through) is not final.
+    NotFinal(NotFinal),
     /// One page of a feed. A bank sees only entries that name its accounts, so there may be fewer
     /// entries than positions.
     Log {

@@ -4,6 +4,8 @@
 pub(crate) mod attachments;
 mod kept_times;
 
+pub(crate) use kept_times::NO_END;
+
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 

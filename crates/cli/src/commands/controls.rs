@@ -190,6 +190,7 @@ pub fn describe(control: &Control) -> String {
                 output::time(time)
             )
         }
+        Control::AllowDates { until: 0 } => "the log's time, for a read by time".to_owned(),
         Control::AllowDates { until } => {
             format!("the latest allowed date to {}", output::time(until))
         }

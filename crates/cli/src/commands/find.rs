@@ -99,7 +99,7 @@ pub async fn run(args: Args) -> Result {
         limit: args.limit.min(MAX_LIST_ITEMS),
     };
     let clients = spare_backups(&args.cluster).await?;
-    // The first page also turns the times into positions.
+    // The first page says which positions the range of time covers.
     let first = clients[0].search_log(&search).await?;
     let limit = args.limit as usize;
     let (last, incarnation) = (first.last_position, first.incarnation);
@@ -107,7 +107,6 @@ pub async fn run(args: Args) -> Result {
     let progress = output::progress("searching", last.saturating_sub(first.through_position));
     let slices = starts.zip(clients.iter().cycle()).map(|(after, client)| {
         let slice = LogSearch {
-            period: Period::default(),
             after_position: after,
             last_position: Some(last.min(after + SLICE_ENTRIES)),
             ..search.clone()

@@ -16,7 +16,8 @@ use crate::output::Format;
 
 /// Open a restored or loaded ledger to writes and expiries; only the operator may
 ///
-/// After `mendlog load`, this ends the loading phase for good: nothing can be backdated afterwards.
+/// After `mendlog load`, this ends the loading phase for good: nothing can be backdated afterwards. So
+/// it is refused unless the last run of `mendlog load` has succeeded.
 ///
 /// After `mendlog restore` the cluster answers reads, refuses writes and lets no hold expire, so
 /// that you can check it and tell the banks. Holds whose time ran out meanwhile expire as soon as
@@ -30,6 +31,9 @@ pub struct Args {
     /// Give up the entries that an earlier attempt listed, with the token that it printed
     #[arg(long, value_name = "TOKEN")]
     confirm: Option<String>,
+    /// Open the ledger although its load has not finished. The rest can never be loaded
+    #[arg(long)]
+    unfinished_load: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -69,6 +73,9 @@ pub async fn run(args: Args) -> Result {
     let incarnation = latest.incarnation;
     let was_closed = latest.closed;
     let is_loading = latest.loading.is_set();
+    if latest.loading.unfinished && !args.unfinished_load {
+        return Err(super::load::unfinished(&latest.loading));
+    }
     if is_loading && !was_closed {
         let position = end_loading(&client).await?;
         return args.format.print_one_written(

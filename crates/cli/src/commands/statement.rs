@@ -1,7 +1,5 @@
 //! `mendlog statement`: prints a page of one account's history.
 
-use std::time::SystemTime;
-
 use mendlog_client::{AccountId, Client, Entry, Period, Statement, TransferKind};
 use serde::Serialize;
 
@@ -97,8 +95,7 @@ fn heading(args: &Args, shown: &Shown) -> String {
     if ends.is_empty() {
         return output::accounts(std::slice::from_ref(&shown.page.account));
     }
-    let is_ahead = until.is_none_or(|time| time > SystemTime::now())
-        && args.before.is_none_or(|it| it > shown.page.position + 1);
+    let is_ahead = until.is_none() && args.before.is_none_or(|it| it > shown.page.position + 1);
     let account = &shown.page.account.account;
     format!(
         "account {} of bank {}, in {}\nbalance {}: {}{}",

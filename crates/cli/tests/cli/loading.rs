@@ -249,6 +249,9 @@ async fn a_bad_line_is_named_and_the_load_goes_on_once_it_is_corrected() {
         .assert_fails(2, "line 3 of t.csv: there is no account 9");
     load(&[first, "ID,1,3,70,2024-01-02T00:00:00Z", last])
         .assert_fails(3, "line 3 of t.csv: the accounts' currencies differ");
+    cluster
+        .run("open")
+        .assert_fails(3, "its load has not finished");
     let log = cluster.run("log").assert_ok();
     assert!(
         log.contains("its load had stopped at an earlier line"),
@@ -264,6 +267,12 @@ async fn a_bad_line_is_named_and_the_load_goes_on_once_it_is_corrected() {
     let changed_ids = second.replace(",70,", ",71,");
     load(&[first, &changed_ids, last]).assert_fails(2, "line 3 of t.csv differs");
     load(&[first, last]).assert_fails(2, "line 3 of t.csv differs");
+    load(&[first, second]).assert_fails(2, "has loaded more than the files have");
+    load(&[]).assert_fails(2, "has loaded more than the files have");
+    cluster.run("load accounts.csv").assert_ok();
+    cluster
+        .run("open")
+        .assert_fails(3, "its load has not finished");
     for altered in [
         ",1,2,500,2024-01-01T00:00:00Z",
         ",1,2,5,2024-02-01T00:00:00Z",
@@ -336,4 +345,83 @@ async fn a_loaded_hold_of_over_30_days_can_be_repeated_and_a_new_one_cannot_be_p
     cluster
         .run("import new.csv")
         .assert_fails(2, "line 3: a hold's timeout");
+}
+
+#[tokio::test]
+async fn searches_and_feeds_keep_to_their_times_among_a_loads_accounts_and_refusals() {
+    let cluster = Cluster::of(1).await;
+    let accounts = "id,bank,currency\n1,1,GBP\n2,2,GBP\n3,2,EUR\n";
+    write(&cluster, "a.csv", accounts);
+    for (payee, code) in [(3, 3), (2, 0)] {
+        let lines = [(2, 1), (payee, 2), (2, 3)];
+        let lines = lines.map(|(to, day)| format!("1,{to},{day},2024-01-0{day}T00:00:00Z\n"));
+        write(
+            &cluster,
+            "t.csv",
+            format!("from,to,amount,created_at\n{}", lines.concat()),
+        );
+        assert_eq!(cluster.run("load a.csv t.csv").code, Some(code));
+    }
+    let early = cluster.run("position-at 2024-02-01");
+    early.assert_fails(2, "can still be loaded");
+    cluster.run("open").assert_ok();
+
+    let positions = |line: &str| {
+        let text = cluster.run(&format!("{line} --json")).assert_ok();
+        let entries = text
+            .lines()
+            .map(|it| serde_json::from_str::<Value>(it).unwrap());
+        Vec::from_iter(entries.map(|it| it["position"].as_u64().unwrap()))
+    };
+    let log = whole_feed(&cluster.client()).await;
+    let those = |test: fn(&mendlog_client::Entry) -> bool| {
+        Vec::from_iter(log.iter().filter(|it| test(it)).map(|it| it.position))
+    };
+    let loaded = those(|it| it.loaded_at.is_some());
+    let refused = those(|it| it.loaded_at.is_none() && it.transfer().is_some());
+    assert_eq!((loaded.len(), refused.len()), (3, 2));
+    for command in ["find", "log"] {
+        let range = "--since 2024-01-01 --until 2024-02-01";
+        assert_eq!(positions(&format!("{command} {range}")), loaded);
+    }
+    assert_eq!(positions("find --since 1h"), refused);
+    let others = those(|it| it.loaded_at.is_none());
+    assert_eq!(positions("log --since 2025-01-01"), others);
+}
+
+#[tokio::test]
+async fn a_quiet_ledger_exports_two_moments_and_refuses_one_that_has_not_come() {
+    let cluster = Cluster::of(1).await;
+    write(&cluster, "a.csv", "id,bank,currency\n1,1,GBP\n2,2,GBP\n");
+    write(&cluster, "t.csv", "from,to,amount\n1,2,5\n");
+    cluster
+        .run("load a.csv t.csv --created-at 2024-01-01")
+        .assert_ok();
+    cluster.run("open").assert_ok();
+    let export = |time: &str| cluster.run(&format!("export --at {time} --to books"));
+    assert!(export("2024-02-01").assert_ok().contains("Wrote 2"));
+    assert!(export("2024-02-02").assert_ok().contains("already"));
+    let soon = std::time::SystemTime::now() + Duration::from_secs(1);
+    export(&humantime::format_rfc3339(soon).to_string()).assert_ok();
+    assert!(std::time::SystemTime::now() > soon);
+    export("2200-01-01").assert_fails(2, "that time has not come yet");
+}
+
+#[tokio::test]
+async fn a_cursor_beyond_the_log_is_refused_whatever_else_the_request_has() {
+    let cluster = Cluster::of(1).await;
+    write(&cluster, "a.csv", "id,bank,currency\n1,1,GBP\n");
+    cluster.run("import a.csv").assert_ok();
+    for line in [
+        format!("log --after {}", u64::MAX),
+        "log --after 500 --until 2024-01-01".to_owned(),
+        "find --after 500 --since 1h".to_owned(),
+    ] {
+        let ran = cluster.run(&line);
+        assert!(
+            ran.stderr.contains("beyond the end of the log"),
+            "{line}: {}",
+            ran.stderr
+        );
+    }
 }

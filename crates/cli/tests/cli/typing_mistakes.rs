@@ -63,5 +63,7 @@ async fn a_statement_of_a_past_range_shows_the_balance_then() {
         let shown = json(&format!("statement 2 {range}"));
         assert_eq!(shown["closing_balance"], balance);
     }
-    assert!(run("statement 2 --until 2200-01-01").contains(": 777 so far"));
+    assert!(run("statement 2 --before 999").contains(": 777 so far"));
+    let ahead = run_as(&cluster, "operator", "statement 2 --until 2200-01-01");
+    ahead.assert_fails(2, "that time has not come yet");
 }

@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::Burst;
+use mendlog_base::{Level, Timestamp};
 
 use super::rules::{Attempt, refuse_if};
 use super::{Applied, EntryContext, Lookahead};
 use crate::id_use::Dating;
+use crate::prepared::Kind;
 use crate::{
     BankId, ClientId, Ledger, Loading, LoadingPhase, Outcome, Posting, Prepared, PreparedTransfer,
     RequestId,
@@ -45,16 +47,34 @@ impl Ledger {
         banks
     }
 
-    /// Begins the loading phase, or hands it to another client. A ledger with no account has given no
-    /// answer that a load could contradict, unless a restore has lost its accounts.
-    pub(super) fn begin_loading(&mut self, client: ClientId) -> Result<(), Outcome> {
+    /// Whether history can still be loaded: a load is under way, or one could begin. Until that ends,
+    /// the primary logs no ordinary transfer, and no time after the last loaded one is final. So the
+    /// ledger has given no answer that a load could contradict, unless a restore has lost its accounts.
+    pub fn can_load(&self) -> bool {
         let is_new = self.loading.phase == LoadingPhase::Unused
+            && self.level >= Level::V6
             && self.account_count() == 0
             && self.restores.restored_at().is_none();
-        refuse_if(
-            !is_new && self.loading.phase != LoadingPhase::Loading,
-            Outcome::NotPermitted,
-        )?;
+        is_new || self.loading.phase == LoadingPhase::Loading
+    }
+
+    /// Whether loaded transfers that debit different banks may have one ID, as the legs of a payment do.
+    pub fn loads_ids_by_bank(&self) -> bool {
+        self.level >= Level::V7
+    }
+
+    /// Makes final which payments are too old to return, before the period for returns changes. From
+    /// level 7 that is skipped while payments can still be loaded. None has been returned then, and
+    /// their age must be judged by the period that the operator has chosen.
+    pub(super) fn close_old_returns(&mut self, now: Timestamp) {
+        if self.level < Level::V7 || !self.can_load() {
+            self.returns.close_old(now, &self.limits);
+        }
+    }
+
+    /// Begins the loading phase, or hands it to another client.
+    pub(super) fn begin_loading(&mut self, client: ClientId) -> Result<(), Outcome> {
+        refuse_if(!self.can_load(), Outcome::NotPermitted)?;
         let loading = Arc::make_mut(&mut self.loading);
         loading.phase = LoadingPhase::Loading;
         loading.next = Some((client, 1));
@@ -131,6 +151,12 @@ impl Ledger {
         refuse_if(
             !(self.loading.latest()..=context.time).contains(&time),
             Outcome::TooOld,
+        )?;
+        // Every loaded hold is the operator's, and open holds are found by their sender and ID.
+        refuse_if(
+            matches!(transfer.kind, Kind::Hold | Kind::FirmHold)
+                && self.holds.get(context.caller, transfer.id).is_some(),
+            Outcome::HoldIdInUse,
         )?;
         let attempt = Attempt {
             transfer,

@@ -92,7 +92,7 @@ impl Ledger {
             }
             Control::SetLimit(change) => {
                 if change.limit == Limit::ReturnDays {
-                    self.returns.close_old(context.time, &self.limits);
+                    self.close_old_returns(context.time);
                 }
                 Arc::make_mut(&mut self.limits).set(change)
             }

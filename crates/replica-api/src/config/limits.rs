@@ -36,6 +36,9 @@ pub const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// An `AllowDates` entry reaches twice this far beyond the date that called for it, and the next is
 /// logged when this much is left. So a stream of payments waits for only the first.
 pub const DATE_ALLOWANCE_MARGIN: Duration = Duration::from_secs(300);
+/// The primary logs an entry for the sake of a read by time only if the log's time is this far behind.
+/// So a busy ledger logs none, and readers cannot fill the disks.
+pub const TIME_MARK_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the lower bound is noted on the disk while any hold is open. After a power cut, the
 /// noted bound may be this old.
 pub const TIME_NOTE_PERIOD_WITH_HOLDS: Duration = Duration::from_secs(5);

@@ -82,6 +82,8 @@ pub enum Body {
     } = 2,
     /// Like `Forward`, from a frontend that has checked these writes' callers against this revision
     /// of the denials. `Forward` stands for revision 0, with no bound.
+    ///
+    /// With no requests, it says that a read is waiting for the log's time to pass `upper_bound`.
     ForwardChecked {
         frontend: BootId,
         revision: u64,

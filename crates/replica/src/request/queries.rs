@@ -88,7 +88,7 @@ impl Kind {
             | Query::PositionAt(_)
             | Query::IncomingHolds { .. }
             | Query::Returns { .. }
-            | Query::FeedStart { .. }
+            | Query::FeedRange { .. }
             | Query::Receipt { .. }
             | Query::Consistency { .. } => Self::Scan,
             _ if query.items() > MAX_POINT_READ_ITEMS => Self::Scan,

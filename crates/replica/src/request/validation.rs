@@ -3,7 +3,7 @@
 //! A repeat must get its first outcome, even if the same transfer would be invalid as a new one. It may
 //! have been loaded from another system, or logged by a release that checked less.
 
-use mendlog_ledger::{Caller, Request, Transfer};
+use mendlog_ledger::{Request, Transfer};
 use mendlog_state::StateMachine;
 use mendlog_store::Damage;
 
@@ -26,8 +26,8 @@ pub(super) fn validate(
     if long_holds.is_empty() || state_machine.are_unpayable(sender, &long_holds)? {
         return Ok(None);
     }
-    // The bank's hold may be among the lines that have yet to be loaded.
-    let may_be_loaded = sender != Caller::Operator && state_machine.loading().is_closed();
+    // The hold may be among the lines that have yet to be loaded.
+    let may_be_loaded = state_machine.can_load() || state_machine.loading().is_closed();
     Ok(Some(match may_be_loaded {
         true => Rejection::Unavailable(Unavailability::Loading),
         false => Rejection::HoldTooLong,

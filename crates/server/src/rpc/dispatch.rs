@@ -366,7 +366,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::AccountList { limit, .. }) => {
             (CallKind::Read, limit * size_of::<AccountState>())
         }
-        Call::Read(_, Query::PositionAt(_) | Query::FeedStart { .. }) => {
+        Call::Read(_, Query::PositionAt(_) | Query::FeedRange { .. }) => {
             (CallKind::Read, size_of::<Answer>())
         }
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),

@@ -24,7 +24,7 @@ use super::dispatch::Dispatcher;
 use super::offload_thread::OffloadThread;
 use super::page_pacer::PagePacer;
 use super::subscribers::{Subscribers, Subscription};
-use super::{CallerContext, decode, encode};
+use super::{CallerContext, decode, encode, reads};
 use crate::config::{
     FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS, OFFLOAD_PAGE_ENTRIES,
     PAGE_WAIT,
@@ -69,6 +69,17 @@ impl PageFormat {
         });
         encoded.expect("it was given a page")
     }
+}
+
+/// Refuses a cursor that is beyond the end of the log. It comes from another ledger, and its consumer
+/// would miss every entry up to it.
+pub(super) fn check_within_log(cursor: Position, end: Position) -> Result<(), ConnectError> {
+    if cursor <= end {
+        return Ok(());
+    }
+    Err(ConnectError::failed_precondition(format!(
+        "position {cursor} is beyond the end of the log, which is {end}; check that the cursor comes from this ledger"
+    )))
 }
 
 /// The state of one `ReadLog` call.
@@ -168,8 +179,7 @@ impl Feed {
         self,
     ) -> impl Stream<Item = Result<PreEncoded<api::ReadLogResponse>, ConnectError>> {
         stream::try_unfold(self, |mut feed| async {
-            feed.check_cursor().await?;
-            feed.resolve_times().await?;
+            feed.prepare().await?;
             while !feed.cursor.is_finished() {
                 let page = feed.next_checked_page().await?;
                 // Send an empty page only for a bank's feed, where it reports progress past other
@@ -187,8 +197,7 @@ impl Feed {
     /// feed has got at its end, or after [`PAGE_WAIT`].
     pub async fn into_page(mut self) -> Result<PreEncoded<api::ReadLogResponse>, ConnectError> {
         let give_up_at = Instant::now() + PAGE_WAIT;
-        self.check_cursor().await?;
-        self.resolve_times().await?;
+        self.prepare().await?;
         let mut page = self.format().encode_page(&Page {
             entries: Vec::new(),
             through: self.start,
@@ -215,7 +224,7 @@ impl Feed {
             metrics.cut_off(self.caller_context.caller, refusal);
             encode::refusal(refusal)
         })?;
-        self.check_start()?;
+        self.check_start(self.cursor.opened_at())?;
         Ok(page)
     }
 
@@ -284,49 +293,33 @@ impl Feed {
         Ok(())
     }
 
-    /// Refuses the call if its first page shows that the cursor is beyond the end of the log. Such a
-    /// cursor comes from another ledger, and the consumer would miss every entry up to it.
-    fn check_start(&self) -> Result<(), ConnectError> {
-        let Some(end) = self.cursor.opened_at().filter(|&it| it < self.start) else {
-            return Ok(());
-        };
-        Err(ConnectError::failed_precondition(format!(
-            "position {} is beyond the end of the log, which is {end}; check that the cursor comes from this ledger",
-            self.start
-        )))
+    /// Refuses the call if the cursor is beyond `end`, the end of the log.
+    fn check_start(&self, end: Option<Position>) -> Result<(), ConnectError> {
+        end.map_or(Ok(()), |end| check_within_log(self.start, end))
     }
 
-    /// Converts the requested time range to position bounds on the cursor. Only the first call does
-    /// anything.
-    async fn resolve_times(&mut self) -> Result<(), ConnectError> {
-        let Some((since, until)) = self.times.take().map(RangeInclusive::into_inner) else {
+    /// Checks the cursor, and converts the requested time range to position bounds on it. It may be
+    /// called before every page.
+    async fn prepare(&mut self) -> Result<(), ConnectError> {
+        self.check_cursor().await?;
+        // The first page shows where the log ends. A call that needs no page must still be checked.
+        let is_empty = self.cursor.is_finished() && self.cursor.opened_at().is_none();
+        if self.times.is_none() && !is_empty {
             return Ok(());
+        }
+        let times = (self.times.take()).unwrap_or(Timestamp(0)..=Timestamp(u64::MAX));
+        let query = Query::FeedRange {
+            times: times.clone(),
+            after: self.cursor.position(),
         };
-        if let Some(earlier) = since.0.checked_sub(1) {
-            let query = Query::FeedStart {
-                time: Timestamp(earlier),
-                after: self.cursor.position(),
-            };
-            let earlier = self.find_position(query).await?;
-            self.cursor.start_at_time(since, earlier);
-        }
-        if until < Timestamp(u64::MAX) {
-            let last = self.find_position(Query::PositionAt(until)).await?;
-            self.cursor.stop_at(last);
-        }
+        let answer = reads::read(&self.dispatcher, &self.caller_context, query).await?;
+        let Found::Range { after, last } = answer.found else {
+            return Err(encode::mismatch());
+        };
+        self.check_start(Some(answer.position))?;
+        self.cursor.keep_to_times(times, after);
+        self.cursor.stop_at(last);
         Ok(())
-    }
-
-    async fn find_position(&self, query: Query) -> Result<Position, ConnectError> {
-        let call = Call::Read(self.caller_context.caller, query);
-        let reply = self.dispatcher.call(&self.caller_context, call).await;
-        match reply.map_err(encode::refusal)? {
-            Reply::Read(Answer {
-                found: Found::Position(position),
-                ..
-            }) => Ok(position),
-            _ => Err(encode::mismatch()),
-        }
     }
 
     async fn next_page(&mut self) -> Result<EncodedPage, Rejection> {

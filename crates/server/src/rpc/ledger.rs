@@ -26,6 +26,7 @@ use super::offload_thread::OffloadThread;
 use super::open_gate;
 use super::page_pacer::PagePacer;
 use super::pipeline::TransferStream;
+use super::reads::read;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
@@ -246,21 +247,6 @@ fn record_request(open: RequestId, record: Vec<Control>) -> Result<Request, Conn
         client: ClientId(u128::from_le_bytes(Hash::of(&bytes).0)),
         number: 1,
     })
-}
-
-async fn read(
-    dispatcher: &Dispatcher,
-    caller_context: &CallerContext,
-    query: Query,
-) -> Result<Answer, ConnectError> {
-    match dispatcher
-        .call(caller_context, Call::Read(caller_context.caller, query))
-        .await
-        .map_err(encode::refusal)?
-    {
-        Reply::Read(answer) => Ok(answer),
-        _ => Err(encode::mismatch()),
-    }
 }
 
 impl api::LedgerService for Ledger {

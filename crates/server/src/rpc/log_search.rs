@@ -6,7 +6,7 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::AccountId;
 use mendlog_state::{Answer, Found, LogSearch, Query, TransferFilter};
 
-use super::{encode, enquiries};
+use super::{encode, enquiries, feed};
 
 type Result<T> = std::result::Result<T, ConnectError>;
 
@@ -19,20 +19,21 @@ pub async fn page<F: Future<Output = Result<Answer>>>(
     read: impl Fn(Query) -> F,
 ) -> Result<api::SearchLogResponse> {
     let mut search = decode(request)?;
-    // The end is fixed first. An entry that is logged between the two reads could be from before `since`.
+    let cursor = search.after;
     if request.since.is_some() || request.until.is_some() {
-        let until = Timestamp(request.until.unwrap_or(u64::MAX));
-        search.last = search
-            .last
-            .min(position_in(read(Query::PositionAt(until)).await?)?);
-    }
-    if let Some(earlier) = request.since.and_then(|since| since.checked_sub(1)) {
-        let time = Timestamp(earlier);
-        let after = search.after;
-        search.after = position_in(read(Query::FeedStart { time, after }).await?)?;
+        let query = Query::FeedRange {
+            times: search.filter.times.clone(),
+            after: cursor,
+        };
+        let Found::Range { after, last } = read(query).await?.found else {
+            return Err(encode::mismatch());
+        };
+        search.after = after;
+        search.last = search.last.min(last);
     }
     let last = search.last;
     let answer = read(Query::SearchLog(Box::new(search))).await?;
+    feed::check_within_log(cursor, answer.position)?;
     let Found::Searched {
         entries,
         through,
@@ -50,14 +51,7 @@ pub async fn page<F: Future<Output = Result<Answer>>>(
     })
 }
 
-fn position_in(answer: Answer) -> Result<Position> {
-    match answer.found {
-        Found::Position(position) => Ok(position),
-        _ => Err(encode::mismatch()),
-    }
-}
-
-/// The search that `request` asks for, apart from its range of time.
+/// The search that `request` asks for.
 fn decode(request: &api::SearchLogRequestView) -> Result<LogSearch> {
     let amounts = request.min_amount..=request.max_amount.unwrap_or(u64::MAX);
     let is_too_long = |text: &str| text.chars().count() > MAX_REFERENCE;
@@ -75,6 +69,8 @@ fn decode(request: &api::SearchLogRequestView) -> Result<LogSearch> {
                 reference_part: request.reference_contains.to_owned(),
                 amounts,
                 accepted_only: request.accepted_only,
+                times: Timestamp(request.since.unwrap_or(0))
+                    ..=Timestamp(request.until.unwrap_or(u64::MAX)),
             },
             after: Position(request.after_position),
             last: Position(request.last_position.unwrap_or(u64::MAX)),

@@ -40,6 +40,7 @@ mod page_pacer;
 mod pipeline;
 mod placement;
 mod quick_decode;
+mod reads;
 mod response_body;
 mod shared_scan;
 mod subscribers;

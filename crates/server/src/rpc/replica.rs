@@ -256,6 +256,7 @@ fn loading(loading: &Loading) -> Option<api::LoadingStatus> {
         transfers: loading.count(),
         latest_time: loading.latest().0,
         interrupted: loading.phase() == LoadingPhase::Interrupted,
+        unfinished: !loading.is_finished(),
         ..Default::default()
     })
 }

@@ -89,6 +89,14 @@ impl History {
         self.seen
     }
 
+    /// Whether any request to open an account has been answered.
+    pub(crate) fn has_opened_accounts(&self) -> bool {
+        let answered =
+            (self.writes.values()).flat_map(|it| it.acknowledged.iter().chain(&it.given_up));
+        let mut firsts = answered.filter_map(|it| it.0.operations().next());
+        firsts.any(|it| matches!(it, mendlog_ledger::Operation::Account(_)))
+    }
+
     /// What the answer to a write said of its duplicates, and of its transfers that were too old.
     pub fn repeats(&self, write: CallToken) -> &[Repeat] {
         self.repeats.get(&write).map_or(&[], |it| &it.1)

@@ -434,7 +434,12 @@ impl Model {
         }
         let level = self.level();
         let has_accounts = !self.money.accounts.is_empty();
-        let outcome = self.money.control(caller, time, control);
+        // A change of the period for returns closes nothing while payments can be loaded.
+        let is_backdated = matches!(control, Control::SetLimit(it) if it.limit == Limit::ReturnDays)
+            && level >= Level::V7
+            && self.loadable_from().is_some();
+        let since = if is_backdated { Timestamp(0) } else { time };
+        let outcome = self.money.control(caller, since, control);
         let levels = [self.founding_level, level, self.level()];
         self.old_ids
             .note_levels(levels, position, self.window.horizon);

@@ -11,9 +11,9 @@ use mendlog_ledger::{
     AccountId, BankId, Caller, ClientId, Operation, Outcome, PlacedHold, RequestId, Transfer,
     TransferId, TransferKind,
 };
-use mendlog_state::{Entry, Found, HoldStatus, NoProof, Query, ReceiptOf};
+use mendlog_state::{Entry, Found, HoldStatus, NoProof, NotFinal, Query, ReceiptOf};
 
-use super::model::loading::{position_at, shown_time};
+use super::model::loading::{is_feed_range, position_at, shown_time};
 use super::model::{Model, Owner, deadline_of, moves_money};
 
 /// Whether `found` is a correct answer to `query`. `log` must end at the answer's position.
@@ -25,6 +25,12 @@ pub(crate) fn is_right(
     found: &Found,
 ) -> bool {
     match (query, found) {
+        (_, Found::NotFinal(why)) => {
+            let open_from = model.loadable_from();
+            let logged = log.last().map_or(Timestamp(0), |it| it.time);
+            query.complete_through() >= Some(open_from.unwrap_or(logged))
+                && open_from.is_some() == (*why == NotFinal::Loading)
+        }
         (Query::Accounts(ids), Found::Accounts(states)) => {
             let visible = ids.iter().filter(|&&id| model.may_see(caller, id));
             visible
@@ -123,8 +129,8 @@ pub(crate) fn is_right(
             account_list(model, log, caller, bank, after, limit) == *found
         }
         (&Query::PositionAt(time), Found::Position(found)) => position_at(log, time) == *found,
-        (&Query::FeedStart { time, after }, Found::Position(found)) => {
-            after.max(position_at(log, time)) == *found
+        (Query::FeedRange { times, after }, &Found::Range { after: start, last }) => {
+            is_feed_range(log, (times, *after), (start, last))
         }
         (
             Query::SearchLog(search),
@@ -493,7 +499,10 @@ fn look_up(
             let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;
             let is_wanted =
                 only.is_some() || is_accepted_transfer(entry) || is_sent_for(model, entry, caller);
-            let is_for = |it| it == sent_by || model.took_for(Owner::Sender(it), id, position);
+            let is_later_leg = model.loading.later_legs.contains(&position);
+            let is_for = |it| {
+                it == sent_by && !is_later_leg || model.took_for(Owner::Sender(it), id, position)
+            };
             if (only.is_none_or(is_for) || stands_in(position))
                 && (caller == Caller::Operator
                     || caller == sent_by
@@ -606,6 +615,7 @@ fn is_sought(filter: &mendlog_state::TransferFilter, entry: &Entry) -> bool {
         && ["", entry.reference()].contains(&&*filter.reference)
         && entry.reference().to_ascii_lowercase().contains(&part)
         && filter.amounts.contains(&amount)
+        && filter.times.contains(&shown_time(entry))
         && (outcome == Outcome::Accepted || !filter.accepted_only)
 }
 

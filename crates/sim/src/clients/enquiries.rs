@@ -145,6 +145,12 @@ impl Enquiries {
             account: self.rng.one_in(3).then_some(account),
             amounts: least..=self.rng.of(&[u64::MAX, u64::MAX, least + 700]),
             accepted_only: self.rng.one_in(3),
+            times: self
+                .times
+                .first()
+                .copied()
+                .filter(|_| limit == 3)
+                .unwrap_or_default()..=Timestamp(u64::MAX),
         };
         Query::SearchLog(Box::new(LogSearch {
             filter,

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Control, Currency, MAX_AMOUNT, Operation,
-    Outcome, Reason, Request, RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Control, Currency, Limit, MAX_AMOUNT, Operation,
+    Outcome, Reason, Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::{Found, Query, ReceiptOf};
@@ -61,11 +61,22 @@ impl Loader {
             return self.write(Caller::Operator, (1..=ACCOUNTS).map(account));
         }
         if self.rng.one_in(3) {
-            return self.read();
+            return self.read(now);
         }
         // An open ledger must refuse to load, so go on trying now and then.
         if self.is_open && !self.rng.one_in(10) {
-            return self.follow_up();
+            return self.follow_up(now);
+        }
+        if self.rng.one_in(40) {
+            let change = SetLimit {
+                bank: None,
+                limit: Limit::ReturnDays,
+                value: Some(self.rng.of(&[10, 30, 500])),
+            };
+            return self.write(
+                Caller::Operator,
+                [Operation::Control(Control::SetLimit(change))],
+            );
         }
         let takes_over = self.rng.one_in(30);
         let Some(last) = self.last.as_mut().filter(|_| !takes_over) else {
@@ -155,6 +166,7 @@ impl Loader {
                     .pick(self.refused.iter())
                     .map_or(line.id, |it| it.id)
             }
+            5 if self.rng.one_in(4) => self.make_later_leg(&mut line),
             _ => {}
         }
         // A refused line has not used its ID, so one line may take it.
@@ -183,6 +195,17 @@ impl Loader {
         line
     }
 
+    /// Gives a line the ID of an earlier one that debited another bank, as the next leg of a payment has.
+    fn make_later_leg(&mut self, line: &mut Transfer) {
+        let earlier = self.rng.pick(self.loaded.iter()).map(|it| it.1);
+        if let Some(earlier) = earlier.filter(|it| bank_of(it.debit.0) != bank_of(line.debit.0)) {
+            line.id = earlier.id;
+            if self.rng.one_in(3) {
+                line.kind = TransferKind::Hold { timeout_seconds: 3 };
+            }
+        }
+    }
+
     /// A random ID, or one of version 7 with this date.
     fn id_dated(&mut self, date: Timestamp) -> TransferId {
         let random = self.rng.uuid_v4();
@@ -204,7 +227,7 @@ impl Loader {
     }
 
     /// What a bank may send once the ledger is open.
-    fn follow_up(&mut self) -> Call {
+    fn follow_up(&mut self, now: Timestamp) -> Call {
         let new = self.to_return.take().map(|it| (it.debit, it));
         let new = new.or_else(|| self.closing().map(|it| (it.credit, it)));
         if let Some((account, transfer)) = new.filter(|_| self.rng.one_in(2)) {
@@ -213,7 +236,7 @@ impl Loader {
             return self.write(bank_of(account.0), [transfer]);
         }
         let Some(&(_, loaded)) = self.rng.pick(self.loaded.iter()) else {
-            return self.read();
+            return self.read(now);
         };
         let is_named = loaded.id.date().is_none() && self.rng.one_in(2);
         let is_dated = is_named || loaded.kind.is_firm() || self.rng.one_in(2);
@@ -238,7 +261,7 @@ impl Loader {
         self.write(bank_of(sender.0), [Operation::Transfer(again)])
     }
 
-    fn read(&mut self) -> Call {
+    fn read(&mut self, now: Timestamp) -> Call {
         let Some(&(position, transfer)) = self.rng.pick(self.loaded.iter()) else {
             return Call::Read(Caller::Operator, Query::PositionAt(self.time));
         };
@@ -256,9 +279,13 @@ impl Loader {
                 ids: vec![transfer.id],
                 times: time..=kept.max(time),
             },
-            0 => Query::PositionAt(time),
-            1 => Query::FeedStart {
-                time,
+            0 => Query::PositionAt(self.rng.of(&[time, time, now])),
+            1 => Query::FeedRange {
+                times: match self.rng.below(3) {
+                    0 => time..=self.time.max(time),
+                    1 => time..=now.max(time),
+                    _ => Timestamp(now.0 - self.rng.within(0..=5_000_000_000))..=now,
+                },
                 after: Position(self.rng.within(0..=2 * position.0)),
             },
             2 => Query::Returnable(position),

@@ -25,7 +25,11 @@ impl Cluster {
     #[track_caller]
     pub fn assert_served_by(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         let among = replicas(whom);
-        let request = self.request(transfer(1, 2, 1));
+        // A ledger with no account takes no transfer.
+        let request = match self.world.history.has_opened_accounts() {
+            true => self.request(transfer(1, 2, 1)),
+            false => self.request_all([mendlog_ledger::Operation::Account(crate::account(1000))]),
+        };
         self.call_until_answered(among, &Call::Write(request));
         self.call_until_answered(among, &look_up());
         self

@@ -106,10 +106,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     {
         coverage.add(&simulate_every_feature(seed, replicas, trace));
     }
-    if seed >= Setup::FIRST_FULL_SEED
-        && seed % 8 == 1
-        && replicas >= mendlog_base::Roster::MIN_SEATS
-    {
+    if seed % 8 == 1 && replicas >= mendlog_base::Roster::MIN_SEATS {
         coverage.add(&simulate_loading(seed, replicas, trace));
     }
     if seed >= Setup::FIRST_FULL_SEED && seed % 8 == 6 && replicas >= 5 {

@@ -232,6 +232,8 @@ fn a_time_is_found_among_blocks_that_have_no_entry() {
 #[test]
 fn a_first_entry_that_spans_two_blocks_is_repaired_once_it_is_put_back() {
     let mut cluster = Cluster::formatted(Setup::of(6));
+    // From level 6, the first entry cannot be a transfer.
+    cluster.install(ALL, mendlog_base::Level::V5);
     assert_eq!(pay(cluster.start(ALL), &[4096]), Position(1));
     cluster.assert_converges().run_for(seconds(1)).crash(ALL);
     let log = mendlog_store::FileName::LogFile(0);

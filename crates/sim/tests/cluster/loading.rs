@@ -1,9 +1,9 @@
 //! Tests of the loading phase: what it lets in, in what order, and that it never comes back.
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Control, Operation, Outcome, Request, RequestId,
-    Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Control, Limit, Operation, Outcome, Request,
+    RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
@@ -11,7 +11,7 @@ use mendlog_sim::{
     Clock, Cluster, Coverage, Mark, Setup, Trace, account, hold, seconds, simulate_loading,
     transfer,
 };
-use mendlog_state::{FirstUse, Found, Query};
+use mendlog_state::{FirstUse, Found, NotFinal, Query};
 
 use crate::fixtures::*;
 use crate::id_window::{forget, with_window};
@@ -313,4 +313,127 @@ fn a_repeat_gets_its_first_outcome_even_if_only_a_load_could_have_placed_it() {
         );
         forget(&mut cluster);
     }
+}
+
+#[test]
+fn a_payment_that_comes_before_the_load_is_not_refused_for_good() {
+    let mut cluster = Cluster::formatted(Setup::of(3));
+    cluster.start(cluster.all()).run_for(seconds(2));
+    let bank = RequestId {
+        caller: Caller::Bank(account(1).bank),
+        client: ClientId(5),
+        number: 1,
+    };
+    let old = [
+        line(1, 9, transfer(1, 2, 5)),
+        line(2, 9, hold(1, 2, 5, 90 * DAY)),
+    ];
+    let retries = old.map(|it| Transfer {
+        loaded: false,
+        created_at: None,
+        ..it
+    });
+    let retry = |nth: usize| Call::Write(request(bank, 1 + nth as u64, &[retries[nth]]));
+    for nth in 0..2 {
+        let closed = Rejection::Unavailable(Unavailability::Loading);
+        assert_eq!(cluster.ask(B, retry(nth)), Err(closed));
+    }
+
+    let first = cluster.begin_loading();
+    cluster.commit_all((1..=2).map(|it| Operation::Account(account(it))));
+    let loaded = cluster.write(&request(first, 1, &old)).first;
+    cluster.end_loading();
+    for nth in 0..2 {
+        let call = cluster.call(B, retry(nth));
+        cluster.response(call).unwrap();
+        let paid = FirstUse::Same(loaded + nth as u64, Outcome::Accepted);
+        assert_eq!(cluster.world.history.repeats(call), [(0, paid)]);
+    }
+}
+
+/// A cluster at `level` that is loading. Accounts 1 to 4 are bank 1's, and account 5 is bank 2's.
+fn loading_at(level: Level) -> (Cluster, RequestId) {
+    let mut cluster = Cluster::formatted(with_window());
+    let all = cluster.all();
+    cluster.install(all.clone(), level).start(all);
+    let first = cluster.begin_loading();
+    cluster.commit_all((1..=4).map(|it| Operation::Account(account(it))));
+    cluster.commit_all([Operation::Account(Account {
+        bank: BankId(2),
+        ..account(5)
+    })]);
+    (cluster, first)
+}
+
+#[test]
+fn two_banks_legs_of_one_payment_are_both_loaded_and_neither_is_paid_again() {
+    let legs = [line(1, 9, transfer(1, 5, 7)), line(1, 9, transfer(5, 2, 7))];
+    let (mut old, first) = loading_at(Level::V6);
+    let outcomes = old.write(&request(first, 1, &legs)).outcomes;
+    assert_eq!(*outcomes, [Outcome::Accepted, Outcome::DuplicateId]);
+
+    let (mut cluster, first) = loading_at(Level::V7);
+    let loaded = cluster.write(&request(first, 1, &legs));
+    assert_eq!(*loaded.outcomes, [Outcome::Accepted; 2]);
+    let holds = [
+        line(2, 8, hold(1, 5, 3, DAY * 20)),
+        line(2, 8, hold(5, 2, 3, DAY * 20)),
+    ];
+    let outcomes = cluster.write(&request(first, 2, &holds)).outcomes;
+    assert_eq!(*outcomes, [Outcome::Accepted, Outcome::HoldIdInUse]);
+    let again = cluster.begin_loading();
+    let same_bank = [line(1, 7, transfer(3, 4, 7))];
+    let outcomes = cluster.write(&request(again, 1, &same_bank)).outcomes;
+    assert_eq!(*outcomes, [Outcome::DuplicateId]);
+
+    cluster.end_loading();
+    for round in 1..=2 {
+        for (leg, nth) in legs.into_iter().zip(0..) {
+            let caller = Caller::Bank(BankId(1 + nth));
+            let retry = [Transfer {
+                loaded: false,
+                ..leg
+            }];
+            let retry = request(RequestId { caller, ..first }, round, &retry);
+            let call = cluster.call(A, Call::Write(retry));
+            cluster.response(call).unwrap();
+            let paid = FirstUse::Same(loaded.first + u64::from(nth), Outcome::Accepted);
+            assert_eq!(cluster.world.history.repeats(call), [(0, paid)]);
+        }
+        forget(&mut cluster);
+    }
+    assert_eq!(cluster.balance(2), 7);
+}
+
+#[test]
+fn a_period_for_returns_that_is_set_before_the_opening_covers_loaded_payments() {
+    for (level, remaining) in [(Level::V6, 0), (Level::V7, 5)] {
+        let (mut cluster, first) = loading_at(level);
+        let change = SetLimit {
+            bank: None,
+            limit: Limit::ReturnDays,
+            value: Some(180),
+        };
+        cluster.commit_all([Operation::Control(Control::SetLimit(change))]);
+        let paid = cluster.write(&request(first, 1, &[line(1, 60, transfer(1, 2, 5))]));
+        let found = cluster.end_loading().read(Query::Returnable(paid.first));
+        assert!(
+            matches!(found, Found::Returnable(Some(it)) if it.remaining == remaining),
+            "{level:?}: {found:?}"
+        );
+    }
+}
+
+#[test]
+fn a_time_is_not_final_while_transfers_can_be_loaded_with_it() {
+    let (mut cluster, first) = loading(Setup::of(3));
+    let lines = [line(1, 9, transfer(1, 2, 5)), line(2, 7, transfer(1, 2, 5))];
+    let loaded = cluster.write(&request(first, 1, &lines)).first;
+    let at = |days| Query::PositionAt(days_ago(days));
+    assert_eq!(cluster.read(at(8)), Found::Position(loaded));
+    assert_eq!(cluster.read(at(7)), Found::NotFinal(NotFinal::Loading));
+    assert_eq!(
+        cluster.end_loading().read(at(7)),
+        Found::Position(loaded + 1)
+    );
 }

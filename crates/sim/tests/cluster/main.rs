@@ -29,6 +29,7 @@ mod failover;
 mod fast_clocks;
 mod feeds;
 mod final_duplicates;
+mod final_times;
 mod fixtures;
 mod flow_control;
 mod full_disks;

@@ -130,10 +130,12 @@ fn a_feed_that_is_resumed_with_a_pruned_start_time_does_not_need_the_archive() {
 
     let read = |query| Call::Read(Caller::Operator, query);
     assert!(cluster.ask(B, read(Query::PositionAt(time))).is_err());
-    let Ok(Reply::Read(answer)) = cluster.ask(B, read(Query::FeedStart { time, after })) else {
+    let times = time..=Timestamp(u64::MAX);
+    let Ok(Reply::Read(answer)) = cluster.ask(B, read(Query::FeedRange { times, after })) else {
         panic!("the feed's start needs the archive");
     };
-    assert_eq!(answer.found, Found::Position(after));
+    let last = Position(u64::MAX);
+    assert_eq!(answer.found, Found::Range { after, last });
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! after the cursor's position and up to some later position. So a cursor can switch between the
 //! two sources at any page, without skipping or repeating an entry.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
@@ -44,8 +45,8 @@ pub struct Cursor {
     /// How many more entries the consumer wants.
     remaining: usize,
     follow: bool,
-    /// Entries that were logged before this time are left out.
-    since: Timestamp,
+    /// Entries of other times are left out.
+    times: RangeInclusive<Timestamp>,
     /// The last position that the consumer wants.
     last: Position,
     /// Where the log ended when the first page was read.
@@ -74,7 +75,7 @@ impl Cursor {
             after,
             remaining,
             follow,
-            since: Timestamp(0),
+            times: Timestamp(0)..=Timestamp(u64::MAX),
             last: Position(u64::MAX),
             opened_at: None,
             behind: None,
@@ -84,12 +85,10 @@ impl Cursor {
         }
     }
 
-    /// Makes the cursor leave out entries that were logged before `since`. The caller guarantees
-    /// that all entries through position `earlier` are older than `since`, so they are skipped
-    /// without being read. Each later entry's time is still checked, because `since` may be in the
-    /// future.
-    pub fn start_at_time(&mut self, since: Timestamp, earlier: Position) {
-        self.since = since;
+    /// Makes the cursor leave out entries that are not [shown](Entry::shown_time) within `times`. The
+    /// caller guarantees that none through position `earlier` is, so those are skipped without being read.
+    pub fn keep_to_times(&mut self, times: RangeInclusive<Timestamp>, earlier: Position) {
+        self.times = times;
         self.after = self.after.max(earlier);
     }
 
@@ -237,7 +236,7 @@ impl Cursor {
         Wanted {
             sink,
             end: opened_at.map_or(self.last, |it| it.min(self.last)),
-            since: self.since,
+            times: self.times.clone(),
             count: 0,
             oldest: None,
         }
@@ -292,7 +291,7 @@ impl From<&Page> for PageSummary {
 struct Wanted<'a, Sink> {
     sink: &'a mut Sink,
     end: Position,
-    since: Timestamp,
+    times: RangeInclusive<Timestamp>,
     count: usize,
     oldest: Option<Timestamp>,
 }
@@ -300,7 +299,7 @@ struct Wanted<'a, Sink> {
 impl<Sink> Wanted<'_, Sink> {
     #[inline(always)]
     fn admit(&mut self, position: Position, time: Timestamp) -> Option<&mut Sink> {
-        if position > self.end || time < self.since {
+        if position > self.end || !self.times.contains(&time) {
             return None;
         }
         self.count += 1;
@@ -318,7 +317,7 @@ impl<Sink: EntrySink> EntrySink for Wanted<'_, Sink> {
     }
 
     fn other(&mut self, entry: Entry) {
-        if let Some(sink) = self.admit(entry.position, entry.time) {
+        if let Some(sink) = self.admit(entry.position, entry.shown_time()) {
             sink.other(entry);
         }
     }

@@ -34,6 +34,8 @@ impl Found {
             | Self::NoAccount
             | Self::OpenHolds(_)
             | Self::Position(_)
+            | Self::Range { .. }
+            | Self::NotFinal(_)
             | Self::Log { .. }
             | Self::Limits(_)
             | Self::Positions(..)

@@ -4,6 +4,8 @@
 //! afterwards, and only if it was accepted. It takes the ID among the operator's, and among those of each
 //! bank that can have sent it: the debited bank and, if it closes a hold, the credited one. The keys are
 //! kept for good, so a bank's copy is a duplicate however late it comes.
+//!
+//! From level 7, only the banks' keys must be free. The operator's stays with the first transfer that has the ID.
 
 use std::collections::BTreeSet;
 
@@ -88,7 +90,14 @@ impl LoadedIds {
                     .map(|key| (key, group.first + nth)),
             );
         }
-        let duplicate = self.first_duplicate(open, &claims);
+        let mut taken = self.taken(open, &claims);
+        if ledger.loads_ids_by_bank() && !taken.is_empty() {
+            let own = transfers(decoded, group).map(|it| Key::transfer(Caller::Operator, it.1.id));
+            let own = BTreeSet::from_iter(own);
+            let left = BTreeSet::from_iter(taken.extract_if(.., |it| own.contains(&it.0)));
+            claims.retain(|it| !left.contains(it));
+        }
+        let duplicate = taken.iter().map(|it| it.1).min();
         let accepted = ledger.load(
             batch,
             (id, group.operations.clone()),
@@ -101,18 +110,18 @@ impl LoadedIds {
         accepted > 0
     }
 
-    /// The first position among `claims` whose key is in use, or would be if all those before it were made.
-    fn first_duplicate(&self, open: &OpenSegment, claims: &[(Key, Position)]) -> Option<Position> {
+    /// Those of `claims` whose keys are in use, or would be if all the claims before them were made.
+    fn taken(&self, open: &OpenSegment, claims: &[(Key, Position)]) -> Vec<(Key, Position)> {
         let keys = Vec::from_iter(claims.iter().map(|it| it.0));
         let mut owners = vec![None; keys.len()];
         open.look_up(&keys, &mut owners);
-        let mut owned = claims.iter().zip(owners);
-        let owned = owned.find(|((key, _), owner)| owner.is_some() || self.owned.contains(key));
+        let owned = claims.iter().zip(owners);
+        let owned = owned.filter(|((key, _), owner)| owner.is_some() || self.owned.contains(key));
         let mut sorted = claims.to_vec();
         sorted.sort_unstable();
         let repeated = sorted.array_windows().filter(|[a, b]| a.0 == b.0);
-        let repeated = repeated.map(|[_, later]| later.1);
-        repeated.chain(owned.map(|(claim, _)| claim.1)).min()
+        let repeated = repeated.map(|[_, later]| *later);
+        repeated.chain(owned.map(|it| *it.0)).collect()
     }
 }
 

@@ -23,6 +23,7 @@ pub struct Published {
     members: Arc<Members>,
     restores: Arc<Restores>,
     loading: Arc<Loading>,
+    can_load: bool,
     stores: Arc<StoreSet>,
     loss_accepted_in_drop: u32,
     loss_consent: Option<LossConsent>,
@@ -40,6 +41,7 @@ impl Published {
             members: state.ledger.members().clone(),
             restores: state.ledger.restores().clone(),
             loading: state.ledger.loading().clone(),
+            can_load: state.ledger.can_load(),
             stores: state.stores.clone(),
             loss_accepted_in_drop: state.loss_accepted_in_drop,
             loss_consent: state.loss_consent,
@@ -123,6 +125,11 @@ impl StateMachine {
     /// Returns the loading phase in this handle's summary.
     pub fn loading(&self) -> &Arc<Loading> {
         &self.published.loading
+    }
+
+    /// [`Ledger::can_load`] in this handle's summary.
+    pub fn can_load(&self) -> bool {
+        self.published.can_load
     }
 
     /// Returns the limits in this handle's summary.

@@ -98,21 +98,10 @@ impl StateMachine {
                 let found = self.read(position, |reader| reader.position_at(time))?;
                 (position, Found::Position(found))
             }
-            Query::FeedStart { time, after } => {
+            Query::FeedRange { ref times, after } => {
                 let position = self.position();
-                let found = self.read(position, |reader| {
-                    // A feed that is resumed past the epoch of `time` must not wait for the
-                    // archive to say where in that epoch `time` is.
-                    let epochs = &reader.catalog.epochs;
-                    let passed = epochs.partition_point(|epoch| epoch.end.position <= after);
-                    let is_passed = epochs[..passed].last().is_some_and(|it| it.end.time > time);
-                    let loaded = (reader.loading)().stretches().last().map(|it| it.last);
-                    if is_passed && loaded <= Some(after) {
-                        return Ok(after);
-                    }
-                    Ok(reader.position_at(time)?.max(after))
-                })?;
-                (position, Found::Position(found))
+                let (after, last) = self.read(position, |reader| reader.range_of(times, after))?;
+                (position, Found::Range { after, last })
             }
             Query::Log { after, limit } => {
                 let position = self.position();

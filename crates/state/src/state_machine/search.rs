@@ -168,7 +168,7 @@ impl Query {
             | Self::IncomingHolds { .. }
             | Self::AccountList { .. }
             | Self::PositionAt(_)
-            | Self::FeedStart { .. }
+            | Self::FeedRange { .. }
             | Self::Log { .. }
             | Self::SearchLog(_)
             | Self::Limits(_)

@@ -32,8 +32,8 @@ pub fn check_enquiries(rig: &Rig, traffic: &mut Traffic) {
             limit: rng.usize(1..12),
             times: times[0]..=times[1],
         };
-        let start = Query::FeedStart {
-            time: times[0],
+        let start = Query::FeedRange {
+            times: times[0]..=times[1],
             after: Position(rig.model.log.iter().filter(|it| it.time < times[1]).count() as u64),
         };
         for query in [statement, Query::PositionAt(times[0]), start] {
@@ -214,7 +214,7 @@ fn a_cursor_keeps_within_its_start_time_and_its_last_position() {
     let since = log[log.len() / 3].time;
     let last = log[log.len() - 20].position;
     let mut cursor = Cursor::new(Caller::Operator, Position(0), None, false);
-    cursor.start_at_time(since, Position(5));
+    cursor.keep_to_times(since..=Timestamp(u64::MAX), Position(5));
     cursor.stop_at(last);
 
     let mut entries = Vec::new();

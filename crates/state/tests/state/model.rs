@@ -346,9 +346,13 @@ Some((Operation::Transfer(it), Outcome::Accepted)) if it.kind != TransferKind::N
                 };
                 Found::Holds(positions.iter().filter_map(status).collect())
             }
-            Query::FeedStart { time, after } => {
-                let earlier = self.log.iter().filter(|entry| entry.time <= time);
-                Found::Position(after.max(Position(earlier.count() as u64)))
+            Query::FeedRange { ref times, after } => {
+                let earlier = self.log.iter().filter(|entry| entry.time < *times.start());
+                let through = self.log.iter().filter(|entry| entry.time <= *times.end());
+                Found::Range {
+                    after: after.max(Position(earlier.count() as u64)),
+                    last: Position(through.count() as u64),
+                }
             }
             Query::PositionAt(time) => {
                 let earlier = self.log.iter().filter(|entry| entry.time <= time);

@@ -2,6 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use mendlog_client::Client;
 use serde_json::json;
 
 use super::Args;
@@ -10,7 +11,7 @@ use super::partial::Partial;
 use super::source::{PART_ENTRIES, Source, restored};
 use super::table::Field::{Signed, Unsigned, Word};
 use super::table::{Columns, Table};
-use crate::error::{Error, Exit, Result};
+use crate::error::Result;
 use crate::output;
 
 const BALANCES: Columns<Balance> = &[
@@ -42,29 +43,40 @@ pub async fn run(args: &Args, source: &Source, moment: Moment) -> Result {
     let client = source.client();
     let incarnation = client.incarnation().await?;
     let (position, time) = match moment {
-        Moment::Now => (client.positions(None).await?.position, SystemTime::now()),
-        Moment::Time(time) if time > SystemTime::now() => {
-            return Err(Error::new("that time has not come yet")
-                .help("a time with no offset is in UTC; for the present balances, give --at now")
-                .exit(Exit::Usage));
+        Moment::Now => {
+            let position = client.positions(None).await?.position;
+            (position, logged_at(client, position).await?)
         }
-        Moment::Time(time) => (client.position_at(time).await?, time),
+        // The replica answers only once no more can be logged with such a time.
+        Moment::Time(time) => {
+            let nanos = time.duration_since(UNIX_EPOCH)?.as_nanos();
+            (client.position_at(time).await?, u64::try_from(nanos)?)
+        }
     };
     let target = args.to.join(format!("balances-{position}"));
-    let partial = Partial::begin(&args.to, &target)?;
+    let partial = Partial::beside(&args.to, &target)?;
 
     let balances = balances(source, incarnation, position).await?;
-    let path = partial.path().join(args.format.file_name("balances"));
-    let mut table = Table::create(&path, args.format, BALANCES)?;
+    let name = args.format.file_name("balances");
+    let mut table = Table::create(&partial.path().join(&name), args.format, BALANCES)?;
     balances
         .chunks(PART_ENTRIES)
         .try_for_each(|it| table.write(it))?;
     table.finish()?;
 
     let accounts = balances.len();
-    let at = output::time(time.duration_since(UNIX_EPOCH)?.as_nanos() as u64);
+    let at = output::time(time);
     let summary =
         json!({"at": at, "position": position, "incarnation": incarnation, "accounts": accounts});
+    // Two moments have one position, and so one directory, if nothing was logged between them.
+    if partial.repeats(&name)? {
+        return args.output.print_one(&summary, || {
+            format!(
+                "{} has these {accounts} balances already, as of position {position}.",
+                target.display()
+            )
+        });
+    }
     partial.finish("balances.json", &summary)?;
     args.output.print_one(&summary, || {
         format!(
@@ -72,6 +84,13 @@ pub async fn run(args: &Args, source: &Source, moment: Moment) -> Result {
             target.display()
         )
     })
+}
+
+/// When the entry at `position` was logged. No later time is known to be final.
+async fn logged_at(client: &Client, position: u64) -> Result<u64> {
+    let page = client.read_log(position.saturating_sub(1)).next().await?;
+    let entry = page.iter().flatten().find(|it| it.position == position);
+    Ok(entry.map_or(0, |it| it.loaded_at.unwrap_or(it.time)))
 }
 
 /// Every account that had been opened by `position`, in order, with its balance then.

@@ -22,6 +22,8 @@ pub struct Field {
     pub text: String,
     /// Whether the file has the field in quotes.
     pub is_quoted: bool,
+    /// All that is between its quotes, if that is more than `text`.
+    pub padded: Option<String>,
 }
 
 /// A line of the file, or several if a quoted field has line breaks.
@@ -149,8 +151,16 @@ impl<'a> Records<'a> {
                 return Err(STRAY_QUOTE.to_owned());
             }
             rest = following;
-            let text = text.trim_ascii().to_owned();
-            fields.push(Field { text, is_quoted });
+            let trimmed = text.trim_ascii();
+            let quoted = is_quoted.then(|| text.strip_suffix(bare.trim_end_matches(['\r', '\n'])));
+            fields.push(Field {
+                text: trimmed.to_owned(),
+                is_quoted,
+                padded: quoted
+                    .flatten()
+                    .filter(|it| *it != trimmed)
+                    .map(String::from),
+            });
         }
         Ok(fields)
     }

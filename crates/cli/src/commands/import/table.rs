@@ -200,6 +200,12 @@ impl<'a> Row<'a> {
         index.map_or("", |it| &self.fields[it].text)
     }
 
+    /// Like [`Self::text`], but with any white space that the field has inside its quotes.
+    pub fn exact_text(&self, column: &str) -> &'a str {
+        let field = self.header.index_of(column).map(|it| &self.fields[it]);
+        field.map_or("", |it| it.padded.as_ref().unwrap_or(&it.text))
+    }
+
     /// Parses a field. `None` if the column is absent or the field is empty.
     pub fn optional<T: FromStr>(&self, column: &str, should_be: &str) -> Result<Option<T>, Fault> {
         let text = Some(self.text(column));

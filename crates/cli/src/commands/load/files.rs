@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use ahash::HashMap;
 use mendlog_client::{Account, AccountId, Transfer, TransferKind, Uuid};
 use rayon::iter::Either;
 use rayon::prelude::*;
@@ -88,6 +89,10 @@ pub struct Files {
     pub accounts: Vec<(Account, Place)>,
     /// In the order of their times, and then in that of the files.
     pub transfers: Vec<Line>,
+    /// Whether any file has the columns of transfers, even with no line.
+    pub has_transfers_file: bool,
+    /// The indexes of the transfers whose IDs other lines have too. Those with one ID are in order.
+    sharing_ids: Vec<usize>,
 }
 
 impl Files {
@@ -105,6 +110,7 @@ impl Files {
         }
         files.transfers.par_sort_by_key(|it| it.time);
         faults.extend(files.separate_ids());
+        faults.extend(files.repeated_ids(&HashMap::default()));
         faults.extend(files.repeated_accounts());
         files.refuse(faults)?;
         Ok(files)
@@ -145,6 +151,7 @@ impl Files {
             return Err(malformed("there is no column \"created_at\"")
                 .help("add each transfer's time, or give them all one with --created-at"));
         }
+        self.has_transfers_file = true;
         let has_commas = records.delimiter() == ',';
         let parse = |row: Row, place| {
             if has_commas {
@@ -156,26 +163,54 @@ impl Files {
         Ok(())
     }
 
-    /// Gives a file's identical lines with no ID different ones, and returns the other lines that repeat an ID.
+    /// Gives a file's identical lines with no ID different ones, and notes the lines that were given one ID.
+    /// Returns the lines with no ID that another file has too.
     fn separate_ids(&mut self) -> Vec<(Place, Fault)> {
         let mut ids = Vec::from_iter(self.transfers.iter().map(|it| it.id).zip(0..));
         ids.par_sort_unstable();
         let mut faults = Vec::new();
         for same in ids.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() > 1) {
+            if same.iter().any(|it| !self.transfers[it.1].is_derived) {
+                self.sharing_ids.extend(same.iter().map(|it| it.1));
+                continue;
+            }
             let first = self.transfers[same[0].1].place;
             let name = self.name(first).to_string();
             for (&(_, index), repeat) in same[1..].iter().zip(2..) {
                 let line: &mut Line = &mut self.transfers[index];
-                let fault = if !line.is_derived {
-                    format!("its id is also on line {name}")
-                } else if line.place.file != first.file {
-                    format!(
-                        "it is the same as line {name}, so a file may have been given twice; if both happened, give them ids"
-                    )
-                } else {
+                if line.place.file == first.file {
                     line.id = derived_id(&line.transfer(), repeat);
                     continue;
-                };
+                }
+                let fault = format!(
+                    "it is the same as line {name}, so a file may have been given twice; if both happened, give them ids"
+                );
+                faults.push((line.place, fault));
+            }
+        }
+        faults
+    }
+
+    /// The lines that take an ID which an earlier line has taken for the same bank. A line takes it for the
+    /// debited bank and, if it closes a hold, for the credited one. `unlisted` has the banks of accounts that
+    /// the files do not list. An account whose bank is unknown is compared only with itself.
+    pub fn repeated_ids(&self, unlisted: &HashMap<AccountId, u32>) -> Vec<(Place, Fault)> {
+        if self.sharing_ids.is_empty() {
+            return Vec::new();
+        }
+        let mut banks = unlisted.clone();
+        banks.extend(self.accounts.iter().map(|it| (it.0.id, it.0.bank)));
+        let mut owners = HashMap::default();
+        let mut faults = Vec::new();
+        for line in self.sharing_ids.iter().map(|&it| &self.transfers[it]) {
+            let payee = matches!(line.kind, Kind::Post(_) | Kind::Void(_)).then_some(line.credit);
+            let mut firsts = [line.debit].into_iter().chain(payee).map(|account| {
+                let owner = banks.get(&account).ok_or(account);
+                *owners.entry((line.id, owner)).or_insert(line.place)
+            });
+            if let Some(first) = firsts.find(|&it| it != line.place) {
+                let name = self.name(first);
+                let fault = format!("its id is also on line {name}, for the same bank");
                 faults.push((line.place, fault));
             }
         }
@@ -239,10 +274,15 @@ fn check_escapes(row: Row, has_tabs: bool) -> Result<(), Fault> {
     }
 }
 
-/// The ID of the `repeat`th of some identical lines that have none. It must never change.
+/// The ID of the `repeat`th of some identical lines that have none. It must never change, so it leaves out
+/// white space around the reference.
 fn derived_id(transfer: &Transfer, repeat: u64) -> Uuid {
     let name = format!("loaded at {}", transfer.created_at.unwrap_or(0));
-    let contents = DerivedId::first(&name, transfer).contents;
+    let trimmed = Transfer {
+        reference: transfer.reference.trim_ascii().to_owned(),
+        ..transfer.clone()
+    };
+    let contents = DerivedId::first(&name, &trimmed).contents;
     DerivedId { contents, repeat }.id()
 }
 
@@ -255,6 +295,9 @@ impl Times {
             Err("its time is in the future, by this machine's clock; check its time zone")?;
         }
         let mut transfer = undated_transfer(row, self.timeout(row, time)?)?;
+        // A bank's repeat must match the reference, so keep all that is in quotes.
+        row.exact_text("reference")
+            .clone_into(&mut transfer.reference);
         // The lines of a chain have all happened, so they need no link.
         transfer.linked = false;
         transfer.created_at = Some(time);
@@ -414,6 +457,43 @@ mod tests {
                 "8436e9a9-068a-86d8-95ba-7bcd816e6b8e"
             ]
         );
+    }
+
+    #[test]
+    fn a_quoted_reference_is_kept_as_it_is_and_its_derived_id_is_that_of_the_trimmed_one() {
+        let read_one = |reference: &str| {
+            let file = format!(
+                "from,to,amount,created_at,reference\r\n1,2,5,2024-06-01T10:00:00Z,{reference}\r\n"
+            );
+            read(&[&file], &STRICT).unwrap().remove(0)
+        };
+        let plain = read_one("No 88");
+        for (written, meant) in [
+            ("\" No 88 \"", " No 88 "),
+            ("\"No 88 \"  ", "No 88 "),
+            ("\"No 88\" ", "No 88"),
+            (" No 88 ", "No 88"),
+        ] {
+            let transfer = read_one(written);
+            assert_eq!((&*transfer.reference, transfer.id), (meant, plain.id));
+        }
+    }
+
+    #[test]
+    fn only_lines_of_different_banks_may_have_one_id() {
+        let accounts = "id,bank,currency\n1,1,GBP\n2,2,GBP\n3,3,GBP\n4,1,GBP\n";
+        let id = Uuid::new_v4();
+        let legs = |first: &str, second: &str| {
+            let rest = format!("5,{id},2024-06-01T10:00:00Z");
+            let header = "from,to,kind,hold_id,amount,id,created_at";
+            let file = format!("{header}\n{first},{rest}\n{second},{rest}\n");
+            read(&[accounts, &file], &STRICT)
+        };
+        assert_eq!(legs("1,2,,", "2,3,,").unwrap().len(), 2);
+        let post = format!("1,2,post,{}", Uuid::new_v4());
+        for refused in [legs("1,2,,", "4,3,,"), legs(&post, "2,3,,")] {
+            assert!(refused.unwrap_err().contains("for the same bank"));
+        }
     }
 
     #[test]

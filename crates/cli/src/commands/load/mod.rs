@@ -7,10 +7,14 @@ mod resume;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use ahash::HashSet;
+use ahash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt};
 use mendlog_client::api::LoadingStatus;
-use mendlog_client::{AccountState, Client, Error as ClientError, MAX_ITEMS, Outcome, Receipt};
+use mendlog_client::{
+    AccountId, AccountState, Client, Control, Error as ClientError, MAX_ITEMS, Outcome, Receipt,
+    Uuid,
+};
+use mendlog_ledger::Loading;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -99,10 +103,18 @@ pub async fn run(args: Args) -> Result {
         return args.format.print_one(&summary, text);
     }
     let client = args.cluster.client()?;
-    check_accounts_exist(&client, &files).await?;
+    let unlisted = unlisted_banks(&client, &files).await?;
+    files.refuse(files.repeated_ids(&unlisted))?;
+    // Files of accounts say nothing about the transfers, so those stay as finished or unfinished as they were.
+    let is_accounts_only = !files.has_transfers_file && args.after == 0;
+    let mut may_finish = true;
+    if is_accounts_only {
+        let status = loading_status(&args, client.positions(None).await?.position).await;
+        may_finish = status.is_none_or(|it| !it.unfinished || it.transfers == 0);
+    }
     let (position, loader) = match client.begin_loading().await {
         Err(ClientError::Refused(receipt)) => {
-            return Err(why_not_begun(&args, receipt).await);
+            return Err(why_not_begun(&args, &client, receipt).await);
         }
         begun => begun?,
     };
@@ -116,13 +128,16 @@ pub async fn run(args: Args) -> Result {
             count: 0,
             through: args.after,
         };
-        if status.as_ref().is_none_or(|it| it.transfers > 0) {
+        if !is_accounts_only && status.as_ref().is_none_or(|it| it.transfers > 0) {
             earlier = resume::loaded_earlier(&client, &files, args.after).await?;
         }
         check_is_later(&files, earlier, status.map_or(0, |it| it.latest_time))?;
         summary.transfers_earlier = earlier.count;
         summary.accounts_earlier = open_accounts(&client, &files).await?;
         summary.after = load_transfers(&loader, &files, earlier).await?;
+        if may_finish {
+            finish(&args, &client, summary.after.max(position)).await?;
+        }
         Ok(())
     };
     loaded.await.map_err(|error: Error| match error.code() {
@@ -158,20 +173,30 @@ async fn loading_status(args: &Args, position: u64) -> Option<LoadingStatus> {
     None
 }
 
-async fn why_not_begun(args: &Args, receipt: Receipt) -> Error {
+async fn why_not_begun(args: &Args, client: &Client, receipt: Receipt) -> Error {
     let status = loading_status(args, receipt.position).await;
-    let error = if receipt.outcome == Outcome::NeedsApproval {
+    let error = if receipt.outcome == Outcome::NeedsApproval
+        && could_load(client, status.as_ref()).await
+    {
         Error::new("an operator cannot load while the two-person rule is in force")
             .help("run `mendlog approval lift`, and require the rule again after the load")
     } else if status.is_some_and(|it| it.interrupted) {
         Error::new("the ledger has been restored or recovered, so nothing more can be loaded")
-            .help("begin again with a new cluster, or run `mendlog open` if `mendlog reconcile` finds no difference")
+            .help("begin again with a new cluster, or run `mendlog open --unfinished-load` if `mendlog reconcile` finds no difference")
     } else {
         Error::new("this ledger is open, so nothing was loaded")
             .help("only a ledger that has never had an account, or a restore, can begin to load; set up a new cluster")
             .help("`mendlog import` makes new payments on an open ledger")
     };
     error.exit(Exit::Refused)
+}
+
+/// Whether the ledger is loading or has no account, so that only the two-person rule may be in the way.
+async fn could_load(client: &Client, status: Option<&LoadingStatus>) -> bool {
+    match status {
+        Some(status) => !status.interrupted,
+        None => !(client.list_accounts(None, None, 1).await).is_ok_and(|it| !it.is_empty()),
+    }
 }
 
 /// Fails if the first line that is still to be loaded is from before `latest`, the last time that has been.
@@ -189,9 +214,9 @@ fn check_is_later(files: &Files, loaded: Loaded, latest: u64) -> Result {
     ))
 }
 
-/// Names every line with an account that neither the files nor the ledger has. The ledger would stop at
-/// the first.
-async fn check_accounts_exist(client: &Client, files: &Files) -> Result {
+/// The banks of the accounts that transfers name, and that the files do not list. Names every line with an
+/// account that the ledger lacks too, since the ledger would stop at the first.
+async fn unlisted_banks(client: &Client, files: &Files) -> Result<HashMap<AccountId, u32>> {
     let listed = HashSet::from_iter(files.accounts.iter().map(|it| it.0.id));
     let named = files.transfers.par_iter();
     let named = named.flat_map_iter(|it| [it.debit, it.credit]);
@@ -199,11 +224,13 @@ async fn check_accounts_exist(client: &Client, files: &Files) -> Result {
     unlisted.par_sort_unstable();
     unlisted.dedup();
     let mut missing = HashSet::from_iter(unlisted.iter().copied());
+    let mut banks = HashMap::default();
     let calls = unlisted.chunks(MAX_ITEMS).map(|ids| client.accounts(ids));
     let mut answers = stream::iter(calls).buffered(CALLS_AT_ONCE);
     while let Some(states) = answers.next().await {
         for state in states? {
             missing.remove(&state.account.id);
+            banks.insert(state.account.id, state.account.bank);
         }
     }
     let fault = |line: &Line| {
@@ -211,7 +238,8 @@ async fn check_accounts_exist(client: &Client, files: &Files) -> Result {
         let account = accounts.find(|it| missing.contains(it))?;
         Some((line.place, format!("there is no account {account}")))
     };
-    files.refuse(files.transfers.iter().filter_map(fault).collect())
+    files.refuse(files.transfers.iter().filter_map(fault).collect())?;
+    Ok(banks)
 }
 
 /// Opens the accounts that are not open yet, and returns how many were.
@@ -269,9 +297,44 @@ async fn load_transfers(loader: &Client, files: &Files, earlier: Loaded) -> Resu
     Ok(through)
 }
 
+/// Records that the load is finished, so that `mendlog open` may follow. It loaded no transfer after `through`.
+async fn finish(args: &Args, client: &Client, through: u64) -> Result {
+    let client_id = Uuid::from_u128(Loading::FINISHED.0);
+    let receipts = client.apply_controls(vec![Control::BeginLoading { client_id }]);
+    let position = receipts.await?.all_accepted()?;
+    if (loading_status(args, position).await).is_some_and(|it| it.transfers == 0) {
+        return Ok(());
+    }
+    // That entry has stopped any rival run, which may have been part of the way through other files.
+    let checked = resume::check_none_after(client, through).await;
+    if checked.is_err() {
+        client.begin_loading().await?;
+    }
+    checked
+}
+
+/// The error for an attempt to open a ledger whose load has not finished.
+pub fn unfinished(status: &LoadingStatus) -> Error {
+    let error = Error::new(format!(
+        "the ledger was not opened, because its load has not finished: it has {} transfers, and no more could be loaded afterwards",
+        status.transfers
+    ));
+    let error = match status.interrupted {
+        true => error
+            .help("a restore or a recovery has ended the load, so begin again with a new cluster"),
+        false => error.help("run `mendlog load` again, until it succeeds"),
+    };
+    error
+        .help("if `mendlog reconcile` finds no difference and nothing is missing, give --unfinished-load")
+        .exit(Exit::Refused)
+}
+
 fn why_refused(line: &Line, receipt: Receipt) -> String {
     match receipt.earlier {
         true => format!("the transfer at position {} has its ID", receipt.position),
+        false if receipt.outcome == Outcome::HoldIdInUse => {
+            "another hold with its ID is still open; date this one after the end of that".to_owned()
+        }
         false => transfer_verdict(&line.transfer(), receipt.outcome),
     }
 }

@@ -27,12 +27,12 @@ pub async fn loaded_earlier(client: &Client, files: &Files, after: u64) -> Resul
     };
     let mut feed = client.read_log(after);
     let bar = output::progress("comparing", files.transfers.len() as u64);
-    while loaded.count < files.transfers.len()
-        && let Some(entries) = feed.next().await?
-    {
-        let entries = entries.iter().filter(|it| it.loaded_at.is_some());
-        for (entry, line) in entries.zip(&files.transfers[loaded.count..]) {
+    while let Some(entries) = feed.next().await? {
+        for entry in entries.iter().filter(|it| it.loaded_at.is_some()) {
             let transfer = entry.transfer().expect("only a transfer is loaded");
+            let Some(line) = files.transfers.get(loaded.count) else {
+                return Err(surplus(entry, transfer));
+            };
             if *transfer != line.transfer() {
                 return Err(difference(files, line, entry, transfer));
             }
@@ -45,18 +45,45 @@ pub async fn loaded_earlier(client: &Client, files: &Files, after: u64) -> Resul
     Ok(loaded)
 }
 
+/// Fails if any transfer has been loaded after position `after`, as by a rival run.
+pub async fn check_none_after(client: &Client, after: u64) -> Result {
+    loaded_earlier(client, &Files::default(), after)
+        .await
+        .map(drop)
+}
+
+/// The error for a ledger that has `loaded` after the last line of the files.
+fn surplus(entry: &Entry, loaded: &Transfer) -> Error {
+    mismatch(format!(
+        "the ledger has loaded more than the files have, beginning at position {}: {}",
+        entry.position,
+        describe(entry, loaded)
+    ))
+}
+
 /// The error for a ledger that has `loaded` where the files have `line`.
 fn difference(files: &Files, line: &Line, entry: &Entry, loaded: &Transfer) -> Error {
-    Error::new(format!(
-        "no transfer was loaded, because line {} differs from what an earlier run loaded in its place: {} from {} to {} at {}, with ID {} and reference {:?}",
+    mismatch(format!(
+        "no transfer was loaded, because line {} differs from what an earlier run loaded in its place: {}",
         files.name(line.place),
+        describe(entry, loaded)
+    ))
+}
+
+fn describe(entry: &Entry, loaded: &Transfer) -> String {
+    format!(
+        "{} from {} to {} at {}, with ID {} and reference {:?}",
         loaded.amount,
         loaded.debit,
         loaded.credit,
         output::time(entry.time),
         loaded.id,
         loaded.reference
-    ))
+    )
+}
+
+fn mismatch(problem: String) -> Error {
+    Error::new(problem)
     .help("to resume, give the same files in the same order, and the same --created-at and --after")
     .help("if the files have only further transfers, give the --after that the last complete run printed")
     .help("what has been loaded cannot change; to replace it, begin again with a new cluster")

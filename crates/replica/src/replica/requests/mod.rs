@@ -25,8 +25,8 @@ use crate::apply::{Applied, Need};
 use crate::budget::Budget;
 use crate::permits::Permits;
 use crate::request::{
-    CallSource, Claim, DivisionNote, EarlyWrites, Forwarded, Frontend, IdSpace, NO_ARCHIVE,
-    QueryScheduler, Sequencer, TailReader,
+    CallSource, Claim, DivisionNote, EarlyWrites, FinalTimes, Forwarded, Frontend, IdSpace,
+    NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
 };
 use crate::request::{DenialFreshness, denial_guard};
 use crate::{Call, FlowStatus, Unavailability};
@@ -37,6 +37,7 @@ pub(super) struct Requests {
     /// Present only while this replica is the primary.
     sequencer: Option<Sequencer>,
     queries: QueryScheduler,
+    final_times: FinalTimes,
     tail_reader: TailReader,
     id_space: IdSpace,
     division_note: DivisionNote,
@@ -58,6 +59,7 @@ impl Requests {
             frontend: Frontend::default(),
             sequencer: None,
             queries: QueryScheduler::default(),
+            final_times: FinalTimes::default(),
             tail_reader: TailReader::default(),
             id_space: IdSpace::default(),
             division_note: DivisionNote::open(cx),
@@ -226,6 +228,15 @@ impl Requests {
             Body::Forward { frontend, requests } => {
                 let writes = forwarded(None, frontend, 0, requests);
                 self.on_forward(cx, current, &support.permits, writes)
+            }
+            Body::ForwardChecked {
+                upper_bound: Some(time),
+                requests,
+                ..
+            } if requests.is_empty() => {
+                if let Some(sequencer) = &mut self.sequencer {
+                    sequencer.await_time(time, replication.log().head().time);
+                }
             }
             Body::ForwardChecked {
                 frontend,

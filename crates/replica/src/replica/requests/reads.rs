@@ -51,10 +51,20 @@ impl Requests {
             support.apply.applier().generation(),
         );
         let readable = support.apply.state_machine().zip(applied);
-        while let Some(read) = self
+        while let Some(read) = applied.and_then(|it| self.final_times.pop_final(it)) {
+            self.queries.submit(cx, read);
+        }
+        while let Some((read, state)) = self
             .frontend
             .next_ready_read(cx, replication.node(), readable)
+            .zip(readable)
         {
+            let read_clocks = |cx: &Context| support.cluster.latest_time(cx, replication.log());
+            let Some(read) =
+                (self.final_times).admit(cx, read, state, &mut self.frontend, read_clocks)
+            else {
+                continue;
+            };
             match read {
                 // The server keeps the list of restores for as long as it runs, so it must not get
                 // one that is about to grow. That list also decides which seals of payments are valid.
@@ -69,6 +79,8 @@ impl Requests {
                 _ => self.queries.submit(cx, read),
             }
         }
+        let view = replication.node().active_view();
+        self.final_times.poll(cx, view, &mut self.frontend);
         self.reject_reads_without_room(cx, replication, support);
         if support.cluster.left_behind(cx).is_some() {
             self.frontend

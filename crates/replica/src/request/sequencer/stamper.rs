@@ -4,7 +4,7 @@
 use mendlog_base::{Instant, Level, Timestamp};
 use mendlog_cluster::clock::Time;
 use mendlog_ledger::{Control, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Request};
-use mendlog_replica_api::config::DATE_ALLOWANCE_MARGIN;
+use mendlog_replica_api::config::{DATE_ALLOWANCE_MARGIN, TIME_MARK_INTERVAL};
 use mendlog_replica_api::context::Context;
 
 use super::{PrimaryState, Taken};
@@ -24,6 +24,8 @@ pub(super) struct Stamper {
     doubt: Option<(Doubt, Instant)>,
     /// The latest date, among those of recent transfers, for which an `AllowDates` entry is due.
     wanted_date: Option<Timestamp>,
+    /// The earliest time that a read is waiting for the log to pass.
+    awaited: Option<Timestamp>,
 }
 
 /// What to do with requests for holds while the clocks disagree, since a hold cannot be given a
@@ -148,6 +150,20 @@ impl Stamper {
             }
         }
         kept
+    }
+
+    /// Notes that a read is waiting for the log to pass `time`. `logged` is the time at the log's end.
+    pub fn await_time(&mut self, time: Timestamp, logged: Timestamp) {
+        let times = self.awaited.into_iter().chain([time]);
+        self.awaited = times.filter(|&it| it >= logged).min();
+    }
+
+    /// An entry that changes nothing but the log's time, if a read is waiting for one.
+    pub fn take_time_mark(&mut self, primary: &PrimaryState) -> Option<Control> {
+        let logged = primary.head.time;
+        let is_quiet = self.time >= logged + TIME_MARK_INTERVAL;
+        let awaited = self.awaited.take_if(|it| is_quiet && *it < self.time)?;
+        (awaited >= logged).then_some(Control::TIME_MARK)
     }
 
     /// The control entry that allows the dates which transfers have asked for, if one is due.

@@ -10,6 +10,7 @@ use mendlog_state::{Answer, Entry, Found, Query, WriteAnswer};
 use super::{History, Write};
 use crate::check::fence::FenceModel;
 use crate::check::model::Model;
+use crate::check::model::loading::shown_time;
 use crate::check::{Brief, Guarantee, ensure, finality, first_uses, reads};
 use crate::{Coverage, Mark};
 
@@ -332,6 +333,15 @@ impl<'a> Replay<'a> {
             "{:?} was logged while the ledger was loading",
             entries[0]
         );
+        ensure!(
+            self.model.loadable_from().is_none()
+                || self.model.loading.is_closed()
+                || operations[0].as_transfer().is_none()
+                || reads::is_loaded(&entries[0]),
+            Guarantee::Ledger,
+            "{:?} was logged while a load could still begin",
+            entries[0]
+        );
         let outcomes = self.model.run(caller, &entries[0], operations);
         for (entry, operation) in entries.iter().zip(operations) {
             let Some(transfer) = operation.as_transfer() else {
@@ -401,6 +411,16 @@ impl<'a> Replay<'a> {
         {
             first_uses::check_moved(model, repeats, moved);
             return first_uses::check_unsent(model, log, caller, question, repeats);
+        }
+        if let Some(time) = query.complete_through()
+            && !matches!(found, Found::NotFinal(_))
+        {
+            let late = (self.log[self.done..].iter()).find(|it| shown_time(it) <= time);
+            ensure!(
+                late.is_none(),
+                Guarantee::Verified,
+                "call {call}, {query:?}, was answered before {late:?} was in the log"
+            );
         }
         ensure!(
             reads::is_right(model, log, caller, query, found),

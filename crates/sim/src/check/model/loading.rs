@@ -1,8 +1,9 @@
 //! The model of the loading phase, written from `BeginLoading` in `ledger.proto`.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{Caller, ClientId, Control, Operation, Outcome, RequestId, Transfer};
 use mendlog_state::Entry;
 
@@ -19,6 +20,8 @@ pub(crate) struct LoadingModel {
     latest: Timestamp,
     /// The positions of the loaded transfers that were accepted.
     pub(super) accepted: BTreeSet<Position>,
+    /// Those of them whose IDs the operator owned already, and which only their banks own.
+    pub(crate) later_legs: BTreeSet<Position>,
 }
 
 impl LoadingModel {
@@ -27,11 +30,17 @@ impl LoadingModel {
         self.has_begun && !self.has_ended
     }
 
+    /// The kept time of the last loaded transfer, if more can be loaded.
+    pub(super) fn open_from(&self, has_accounts: bool) -> Option<Timestamp> {
+        let is_over = self.has_ended || self.was_restored || has_accounts && !self.has_begun;
+        (!is_over).then_some(self.latest)
+    }
+
     /// Takes note of an operator's control, or refuses it.
     pub(super) fn control(&mut self, control: Control, has_accounts: bool) -> Outcome {
         match control {
             Control::BeginLoading { client } => {
-                if self.has_ended || self.was_restored || has_accounts && !self.has_begun {
+                if self.open_from(has_accounts).is_none() {
                     return Outcome::NotPermitted;
                 }
                 self.has_begun = true;
@@ -71,7 +80,28 @@ pub(crate) fn position_at(log: &[Entry], time: Timestamp) -> Position {
     }
 }
 
+/// Whether a feed from `after` that keeps to `times` may be confined to the positions after `start`, and
+/// through `last`. Without loaded transfers, those must have no entry of another time either.
+pub(crate) fn is_feed_range(
+    log: &[Entry],
+    (times, after): (&RangeInclusive<Timestamp>, Position),
+    (start, last): (Position, Position),
+) -> bool {
+    let has_loaded = log.iter().any(|it| kept_time(it).is_some());
+    let is_placed = |entry: &Entry| {
+        let is_inside = start < entry.position && entry.position <= last;
+        is_inside == times.contains(&shown_time(entry)) || is_inside && has_loaded
+    };
+    start >= after && log.iter().filter(|it| it.position > after).all(is_placed)
+}
+
 impl Model {
+    /// The earliest time that a loaded transfer can still have, if any can be loaded.
+    pub(crate) fn loadable_from(&self) -> Option<Timestamp> {
+        let from = self.loading.open_from(!self.money.accounts.is_empty());
+        from.filter(|_| self.level() >= Level::V6)
+    }
+
     /// Runs a request of loaded transfers, whose entries start with `entry`.
     pub(super) fn load(&mut self, entry: &Entry, operations: &[Operation]) -> Vec<Outcome> {
         let RequestId { client, number, .. } = entry.request.expect("a client sent it");
@@ -105,20 +135,26 @@ impl Model {
         let banks = parties.into_iter().filter_map(|it| self.account(it?));
         let banks =
             BTreeSet::from_iter(banks.map(|it| Owner::Sender(Caller::Bank(it.account.bank))));
-        let mut owners = [Owner::Sender(Caller::Operator)]
-            .into_iter()
-            .chain(banks.iter().copied());
-        if owners.any(|it| self.uses_among(it, transfer.id).next().is_some()) {
+        let has_used = |owner| self.uses_among(owner, transfer.id).next().is_some();
+        let is_later_leg = has_used(Owner::Sender(Caller::Operator));
+        if banks.iter().copied().any(has_used) || is_later_leg && self.level() < Level::V7 {
             return Outcome::DuplicateId;
         }
         let time = transfer.created_at.expect("it was validated");
         if time < self.loading.latest || time > now {
             return Outcome::TooOld;
         }
+        let is_hold = transfer.kind.timeout_seconds().is_some();
+        if is_hold && self.open_hold(Caller::Operator, transfer.id).is_some() {
+            return Outcome::HoldIdInUse;
+        }
         let outcome = (self.money).transfer(Caller::Operator, time, transfer, 0, false);
         if outcome == Outcome::Accepted {
             self.loading.latest = time;
             self.loading.accepted.insert(position);
+            self.loading
+                .later_legs
+                .extend(is_later_leg.then_some(position));
             let owners = self.owners.entry(transfer.id).or_default();
             owners.push((Caller::Operator, position));
             for bank in banks {

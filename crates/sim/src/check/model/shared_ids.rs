@@ -75,6 +75,7 @@ impl Model {
     ) -> impl Iterator<Item = Position> {
         let own = self.owners(id).iter();
         let own = own.filter(move |it| Owner::Sender(it.0) == owner);
+        let own = own.filter(|it| !self.loading.later_legs.contains(&it.1));
         let shared = self.shared.uses.get(&id).into_iter().flatten();
         let shared = shared.filter(move |it| it.owner == owner);
         let all = own.map(|it| it.1).chain(shared.map(|it| it.position));

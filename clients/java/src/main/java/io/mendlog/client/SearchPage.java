@@ -81,7 +81,7 @@ public record SearchPage(
 
     /** The page that follows this one. */
     public Query after(SearchPage page) {
-      var next = request.toBuilder().clearSince().clearUntil();
+      var next = request.toBuilder();
       return new Query(
           next.setAfterPosition(page.throughPosition()).setLastPosition(page.lastPosition()));
     }
