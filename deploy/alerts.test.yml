@@ -434,12 +434,15 @@ tests:
       - {series: 'mendlog_receipts_unsigned_seconds{cluster="h",replica="0"}', values: 0.8x30}
       - {series: 'mendlog_receipts_unsigned_seconds{cluster="h",replica="1"}', values: 0+60x30}
       - {series: 'mendlog_receipts_root_mismatches_total{cluster="h",replica="2"}', values: 0+300x30}
+      - {series: 'mendlog_rival_checkpoints{cluster="h",replica="0"}', values: 3x30}
+      - {series: 'mendlog_rival_checkpoints{cluster="healed",replica="0"}', values: 0x15 3x5}
       - {series: 'mendlog_mismatched_results_total{cluster="h",replica="0"}', values: 0x30}
       - {series: 'mendlog_mismatched_results_total{cluster="h",replica="1"}', values: 0x15 1x15}
     promql_expr_test:
       - expr: group by (alertname, replica) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
+          - {labels: '{alertname="MendlogCheckpointsDiffer"}', value: 1}
           - {labels: '{alertname="MendlogResultMismatch",replica="1"}', value: 1}
           - {labels: '{alertname="MendlogReceiptKeyChanged",replica="0"}', value: 1}
           - {labels: '{alertname="MendlogReceiptKeyFailing",replica="1"}', value: 1}

@@ -210,6 +210,14 @@ groups:
           summary: "Replica {{ $labels.replica }} and a peer have computed different receipt trees from the same log."
           runbook: docs/security.md#receipt-keys
 
+      - alert: MendlogCheckpointsDiffer
+        expr: max by (cluster) (mendlog_rival_checkpoints) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of {{ $labels.cluster }} have different checkpoints for the same log, and have not agreed on one."
+          runbook: docs/troubleshooting.md#checkpoints-that-differ
+
       - alert: MendlogResultMismatch
         expr: increase(mendlog_mismatched_results_total[10m]) > 0
         labels: {severity: page}

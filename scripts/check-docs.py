@@ -51,7 +51,7 @@ WORD_BUDGETS: dict[str, int | None] = {
     "docs/export.md": 700,
     "docs/deploying.md": 1750,
     "docs/operations.md": 2300,
-    "docs/troubleshooting.md": 3800,
+    "docs/troubleshooting.md": 4200,
     "docs/archive.md": 1800,
     "docs/monitoring.md": 1500,
     "docs/security.md": 2500,

@@ -150,7 +150,7 @@ pub enum Event {
     /// A lost account table is being written again from memory.
     #[error("writing {0} again, from the accounts in memory")]
     Rewriting(FileName),
-    /// This replica's checkpoint at this position differs from a majority's, and is being replaced.
+    /// This replica's checkpoint at this position differs from the one that its peers keep, and is being replaced.
     #[error("the checkpoint at position {0} differs from the other replicas'; rebuilding")]
     Diverged(Position),
     /// A state transfer has finished, including its fetch of the history. The value is how long it

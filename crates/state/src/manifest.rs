@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Level};
+use mendlog_base::{Hash, Head, Level};
 use mendlog_ledger::StoreSet;
 use mendlog_store::{
     Address, BODY_SIZE, Damage, Flaw, Geometry, Store, Table, TableKind, TableName,
@@ -228,6 +228,18 @@ impl Manifest {
                 .chain(&self.earlier_snapshots)
                 .map(|table| u64::from(table.leaves.saturating_sub(1)))
                 .sum::<u64>()
+    }
+
+    /// A hash of the ledger, the clients and the receipt tree, which covers every outcome. It leaves out the ID
+    /// index, and the lists of segments and epochs that refer to that.
+    pub fn ledger_digest(&self) -> Hash {
+        let ledger = (
+            (self.checkpoint.head, self.level, self.archive),
+            Vec::from_iter(self.snapshots()),
+            (&self.account_tables, &self.client_tables),
+            (&*self.stores, self.tree.as_deref()),
+        );
+        Hash::of(&borsh::to_vec(&ledger).expect("a Vec takes any write"))
     }
 
     /// How many epochs had left the ID window at this checkpoint.

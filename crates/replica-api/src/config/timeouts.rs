@@ -517,6 +517,11 @@ impl Tuning {
         self.gossip_period() * (6 + 3 * turn)
     }
 
+    /// How long a peer's checkpoints count as different after they were last seen to be.
+    pub fn split_memory(&self) -> Duration {
+        self.gossip_period() * 50
+    }
+
     /// The delay between startup and the first background scrub, so that the scrub does not slow
     /// the loading of the state machine.
     pub fn first_scrub_delay(&self) -> Duration {

@@ -311,16 +311,10 @@ pub(super) fn bodies() -> Vec<Body> {
             },
         ),
         Body::BucketNews(BucketId(1), crate::message::BucketNews::Overtaken),
-        Body::PeerStores(
-            [(
-                ReplicaId(1),
-                crate::message::StoreIds {
-                    urls: vec![3, 4],
-                    ..gossip().archive.store_ids()
-                },
-            )]
-            .into(),
-        ),
+        Body::LedgerDigests(Box::new([
+            gossip().checkpoints[0].map(|it| (it, mendlog_base::Hash([0xd1; 16]))),
+            None,
+        ])),
         Body::WindowDivision {
             entries: 4,
             division: crate::message::Division {

@@ -26,7 +26,7 @@ use mendlog_archive::BucketId;
 use mendlog_base::{Hash, Head, MemberId, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{BankId, Request};
 use mendlog_receipt::{Signature, TreeHash};
-use mendlog_state::WriteAnswer;
+use mendlog_state::{Checkpoint, WriteAnswer};
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -151,6 +151,9 @@ pub enum Body {
     /// The root of the sender's receipt tree at one size, and perhaps its signature of that root.
     TreeRoot(Box<TreeRoot>) = 14,
 
+    /// The ledgers in the sender's checkpoints. It is sent only while a peer has other checkpoints.
+    LedgerDigests(Box<LedgerDigests>) = 230,
+
     /// From the primary: how many epochs the committed log marks as archived. A backup whose disk is
     /// too full to follow the log needs this in order to prune.
     Archived { epochs: u32 } = 15,
@@ -176,8 +179,6 @@ pub enum Body {
 
     /// What the sender has found in the bucket with this ID.
     BucketNews(BucketId, BucketNews) = 83,
-    /// Only wire version 13 sends this, and it is ignored.
-    PeerStores(BTreeMap<MemberId, StoreIds>) = 174,
 
     /// Where the sender runs, and where its disk has run.
     Environment(Box<EnvironmentClaim>) = 18,
@@ -240,9 +241,7 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
-            Self::DiskPace(_) | Self::Machine(_) | Self::Withdrawn | Self::Opening => {
-                WireVersion::V14
-            }
+            Self::LedgerDigests(_) => WireVersion::V15,
             Self::AcceptedTime(_)
             | Self::Announce(_)
             | Self::Answer { .. }
@@ -264,7 +263,10 @@ impl Body {
             | Self::KnownTime { .. }
             | Self::NamedClearance { .. }
             | Self::Passed { .. }
-            | Self::PeerStores(_)
+            | Self::DiskPace(_)
+            | Self::Machine(_)
+            | Self::Opening
+            | Self::Withdrawn
             | Self::Place(_)
             | Self::Prepare { .. }
             | Self::Protocol(_)
@@ -278,7 +280,7 @@ impl Body {
             | Self::Watermark(_)
             | Self::WindowCapacity { .. }
             | Self::WindowDivision { .. }
-            | Self::WithLineage(_) => WireVersion::V13,
+            | Self::WithLineage(_) => WireVersion::V14,
         }
     }
 
@@ -452,6 +454,10 @@ pub struct TreeRoot {
     pub signature: Option<([u8; 32], Signature)>,
 }
 
+/// A replica's current and previous checkpoints, each with [the digest](mendlog_state::Manifest::ledger_digest) of its
+/// ledger.
+pub type LedgerDigests = [Option<(Checkpoint, Hash)>; 2];
+
 /// A call's sequence number at the frontend that received it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CallId(pub u64);
@@ -562,7 +568,7 @@ impl Message {
             Body::Clock { .. } | Body::ClockWithBound { .. } => "clock",
             Body::AcceptedTime(_) => "accepted-time",
             Body::BucketNews(..) => "bucket-news",
-            Body::PeerStores(_) => "peer-stores",
+            Body::LedgerDigests(_) => "ledger-digests",
             Body::Opening => "opening",
             Body::Withdrawn => "withdrawn",
             Body::WindowCapacity { .. } => "window-capacity",

@@ -7,12 +7,12 @@ use std::fmt;
 pub struct WireVersion(pub u8);
 
 impl WireVersion {
-    /// The version of the release that adds level 5.
-    pub const V13: Self = Self(13);
     /// The version of the release that adds level 6.
     pub const V14: Self = Self(14);
+    /// The version of the release that adds level 7.
+    pub const V15: Self = Self(15);
     /// The newest version that this build speaks.
-    pub const NEWEST: Self = Self::V14;
+    pub const NEWEST: Self = Self::V15;
     /// The oldest version that this build speaks.
     pub const OLDEST: Self = Self::NEWEST.oldest_compatible();
 

@@ -160,6 +160,8 @@ pub struct Status {
     pub foreign_peers: ReplicaSet,
     /// The peers that are ignored, because their committed log differs from this replica's.
     pub diverged_peers: ReplicaSet,
+    /// The peers that have other checkpoints than this replica for the same log.
+    pub rival_checkpoints: ReplicaSet,
     /// The peers whose round trips show that they are at the same site.
     pub neighbours: ReplicaSet,
     /// Why the replica has stopped permanently, if it has.

@@ -9,6 +9,7 @@
 //! | `maintenance` | Runs flushes, compactions and checkpoints |
 //! | `state_transfer` | State transfer: fetches a peer's checkpoint, and then the history |
 //! | `reload_action` | Decides when to restart from another checkpoint |
+//! | `split` | Decides which checkpoint to keep, if replicas have different ones |
 //! | `log_check` | Verifies the log after the checkpoint, at a start |
 //! | `file_gc` | Deletes obsolete tables |
 
@@ -19,6 +20,7 @@ mod maintenance;
 mod pace;
 mod pipeline;
 mod reload_action;
+mod split;
 mod state_transfer;
 mod stepper;
 mod sweep;
@@ -31,6 +33,7 @@ use mendlog_datadir::walk::Walked;
 use mendlog_replica_api::config::KEPT_UNARCHIVED_BASES;
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::job::{Finished, Generation, Payload};
+use mendlog_replica_api::message::LedgerDigests;
 use mendlog_replication::log::Log;
 use mendlog_replication::repair::{Cause, Repairer};
 use mendlog_state::{Checkpoint, Epoch, Handles, Manifest, SegmentIndex, StateMachine};
@@ -41,6 +44,7 @@ pub(crate) use log_check::drop_misnamed_search;
 pub(crate) use mendlog_datadir::{ScanRange, Swept, tables_of};
 pub(crate) use pipeline::{Applied, Need, Progress};
 pub(crate) use reload_action::{BaseSearch, ReloadAction, ReloadActions, Situation};
+pub(crate) use split::Split;
 pub(crate) use stepper::Stepped;
 pub(crate) use sweep::Sweep;
 
@@ -166,6 +170,13 @@ impl CheckpointSet {
             state_machine: None,
             log_checked: false,
         }
+    }
+
+    /// The checkpoints whose manifests have been read, each with the digest of its ledger.
+    fn ledger_digests(&self) -> LedgerDigests {
+        let manifests = self.manifests.as_ref();
+        let manifests = manifests.map_or([&None; 2], |it| [&it.current, &it.previous]);
+        manifests.map(|it| it.as_ref().map(|it| (it.checkpoint, it.ledger_digest())))
     }
 
     /// The epochs that ended at or before the current checkpoint. The list is empty until the

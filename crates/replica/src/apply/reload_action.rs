@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The log is so far behind that fetching a checkpoint is quicker than pulling the log | State transfer from a peer's checkpoint |
 //! | The same is true of a part of the log that was skipped, or no peer still has that part | The same |
-//! | The local checkpoint differs from a majority's | Fetch the majority's, and verify all history against it |
+//! | The local checkpoint differs from [the one to keep](super::split) | Fetch that one, and verify all history against it |
 //! | A block of a snapshot or index run is lost, and the peers have a newer checkpoint | State transfer from that checkpoint |
 //! | A block of an account table is lost, and the state machine works | Rewrite the table from memory |
 //! | Any other block of a table is lost | Replay the log from before the table was written |
@@ -38,7 +38,7 @@ use crate::Event;
 pub(crate) enum ReloadAction {
     /// Fetch a peer's newer checkpoint. This is state transfer.
     StateTransfer(Checkpoint),
-    /// Replace this replica's checkpoint with the different one that a majority has at the same
+    /// Replace this replica's checkpoint with the different one that its peers keep at the same
     /// position.
     ReplaceDiverged(Checkpoint),
     /// Recompute the state by replaying the log from an earlier checkpoint, or from the beginning
@@ -244,38 +244,6 @@ impl ReloadActions {
         offers
             .max_by_key(|offer| offer.head.blocks)
             .map(ReloadAction::StateTransfer)
-    }
-
-    /// Chooses to replace a local checkpoint if a majority of replicas has a different checkpoint
-    /// at the same log head.
-    pub fn for_divergence(
-        cx: &Context,
-        peers: &Peers,
-        checkpoints: &CheckpointSet,
-    ) -> Option<ReloadAction> {
-        let theirs = peers
-            .gossip(cx)
-            .flat_map(|(_, gossip)| gossip.checkpoints)
-            .flatten();
-        let rivals = |other: &Checkpoint| {
-            let mut ours = [checkpoints.current, checkpoints.previous]
-                .into_iter()
-                .flatten();
-            // Compare only checkpoints with the same log head. Different heads at the same position
-            // would mean that the log itself has forked, and a forked log is never overwritten.
-            ours.any(|own| own.head == other.head && own != *other)
-        };
-        let agreed = |other: &Checkpoint| {
-            let holders = peers
-                .gossip(cx)
-                .filter(|(_, it)| it.checkpoints.contains(&Some(*other)));
-            cx.members.is_majority(holders.map(|it| it.0).collect())
-        };
-        theirs
-            .clone()
-            .filter(rivals)
-            .find(agreed)
-            .map(ReloadAction::ReplaceDiverged)
     }
 
     /// Returns the name of a lost account table that should be rewritten from memory.

@@ -27,6 +27,8 @@ pub(super) struct EpochMarkers {
     /// marker covers and its root hash, and the value is its readers.
     ahead: BTreeMap<(u32, Hash), ReplicaSet>,
     verified: u32,
+    /// The newest of this replica's base checkpoints that a marker has matched, by its number of epochs.
+    matched_base: Option<(u32, Hash)>,
     /// How many listings in a row have left out the newest verified epoch marker.
     omissions: u32,
 }
@@ -74,12 +76,22 @@ impl EpochMarkers {
             if own[epochs as usize - 1].base.manifest.root != root {
                 continue;
             }
+            self.matched_base = self.matched_base.max(Some((epochs, root)));
             let known = self.matched.entry(epochs).or_default();
             *known = known.iter().chain(readers.iter()).collect();
             if known.len() >= Self::readers_needed(cx) {
                 self.verified = self.verified.max(epochs);
             }
         }
+    }
+
+    /// Whether this replica has taken other base checkpoints from its peers since the markers were matched. The
+    /// markers then say nothing of its tables. Each base's hash covers all the earlier ones.
+    pub fn are_for_other_bases(&self, own: &[Epoch]) -> bool {
+        self.matched_base.is_some_and(|(epochs, root)| {
+            let epoch = own.get(epochs as usize - 1);
+            epoch.is_some_and(|it| it.base.manifest.root != root)
+        })
     }
 
     /// How many epochs the newest epoch marker covers, or 0 if there is none. Only markers that

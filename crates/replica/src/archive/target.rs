@@ -416,6 +416,9 @@ impl Target {
         self.is_trusted = replica.is_trusted;
         self.audit.review(cx, replica);
         self.update_health(cx);
+        if self.epoch_markers.are_for_other_bases(replica.epochs()) {
+            self.forget_epochs();
+        }
         self.epoch_markers.match_with(cx, replica.epochs());
         self.review_wholeness(cx, replica);
         let may_write = replica.is_trusted && self.is_admitted && self.probes.outage().is_none();

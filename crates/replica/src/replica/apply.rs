@@ -21,7 +21,7 @@ use mendlog_vsr::Node;
 
 use super::cluster::Cluster;
 use crate::apply::{
-    Applied, Applier, CheckpointSet, Need, ReloadAction, ReloadActions, Situation, Swept,
+    Applied, Applier, CheckpointSet, Need, ReloadAction, ReloadActions, Situation, Split, Swept,
 };
 use crate::archive::{Archiver, removable};
 use crate::budget::Budget;
@@ -34,6 +34,7 @@ use crate::{CallToken, Event, KeySource, PruneReason};
 pub(super) struct Apply {
     applier: Applier,
     reload_actions: ReloadActions,
+    split: Split,
     notary: Notary,
     /// The ID window that was given to `mendlog format`. It is kept in the superblock.
     formatted_id_window: Option<IdWindow>,
@@ -52,6 +53,7 @@ impl Apply {
         Self {
             applier: Applier::new(critical, log, cx.hash_seed.0),
             reload_actions: ReloadActions::default(),
+            split: Split::default(),
             notary: Notary::new(receipt_key),
             formatted_id_window: critical.id_window,
             reported_id_window: None,
@@ -71,6 +73,11 @@ impl Apply {
     /// What is being done about lost tables.
     pub fn reload_actions(&self) -> &ReloadActions {
         &self.reload_actions
+    }
+
+    /// What is known of peers that have other checkpoints.
+    pub fn split(&self) -> &Split {
+        &self.split
     }
 
     /// The ID window that was given to `mendlog format`.
@@ -103,13 +110,14 @@ impl Apply {
         self.applier.drop_uncommitted(commit);
     }
 
-    /// Handles a peer's signature, or the primary's count of archived epochs.
+    /// Handles a peer's signature or digests, or the primary's count of archived epochs.
     pub fn on_message(&mut self, cx: &mut Context, from: ReplicaId, body: Body) {
         match body {
             Body::TreeRoot(root) => {
                 let state_machine = self.applier.checkpoints.state_machine();
                 self.notary.on_root(cx, from, *root, state_machine);
             }
+            Body::LedgerDigests(digests) => self.split.on_digests(from, *digests),
             Body::Archived { epochs } => self.applier.checkpoints.archived_at_primary = epochs,
             _ => unreachable!("a message went to the wrong owner"),
         }
@@ -289,7 +297,9 @@ impl Apply {
             held,
         };
         let awaited = self.reload_actions.awaiting_archive;
-        let reload_action = ReloadActions::for_divergence(cx, cluster.peers(), checkpoints)
+        let kept = self.split.poll(cx, cluster.peers(), checkpoints, primary);
+        let reload_action = kept
+            .map(ReloadAction::ReplaceDiverged)
             .or_else(|| {
                 self.reload_actions
                     .for_loss(cx, cluster.peers(), checkpoints, repairer, situation)

@@ -146,6 +146,7 @@ impl Replica {
             lacked_store: ledger.closed.then(lacked_store).flatten(),
             foreign_peers: self.support.fencing.founder().foreign_peers(&self.cx),
             neighbours: self.support.cluster.peers().sites.neighbours(&self.cx),
+            rival_checkpoints: self.support.apply.split().rivals(),
             diverged_peers: self.support.fencing.divergence().peers(&self.cx),
             stopped: self.stage.reason_to_exit(),
         }

@@ -207,11 +207,10 @@ impl Replica {
                     .cluster
                     .on_message(cx, replication.log(), from, body)
             }
-            Body::TreeRoot(_) | Body::Archived { .. } => support.apply.on_message(cx, from, body),
-            Body::BucketNews(..)
-            | Body::PeerStores(_)
-            | Body::RequestBlocks(_)
-            | Body::Blocks(_) => {
+            Body::TreeRoot(_) | Body::Archived { .. } | Body::LedgerDigests(_) => {
+                support.apply.on_message(cx, from, body)
+            }
+            Body::BucketNews(..) | Body::RequestBlocks(_) | Body::Blocks(_) => {
                 let peers = support.cluster.peers_mut();
                 support
                     .upkeep

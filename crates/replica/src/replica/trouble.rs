@@ -187,6 +187,7 @@ impl Replica {
         let disks = self.support.cluster.slow_disks().notice(&self.cx);
         let notices = [
             loading,
+            self.support.apply.split().notice(),
             disks,
             clocks,
             expiry,

@@ -169,7 +169,6 @@ impl Upkeep {
     ) {
         match body {
             Body::BucketNews(id, news) => self.archiver.on_news(cx, id, news),
-            Body::PeerStores(_) => {}
             Body::RequestBlocks(request) => self.on_request_blocks(cx, log, peers, from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer

@@ -73,16 +73,14 @@ impl World {
 
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
     /// message that the receiver's wire version lacks. A process that offers an earlier level
-    /// speaks the version of the release that added that level.
+    /// speaks the version of the previous release.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
         let spoken = match receiver.map_or(Level::NEWEST, |process| process.offered) {
-            Level::V5 => WireVersion::V13,
-            Level::V6 => WireVersion::V14,
-            _ => WireVersion::NEWEST,
+            Level::NEWEST => WireVersion::NEWEST,
+            _ => WireVersion::OLDEST,
         };
-        // Such a process runs this release's cold start, which needs to know the machines.
-        message.since() <= spoken || message.kind() == "machine"
+        message.since() <= spoken
     }
 
     /// After a replica has been polled, checks the compatibility level that its data requires and

@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::{Call, Event, Lane};
-use mendlog_sim::{Cluster, Corruption, Messages, Setup, millis, seconds, transfer};
-use mendlog_state::Query;
+use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, millis, seconds, transfer};
+use mendlog_state::{Manifest, Query};
 use mendlog_store::superblock::{self, Change};
 use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
 
@@ -271,6 +271,74 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
     assert_eq!(cluster.ask(F, Call::StateHash), right);
 }
 
+/// Six stopped replicas that have ended two epochs.
+fn six_with_two_epochs() -> (Cluster, Paid) {
+    let (mut cluster, x) = six_with_history();
+    let geometry = cluster.world.setup.cluster().geometry;
+    cluster.commit_blocks((2 * geometry.epoch_segments() * geometry.segment_blocks) as _);
+    cluster.assert_converges().settle().run_for(millis(500));
+    cluster.stop(ALL);
+    (cluster, x)
+}
+
+/// Changes the hash of the first epoch's base checkpoint in a stopped replica's manifest, as another key table
+/// in that epoch would have. Every later manifest repeats it.
+fn forge_history(cluster: &mut Cluster, replica: u8, variant: u8) {
+    let FileName::Table(name) = newest(cluster, replica, TableKind::Manifest) else {
+        unreachable!()
+    };
+    let store = store_of(cluster, replica);
+    let manifest = Manifest::read_listing(&store, Manifest::find(&store, name).unwrap()).unwrap();
+    let base = manifest.epochs[0].base.manifest.root.0;
+    let kinds = [TableKind::Manifest];
+    replace_in_tables(cluster, replica, &kinds, &base, &[variant; 16]);
+}
+
+fn rivals(cluster: &Cluster) -> [usize; 6] {
+    ALL.map(|it| cluster.status(it).rival_checkpoints.len())
+}
+
+/// Bug U3.
+#[test]
+fn replicas_whose_indexes_differ_with_no_majority_report_it_and_agree_while_serving() {
+    for variants in [[1, 1, 1, 2, 2, 2], [1, 2, 3, 4, 5, 6], [1, 1, 2, 2, 3, 3]] {
+        let (mut cluster, x) = six_with_two_epochs();
+        for (replica, variant) in ALL.into_iter().zip(variants) {
+            forge_history(&mut cluster, replica, variant);
+        }
+
+        cluster.start(ALL).run_for(millis(400));
+        assert!(rivals(&cluster).iter().all(|&it| it >= 3), "{variants:?}");
+        let notices = cluster.status(A).notices.join("\n");
+        assert!(notices.contains("have other checkpoints"), "{notices}");
+
+        for _ in 0..100 {
+            cluster.commit(transfer(1, 2, 1));
+            cluster.run_for(millis(200));
+        }
+        assert_eq!(rivals(&cluster), [0; 6], "{variants:?}");
+        cluster.assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn replicas_whose_ledgers_differ_with_no_majority_report_it_and_do_not_guess() {
+    let (mut cluster, _) = six_with_history();
+    cluster.run_for(millis(100)).stop(ALL);
+    for replica in [D, E, F] {
+        forge_checkpoint(&mut cluster, replica);
+    }
+
+    cluster.start(ALL).run_for(seconds(20));
+
+    assert_eq!(rivals(&cluster), [3; 6]);
+    let has_diverged = |event: &Event| matches!(event, Event::Diverged(_));
+    assert!(
+        ALL.iter()
+            .all(|&it| !cluster.replica_events(it).any(has_diverged))
+    );
+}
+
 /// Changes an account's currency in the checkpoint from GBP to USD, as a memory error might have,
 /// and recomputes every hash to match.
 pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
@@ -279,12 +347,28 @@ pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
 
 /// Replaces some bytes of a stopped replica's snapshot, and recomputes every hash to match.
 pub fn replace_in_checkpoint(cluster: &mut Cluster, replica: u8, old: &[u8], new: &[u8]) {
-    let files =
-        [TableKind::Snapshot, TableKind::Manifest].map(|kind| newest(cluster, replica, kind));
+    let kinds = [TableKind::Snapshot, TableKind::Manifest];
+    replace_in_tables(cluster, replica, &kinds, old, new);
+}
+
+fn store_of(cluster: &mut Cluster, replica: u8) -> Store {
     let ledger = cluster.verify(replica).founding.unwrap().ledger;
-    let setup = cluster.world.setup.cluster();
+    let geometry = cluster.world.setup.cluster().geometry;
+    let disk = Arc::clone(&cluster.world.machine(ReplicaId(replica)).disk);
+    Store::new(disk as _, ledger, geometry, 0)
+}
+
+/// Replaces some bytes in the newest table of the first kind, and each table's hash in the next.
+fn replace_in_tables(
+    cluster: &mut Cluster,
+    replica: u8,
+    kinds: &[TableKind],
+    old: &[u8],
+    new: &[u8],
+) {
+    let files = Vec::from_iter(kinds.iter().map(|&kind| newest(cluster, replica, kind)));
+    let store = store_of(cluster, replica);
     let machine = cluster.world.machine(ReplicaId(replica));
-    let store = Store::new(Arc::clone(&machine.disk) as _, ledger, setup.geometry, 0);
     machine.forged = true;
 
     let mut old = old.to_vec();

@@ -238,8 +238,8 @@ impl Writer {
 
     /// Whether the search that was made when the batch was resolved is still valid, and covers
     /// every segment that is on disk. If so, only in-memory segments remain to be searched. A
-    /// search becomes invalid when the start of the ID window moves, when the client table is
-    /// flushed, or when a state transfer replaces the state machine.
+    /// search becomes invalid when the start of the ID window moves, when an epoch ends, when the
+    /// client table is flushed, or when a state transfer replaces the state machine.
     fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
         self.is_mostly_current(catalog, search_result)
             && (search_result.unshared_ids).is_current(self.reader.unshared_through())
@@ -247,7 +247,9 @@ impl Writer {
 
     /// Like [`Self::is_current`], apart from the operator's unshared IDs, which can be searched for by themselves.
     fn is_mostly_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
+        let epoch_of = |segment| segment / catalog.geometry.epoch_segments();
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.shared)
+            && epoch_of(search_result.segments) == epoch_of(catalog.open().number)
             && search_result.segments >= catalog.written()
             && search_result.horizon == catalog.horizon_epochs
             && search_result.level == catalog.level

@@ -33,6 +33,8 @@ mod open;
 mod protection;
 mod published;
 mod queries;
+#[cfg(test)]
+mod race_tests;
 mod receipts;
 mod resolve;
 mod results;

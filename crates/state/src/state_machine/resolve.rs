@@ -7,8 +7,8 @@
 //! takes one batch at a time, only has to search the segments that were not yet finished when the
 //! batch was resolved.
 //!
-//! The search's result depends on where the ID window starts, and on which clients are in memory.
-//! If either has changed by the time the batch is applied, `apply` repeats the search.
+//! The search's result depends on where the ID window starts, which epoch is open, and which clients are
+//! in memory. If any of those has changed by the time the batch is applied, `apply` repeats the search.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

@@ -4,6 +4,7 @@
 mod account_tables;
 mod answers;
 mod checkpoints;
+mod early_and_late;
 mod enquiries;
 mod epochs;
 mod faults;

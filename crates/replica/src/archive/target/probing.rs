@@ -280,6 +280,11 @@ impl Target {
         self.id = None;
         self.log = LogUpload::default();
         self.audit = LogAudit::default();
+        self.forget_epochs();
+    }
+
+    /// Drops all that is known of which epochs the bucket has.
+    pub(super) fn forget_epochs(&mut self) {
         self.epoch_markers = EpochMarkers::default();
         self.wholeness.forget();
         self.passes.reset();

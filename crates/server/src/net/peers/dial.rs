@@ -186,7 +186,7 @@ async fn send(
     cluster: ClusterId,
     wire: WireVersion,
 ) -> io::Result<()> {
-    let mut sender = packing::Sender::new(cluster, wire);
+    let mut sender = packing::Sender::new(cluster);
     let mut transport = BufWriter::with_capacity(PEER_WRITE_BUFFER, transport);
     loop {
         while let Some(frame) = outbox.pop(wire) {

@@ -3,7 +3,7 @@
 //! Each end keeps a history of what the connection has carried. An outbox may drop a frame, so a
 //! message is packed only when it is about to be written, and a new connection starts a new history.
 
-use mendlog_replica::{Malformed, Message, Packer, Unpacker, WireVersion};
+use mendlog_replica::{Malformed, Message, Packer, Unpacker};
 use mendlog_store::ClusterId;
 
 use super::outbox::Frame;
@@ -12,18 +12,16 @@ use super::{PACKED_MESSAGE, write_frame};
 /// The sending end of one connection.
 pub struct Sender {
     cluster: ClusterId,
-    wire: WireVersion,
     /// It grows to 23 MB, so it is made only when it is first needed.
     packer: Option<Packer>,
     buffer: Vec<u8>,
 }
 
 impl Sender {
-    /// For a new connection, which has negotiated `wire`.
-    pub fn new(cluster: ClusterId, wire: WireVersion) -> Self {
+    /// For a new connection.
+    pub fn new(cluster: ClusterId) -> Self {
         Self {
             cluster,
-            wire,
             packer: None,
             buffer: Vec::new(),
         }
@@ -31,8 +29,7 @@ impl Sender {
 
     /// The bytes to write for the connection's next frame. They must all be written.
     pub fn bytes_of<'a>(&'a mut self, frame: &'a Frame) -> &'a [u8] {
-        let Some(message) = (frame.to_pack.as_ref()).filter(|_| self.wire >= WireVersion::V14)
-        else {
+        let Some(message) = &frame.to_pack else {
             return &frame.bytes;
         };
         let packer = self.packer.get_or_insert_default();
@@ -150,7 +147,7 @@ mod tests {
 
     #[test]
     fn a_packed_message_arrives_as_it_was_sent_and_only_on_its_own_connection() {
-        let mut sender = Sender::new(CLUSTER, WireVersion::V14);
+        let mut sender = Sender::new(CLUSTER);
         let mut receiver = Receiver::default();
         let frame = prepare(&[]);
         let sent = [(); 2].map(|()| sender.bytes_of(&frame).to_vec());
@@ -165,12 +162,8 @@ mod tests {
     }
 
     #[test]
-    fn the_plain_frame_goes_to_the_previous_release_and_with_an_attachment() {
-        for (wire, frame) in [
-            (WireVersion::V13, prepare(&[])),
-            (WireVersion::V14, prepare(b"x")),
-        ] {
-            assert_eq!(Sender::new(CLUSTER, wire).bytes_of(&frame), frame.bytes);
-        }
+    fn a_batch_with_an_attachment_goes_as_a_plain_frame() {
+        let frame = prepare(b"x");
+        assert_eq!(Sender::new(CLUSTER).bytes_of(&frame), frame.bytes);
     }
 }

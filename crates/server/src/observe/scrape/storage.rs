@@ -68,6 +68,11 @@ pub(super) fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
         "Peers that are ignored for having committed other entries",
         diverged,
     );
+    page.level(
+        "rival_checkpoints",
+        "Peers that have other checkpoints than this replica for the same log",
+        status.rival_checkpoints.len() as u64,
+    );
     let appends = CoreHistogram(counters.log_appends);
     let flushes = CoreHistogram(counters.superblock_flushes);
     page.0.register(
